@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 // Defaults of [Options].

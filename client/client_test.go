@@ -19,7 +19,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
-	"woodhaven.example/escrowdb/internal/token"
+	"woodhaven.example/escrowdb/internal/base/token"
 )
 
 type (

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/protoscan"
+	"woodhaven.example/escrowdb/internal/base/protoscan"
 )
 
 // Field numbers of ResultBatch and Result.

@@ -9,8 +9,8 @@ import (
 	"os"
 	"slices"
 
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/jsonerror"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/jsonerror"
 )
 
 // Endpoints is the content of an endpoints file: the addresses of a cluster's nodes and the credentials to call them.

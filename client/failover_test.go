@@ -16,7 +16,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
-	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 func waitUntil(t *testing.T, condition func() bool) {

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/base/credentials"
 )
 
 // revocationSet holds, as keys, the serial numbers of the revoked certificates that a client knows. It only grows.

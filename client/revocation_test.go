@@ -13,8 +13,8 @@ import (
 	grpccredentials "google.golang.org/grpc/credentials"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/config/configtest"
-	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/credentials"
 )
 
 type statusServer struct {

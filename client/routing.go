@@ -7,7 +7,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 const (

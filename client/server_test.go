@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/server"
-	"woodhaven.example/escrowdb/internal/token"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"woodhaven.example/escrowdb/internal/token"
+	"woodhaven.example/escrowdb/internal/base/token"
 )
 
 // sessionToken is the component-wise maximum of the consistency tokens that a client has seen.

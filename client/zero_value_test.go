@@ -8,7 +8,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
-	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/node/server"
 )
 
 func TestEmptyIDIsNotReplacedByAMintedOne(t *testing.T) {

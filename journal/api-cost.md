@@ -27,7 +27,7 @@ Per request over loopback, with a fake backend. CPU is user plus system time, th
 
 | Change | Benchmark | Allocations | CPU µs before | CPU µs after |
 | --- | --- | --- | --- | --- |
-| `internal/flatjson`; a body that cannot name a path's ID is not parsed for one | `JSONRequest/transfer` | 154 to 108 | 77, 68, 77, 59, 64 | 57, 56, 63, 58, 55 |
+| `internal/base/flatjson`; a body that cannot name a path's ID is not parsed for one | `JSONRequest/transfer` | 154 to 108 | 77, 68, 77, 59, 64 | 57, 56, 63, 58, 55 |
 | | `JSONRequest/read` | 127 to 103 | 66, 62, 66, 60, 60 | 59, 63, 56, 55, 58 |
 | The gateway copies fewer headers into gRPC metadata | `JSONRequest/transfer` | 108 to 99 | 57, 56, 63, 58, 55 | 56, 42, 57, 49, 52 |
 | | `JSONRequest/read` | 103 to 94 | 59, 63, 56, 55, 58 | 48, 50, 53, 52, 59 |

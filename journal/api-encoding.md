@@ -14,7 +14,7 @@ an idle stream adds no delay.
 
 ## Measurements
 
-`go test -run '^$' -bench . -benchmem -cpu 1 ./internal/server`, three runs, Go 1.26.8, on a shared 32-core AMD EPYC
+`go test -run '^$' -bench . -benchmem -cpu 1 ./internal/node/server`, three runs, Go 1.26.8, on a shared 32-core AMD EPYC
 machine at a load average of about 15. The backend is a fake that answers at once.
 
 One batch in flight over loopback. The time includes **both** client and server, on one core:
@@ -40,7 +40,7 @@ three strings. Decoding strings as views of the receive buffer would remove thre
 then pin a whole batch; this was not tried. The slab and the reused result messages were not measured separately.
 
 Formatting a one-region consistency token takes 101 to 106 ns and one allocation
-(`go test -bench . -benchmem ./internal/token`). It has 20 characters, because a bit mask omits the zero components.
+(`go test -bench . -benchmem ./internal/base/token`). It has 20 characters, because a bit mask omits the zero components.
 
 ## JSON details that needed code
 

@@ -18,7 +18,7 @@ The first three were evaluated in the starting design, not built here.
 
 ## Changes to the starting design
 
-`internal/model` checks these, and the simulator runs them.
+`internal/testtools/model` checks these, and the simulator runs them.
 
 - **A sequence number is a byte offset, and each record ends in a running hash.** With record counters, the sender needs
   an index from counter to offset, and the hash at any cursor needs a second one. Now the hash at any boundary is the four

@@ -10,7 +10,7 @@ about 35 ns per account here, ran on the leader within a budget of 5%, and the c
 An audit must read every stored balance, or it cannot find a damaged one: 640 MB of rows. A loop that loads one word per row takes 3 to 5 ns
 per account, or 30 to 50 ms per shard. The rest was the digest: a read and a hash of each ID, and four multiplications.
 
-`go test ./internal/ledger -run - -bench 'Audit$' -benchtime 3x -accounts 10000000` gives the thread's CPU time in ns per account. "Loaded" has 7
+`go test ./internal/core/ledger -run - -bench 'Audit$' -benchtime 3x -accounts 10000000` gives the thread's CPU time in ns per account. "Loaded" has 7
 postings per 100 accounts since the last audit, and 1 during it. The machine was shared and heavily loaded; each row is one run.
 
 | | First audit | Idle | Loaded | One word per row |

@@ -8,7 +8,7 @@ whatever else was running.
 
 ## Measurement
 
-`GOMAXPROCS=1 GOGC=20 taskset -c 30 go test ./internal/ledger -run - -bench BackgroundSteps -benchtime 1x -accounts 10000000`
+`GOMAXPROCS=1 GOGC=20 taskset -c 30 go test ./internal/core/ledger -run - -bench BackgroundSteps -benchtime 1x -accounts 10000000`
 applies 10 minutes' postings at 30,000/s without pauses, with a checkpoint per 5 s and an audit per minute. It records the thread's
 CPU time for each step. Three runs each, alternately, on a heavily loaded AMD EPYC. Times are in ms.
 

@@ -67,7 +67,7 @@ These are all its uses:
 | The freeze reply, the status | An earlier reply. `applied` comes from the peers' acknowledgements, not from the link. |
 
 `insufficient_funds` and `account_not_found` need `peerCovered`, which `getPeerState` tests first and which only a barrier answer
-under an applied cut sets; `internal/model` checks that rule. A confirmation needs the local share in the state machine, which
+under an applied cut sets; `internal/testtools/model` checks that rule. A confirmation needs the local share in the state machine, which
 has no link state. No timeout reclaims a grant. A wrong "reachable" only makes a request wait until its deadline. So the rule
 trades the liveness promise against the time to a final answer, and nothing else. It was not added to the model, where it would
 be a step that changes no state.

@@ -51,7 +51,7 @@ before it.
 
 ## Model
 
-`internal/model` has 3 regions, 2 shards, delayed and reordered reports, coordinator restarts, clock steps and partitions.
+`internal/testtools/model` has 3 regions, 2 shards, delayed and reordered reports, coordinator restarts, clock steps and partitions.
 It includes three rules that differ from the starting design: barriers and snapshots use the newest own posting in place of
 the clock, cuts are made only on demand or when idle, and snapshots are undone from the arrivals. It was written before the
 implementation. 100,000 runs passed, with 160,733 net changes applied, 391,088 discarded, 236 with an overlap, 80,956

@@ -20,7 +20,7 @@ set vanish, so the bounds of a closed set collapse to one value, and conservatio
 
 ## Cost
 
-`go test ./internal/checker -run xxx -bench . -benchtime 36000000x`: 36 million transfers and 36 million reads over
+`go test ./internal/testtools/checker -run xxx -bench . -benchtime 36000000x`: 36 million transfers and 36 million reads over
 one million accounts, half of each on a single account. One run each, on one core of a shared 32-core EPYC machine.
 
 | Version | Recording, per transfer and read | Recording and checking | Peak RSS |

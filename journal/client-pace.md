@@ -35,7 +35,7 @@ not tried. With the square root, four clients and the Raft rounds together still
 A client's request may start a round half an interval early, and the next round is that much later. While batches come about
 once per round, credits, cuts and other commands wait for the next one, for at most 1.5 intervals.
 
-`go test -v ./internal/shard/proposal` runs the proposer for 3 s of virtual time, with rounds of 3 ms, commits of 1 ms, 1,000
+`go test -v ./internal/core/proposal` runs the proposer for 3 s of virtual time, with rounds of 3 ms, commits of 1 ms, 1,000
 other commands a second, and a client whose timer is up to 20% late. Cells are before and after.
 
 | Batch interval | Rounds | Mean wait of a batch, ms | Mean wait of other commands, ms |
@@ -59,7 +59,7 @@ on 60 one-core machines had 0.985 of the payments on time with one client per re
 
 `escrowsim --charge-cpu` gives each node one queue for 150 µs per packet, 400 µs per sync, 12 ns per byte, 60 ns more per byte of
 entries, and 5 µs per batched or 100 µs per unary operation. Machines are 1 to 1.4 times that slow, and freeze after 80 ms of work in 100 ms.
-A hop takes 0.5 to 1 ms. The streams run the production rules of `internal/pace`. It has no TCP acknowledgements, no garbage collection and no audits.
+A hop takes 0.5 to 1 ms. The streams run the production rules of `internal/core/pace`. It has no TCP acknowledgements, no garbage collection and no audits.
 
 All figures below are `on_time_share` of `peak` on 12 nodes and 4 shards per region: 1 s at 60,000/s with 100,000 accounts, or 2 s at
 6,000/s with 10,000. Placement caps it near 0.98. Each is one run of seed 1 unless two are given. The machines' speeds are drawn

@@ -3,7 +3,7 @@
 ## The problem
 
 A node clamped its wall time to the median of the clocks that it heard. A cut-off region hears only itself, and the hybrid
-logical clock carried its error everywhere at the heal. `internal/sim/clock_test.go` gave these results at 99caaee:
+logical clock carried its error everywhere at the heal. `internal/testtools/sim/clock_test.go` gave these results at 99caaee:
 
 | Scenario | Result |
 | --- | --- |

@@ -3,7 +3,7 @@
 ## Problem
 
 `cluster.json` had one version, and the higher version replaced the lower. Three simulator tests, in
-`internal/sim/configuration_test.go`, showed the result at 99caaee:
+`internal/testtools/sim/configuration_test.go`, showed the result at 99caaee:
 
 | Scenario | Result |
 | --- | --- |

@@ -1,10 +1,10 @@
 # What the console shows
 
-Each problem below was seen in Chromium at `99caaee`, and has a test in `internal/e2e/console_values_test.go`.
+Each problem below was seen in Chromium at `99caaee`, and has a test in `internal/testtools/e2e/console_values_test.go`.
 
 | Problem | Rejected | Chosen |
 | --- | --- | --- |
-| 123456 minor units of COP showed as 123,456. `Intl` has the decimal places of local usage. | A list of exceptions in JavaScript: the importer needs the same table. | `moov-io/iso4217` behind `internal/money`, served as `exponents.json`. An unlisted code shows its stored integer, since two places would be a guess. |
+| 123456 minor units of COP showed as 123,456. `Intl` has the decimal places of local usage. | A list of exceptions in JavaScript: the importer needs the same table. | `moov-io/iso4217` behind `internal/base/money`, served as `exponents.json`. An unlisted code shows its stored integer, since two places would be a guess. |
 | Of 205 entries, the 100th was on top. The page reversed the oldest 100. | Reading to the last page, which takes a request per 1,000 entries. | `newest_first` in the API. An account's postings are already chained from the newest. |
 | Failures counted as writes, so retries made an outage look like more traffic. | | Three rates per region. The operations are a list of writes, so that a new read cannot count as one. |
 | A region with two of three nodes killed showed as "Partitioned". | Counting the nodes that answer, which is wrong above three nodes, and where only HTTP is blocked. | No node is ready, and some group has under two voters that answer. |
@@ -20,7 +20,7 @@ These were seen at `72d9fb2`:
 | When a region's last node died, the badge went from red to amber. It had its own list of states, without "No answer". | | The badge uses the severities of the region table. |
 | Failed dropped to 0 at the same moment, since no node was left to count. | Keeping the last rate, which is a guess. "At least 0", which still reads as an improvement. | Failed is "Unknown" and the share within 30 ms is absent. A line names the nodes that are missing from the other figures. |
 
-These were seen at `fe186d3`, and have tests in `internal/e2e/console_support_test.go`:
+These were seen at `fe186d3`, and have tests in `internal/testtools/e2e/console_support_test.go`:
 
 | Problem | Rejected | Chosen |
 | --- | --- | --- |

@@ -52,7 +52,7 @@ Shared ticks gain little and can delay a heartbeat by 5 ms, so they were dropped
 system call per round keeps the monitor thread awake. Linux AIO and io_uring were not built: `io_submit` can block on the file
 system's journal, and an io_uring write can outlive a killed process.
 
-`internal/rawio` is the safe form of the fourth row: the same `pwrite`, on a thread that the scheduler ignores. Five alternating pairs:
+`internal/base/rawio` is the safe form of the fourth row: the same `pwrite`, on a thread that the scheduler ignores. Five alternating pairs:
 
 | | Off | On |
 | --- | --- | --- |

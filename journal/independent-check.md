@@ -9,7 +9,7 @@ In [the latest](#the-check-at-77f523b), every run passes. A heal through a regio
 
 ## Promises and evidence
 
-The rules are those of `scripts/independent-check/check.py`, which shares no code with `internal/checker`.
+The rules are those of `scripts/independent-check/check.py`, which shares no code with `internal/testtools/checker`.
 
 | Promise | Rules |
 | --- | --- |

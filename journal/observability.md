@@ -5,7 +5,7 @@ Measurements are from a 32-core machine that other work shared, three runs each.
 ## Request histograms on the stream path
 
 A node spends a few microseconds per streamed payment, so a histogram that costs 0.2 µs would be visible.
-`go test ./internal/server -run xxx -bench ObserveCompletions`:
+`go test ./internal/node/server -run xxx -bench ObserveCompletions`:
 
 | Option | ns per operation |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Thirteen components of `internal/replica` embedded `*shardLeader`, which reached everything through `*Host`. None could be
+Thirteen components of `internal/core/replica` embedded `*shardLeader`, which reached everything through `*Host`. None could be
 tested alone or moved to a follower. Credits, the barrier, borrowing, forwarding and links had no direct tests.
 
 ## Design
@@ -42,7 +42,7 @@ The files replace `shard.Leader` with a few lines of test code, so its wiring is
 ## Not done in the split
 
 - A shard has no `Step`, `Tick` and `Ready` like etcd's `RawNode`. It writes to a shared outbox, and `shard.Leader` calls a concrete `raftgroup.Group`.
-- The SDK does not share `internal/router`.
+- The SDK does not share `internal/core/router`.
 - The host is still the package `replica`, and has no scheduler for background work.
 - `ledger.Ledger` is still one type, with 160 methods.
 - The time constants were moved, not merged. There is still no single queue-delay controller, absolute deadline, congestion window

@@ -27,7 +27,7 @@ Nine entries make a 128-byte bucket. A partition grows by a fifth at 92% load, a
 sizes, so that their growth is spread evenly. At 30 million entries one growth moves 7,300 entries and frees 120 KB. Over a whole
 fill, the garbage is about five times the final size.
 
-`go test ./internal/shard/payeetable -run - -bench Table -benchtime 1x`, on one core with `GOGC=10`:
+`go test ./internal/core/shard/payeetable -run - -bench Table -benchtime 1x`, on one core with `GOGC=10`:
 
 | Entries | Bytes per entry | Insert, with growth | Lookup | Lookup in a prefetched batch of 32 |
 | --- | --- | --- | --- | --- |

@@ -7,7 +7,7 @@ simulator it had `on_time_share` 0.935 on `hot` and 0.985 on `retail`, which fal
 restores a split.
 
 Two tools gave the numbers below. The simulator runs the real replicas (`TestComparePolicies`). The model in
-`internal/rights/model_test.go` runs only the policies, with instant delivery, and is used for sweeps. Pairs such as
+`internal/core/rights/model_test.go` runs only the policies, with instant delivery, and is used for sweeps. Pairs such as
 0.9884/0.12 are the local share and the grants per payment in the model, with seed 5.
 
 ## Policies side by side

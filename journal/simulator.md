@@ -69,7 +69,7 @@ A core that passes at once says little until the simulator is shown to catch bug
 A deposed leader's stale read is the hardest to reach: it needs an isolated leader that a client still asks within
 the half second before it steps down.
 
-All 18 bugs of `internal/plantedbugs` were run again at `740c13e` and at `35565f2`. Every substitution still applied, and every bug was
+All 18 bugs of `internal/testtools/plantedbugs` were run again at `740c13e` and at `35565f2`. Every substitution still applied, and every bug was
 caught: `read_from_deposed_leader` at seeds 13 and 20, and the others within 6. The runs took 85 and 74 s on six cores.
 
 ## Workload files

@@ -33,7 +33,7 @@ These were compared by reasoning. [History storage](history-storage.md) has the 
 A one-core node with 10 million accounts took 16.3 s to restart, and up to 13.6 s to audit under load. The figures here are from
 one core of an idle 32-core machine, alternating; the one-core machines were not measured again.
 
-`GOGC=15 go test ./internal/ledger -run - -bench 'Shard$' -benchtime 1x -accounts 10000000`
+`GOGC=15 go test ./internal/core/ledger -run - -bench 'Shard$' -benchtime 1x -accounts 10000000`
 
 | Seconds | Before | After |
 | --- | --- | --- |

@@ -43,7 +43,7 @@ drops them in the partition, and has no bandwidth limit. It does not model a mac
 ms from the heal, in three runs with partitions of about 7 s, on four cores of a shared machine.
 
 ```sh
-go test ./internal/transport -exec 'unshare --map-root-user --net' -run '^$' -bench Heal -benchtime 3x -mtu 60000
+go test ./internal/node/transport -exec 'unshare --map-root-user --net' -run '^$' -bench Heal -benchtime 3x -mtu 60000
 ```
 
 | | First message | 20 MB of bulk, MTU 1,500 | MTU 60,000 |

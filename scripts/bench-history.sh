@@ -16,7 +16,7 @@ if [ "$mode" = entries ] || [ "$mode" = readers ]; then
   echo '{"regions": ["us"]}' >"$directory/topology.json"
   dev_flags=(--topology "$directory/topology.json")
 fi
-go test -c -o "$directory/e2e.test" ./internal/e2e
+go test -c -o "$directory/e2e.test" ./internal/testtools/e2e
 
 start_cluster
 

@@ -9,7 +9,7 @@ series_directory=$(mktemp -d)
 trap 'rm -rf "$series_directory"' EXIT
 
 for seed in "$@"; do
-  go test ./internal/sim -v -timeout 0 -run TestComparePolicies -rights.seed "$seed" -rights.series "$series_directory" |
+  go test ./internal/testtools/sim -v -timeout 0 -run TestComparePolicies -rights.seed "$seed" -rights.series "$series_directory" |
     grep on_time= | sort
 done
 scripts/plot-rights.py "$series_directory"/hot-{demand,threshold,even}.csv >docs/rights.svg

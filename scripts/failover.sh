@@ -7,5 +7,5 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-go test -tags faultsuite -count 1 -v -run TestMeasureFailover ./internal/faultsuite \
+go test -tags faultsuite -count 1 -v -run TestMeasureFailover ./internal/testtools/faultsuite \
   -failover-rate "${RATE:-20000}" -failover-accounts "${ACCOUNTS:-100000}" -seed "${SEED:-1}"

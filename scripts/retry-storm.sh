@@ -10,7 +10,7 @@ source "$(dirname "$0")/lib.sh"
 cd "$(dirname "$0")/.."
 
 client_count=${1:?expected CLIENT_COUNT}
-go test -c -o "$directory/e2e.test" ./internal/e2e
+go test -c -o "$directory/e2e.test" ./internal/testtools/e2e
 start_cluster env GOMAXPROCS=2
 ESCROWDB_ENDPOINTS=$endpoints ESCROWDB_CLIENT_COUNT=$client_count ESCROWDB_INTERFACE=${2:-json} \
   "$directory/e2e.test" -test.run '^$' -test.bench RetryStorm -test.benchtime 1x

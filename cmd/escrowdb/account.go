@@ -12,7 +12,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/base/money"
 )
 
 func newAccountCommand() *cobra.Command {

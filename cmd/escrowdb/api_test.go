@@ -16,7 +16,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
-	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/base/money"
 )
 
 // scriptedCluster has one scripted node in each of the regions us and eu.

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/ids"
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 const endpointsVariable = "ESCROWDB_ENDPOINTS"

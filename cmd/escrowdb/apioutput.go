@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/node/server"
 )
 
 // apiJSON makes encoding/json write a message as the HTTP API does.

@@ -11,8 +11,8 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/ids"
-	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/money"
 )
 
 // annotationFlags are the flags of every write.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/backup"
+	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
 func newBackupCommand() *cobra.Command {

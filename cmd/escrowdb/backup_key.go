@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/backup"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/credentials"
-	"woodhaven.example/escrowdb/internal/provision"
-	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/operator/provision"
 )
 
 // keyFlags selects the key of backups, salvaged archives and the object store.

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/bench"
-	"woodhaven.example/escrowdb/internal/workload"
+	"woodhaven.example/escrowdb/internal/testtools/bench"
+	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 // maxRandomSeed keeps a random seed exact in JSON parsers that use floating point.

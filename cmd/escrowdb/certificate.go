@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
 )
 
 func newCertificateCommand() *cobra.Command {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/admin"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/devcluster"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/operator/admin"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
 const adminTimeout = 12 * time.Hour

@@ -12,9 +12,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/credentials"
-	"woodhaven.example/escrowdb/internal/provision"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/operator/provision"
 )
 
 // sizeFlag is a positive number of bytes, or 0 if the flag is omitted.

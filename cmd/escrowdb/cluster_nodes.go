@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/credentials"
-	"woodhaven.example/escrowdb/internal/devcluster"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
 // newNodeFlags describes a node to add.

@@ -12,7 +12,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
-	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 func TestAddNodeUpdatesLocalFiles(t *testing.T) {

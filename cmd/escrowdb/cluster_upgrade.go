@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 func newUpgradeCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/devcluster/demo"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster/demo"
 )
 
 func newDemoCommand() *cobra.Command {

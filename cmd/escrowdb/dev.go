@@ -12,8 +12,8 @@ import (
 	"golang.org/x/term"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/devcluster"
-	"woodhaven.example/escrowdb/internal/topology"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster"
+	"woodhaven.example/escrowdb/internal/testtools/topology"
 )
 
 // proxyThreadCount caps GOMAXPROCS once the nodes run and this process only proxies. With 32 threads, the same

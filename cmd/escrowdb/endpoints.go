@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/provision"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/operator/provision"
 )
 
 func newNodeEndpoint(node *config.Node) client.NodeEndpoint {

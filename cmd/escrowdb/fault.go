@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/devcluster"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
 func newFaultCommand() *cobra.Command {

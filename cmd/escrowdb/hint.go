@@ -8,8 +8,8 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/money"
-	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/node/server"
 )
 
 func newAccountHintCommand() *cobra.Command {

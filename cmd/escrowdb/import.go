@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/importer"
+	"woodhaven.example/escrowdb/internal/operator/importer"
 )
 
 func newImportCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/credentials"
-	"woodhaven.example/escrowdb/internal/provision"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/operator/provision"
 )
 
 func newInitCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 func TestInitWritesApplicationEndpointsWithoutTheAdminToken(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/grpclog"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node"
-	"woodhaven.example/escrowdb/internal/version"
 )
 
 // permanentFailureStatus is the exit status after which deploy/escrowdb@.service does not restart a node.

@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/credentials"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/base/rawio"
+	"woodhaven.example/escrowdb/internal/core/recreation"
+	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node"
-	"woodhaven.example/escrowdb/internal/rawio"
-	"woodhaven.example/escrowdb/internal/recreation"
-	"woodhaven.example/escrowdb/internal/replica"
 )
 
 func newNodeCommand() *cobra.Command {

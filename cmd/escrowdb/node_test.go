@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/core/replica"
 )
 
 func TestFormatExplainsAnInitializedDataDirectory(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/backup"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/objectstore"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/storage/objectstore"
 )
 
 const objectReadTimeout = 30 * time.Second

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/admin"
+	"woodhaven.example/escrowdb/internal/operator/admin"
 )
 
 func newOpenCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/money"
+	"woodhaven.example/escrowdb/internal/base/money"
 )
 
 func newRefundCommand() *cobra.Command {

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/admin"
-	"woodhaven.example/escrowdb/internal/backup"
-	"woodhaven.example/escrowdb/internal/devcluster"
-	"woodhaven.example/escrowdb/internal/provision"
-	"woodhaven.example/escrowdb/internal/rebuild"
+	"woodhaven.example/escrowdb/internal/core/rebuild"
+	"woodhaven.example/escrowdb/internal/operator/admin"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/operator/provision"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
 type restoreCommand struct {

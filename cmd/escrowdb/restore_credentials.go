@@ -6,11 +6,11 @@ import (
 	"io/fs"
 	"os"
 
-	"woodhaven.example/escrowdb/internal/backup"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/credentials"
-	"woodhaven.example/escrowdb/internal/devcluster"
-	"woodhaven.example/escrowdb/internal/provision"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/operator/provision"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
 func (r *restoreCommand) loadConfiguration() (*config.Cluster, error) {

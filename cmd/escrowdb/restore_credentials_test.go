@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/backup"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/credentials"
-	"woodhaven.example/escrowdb/internal/provision"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/operator/provision"
 )
 
 // restoreFromBackup restores the only region from an empty backup that holds cluster, and returns the new configuration.

@@ -9,7 +9,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/statementcsv"
+	"woodhaven.example/escrowdb/internal/node/statementcsv"
 )
 
 // timeFormats are the forms of a time flag. A date means its midnight in UTC.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 var tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)

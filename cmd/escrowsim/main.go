@@ -18,9 +18,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/sim"
-	"woodhaven.example/escrowdb/internal/workload"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/testtools/sim"
+	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/sim"
+	"woodhaven.example/escrowdb/internal/testtools/sim"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
-	"woodhaven.example/escrowdb/internal/devcluster/wan"
-	"woodhaven.example/escrowdb/internal/topology"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster/wan"
+	"woodhaven.example/escrowdb/internal/testtools/topology"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"woodhaven.example/escrowdb/internal/workload"
+	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 //go:embed schema.sql

@@ -8,8 +8,8 @@ import (
 
 	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
 
-	"woodhaven.example/escrowdb/internal/topology"
-	"woodhaven.example/escrowdb/internal/workload"
+	"woodhaven.example/escrowdb/internal/testtools/topology"
+	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 const (

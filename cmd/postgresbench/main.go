@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"woodhaven.example/escrowdb/internal/topology"
-	"woodhaven.example/escrowdb/internal/workload"
+	"woodhaven.example/escrowdb/internal/testtools/topology"
+	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 type options struct {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 // quarantinePrefix starts the name of each subdirectory with the files of an unusable disk.

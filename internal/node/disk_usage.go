@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
+	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
 )
 
 const (

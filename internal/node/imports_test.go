@@ -2,32 +2,52 @@ package node
 
 import (
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// TestImportsPointDownward checks the layers of docs/architecture.md. A package may depend only on its own layer and
+const module = "woodhaven.example/escrowdb/"
+
+// TestGroupsImportDownward checks that a directory of internal imports only from itself and from those after it in groups.
+func TestGroupsImportDownward(t *testing.T) {
+	groups := []string{"testtools", "operator", "node", "core", "storage", "wire", "base"}
+	groupPattern := regexp.MustCompile(module + `internal/(\w+)`)
+	output, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../...").Output()
+	require.NoError(t, err)
+	for line := range strings.Lines(string(output)) {
+		matches := groupPattern.FindAllStringSubmatch(line, -1)
+		require.Contains(t, groups, matches[0][1], "add the package to a group of docs/architecture.md")
+		for _, imported := range matches[1:] {
+			require.GreaterOrEqual(t, slices.Index(groups, imported[1]), slices.Index(groups, matches[0][1]),
+				"%s imports from internal/%s", strings.Fields(line)[0], imported[1])
+		}
+	}
+}
+
+// TestImportsPointDownward checks the layers within the server. A package may depend only on its own layer and
 // on later ones. Tools and the SDK are in no layer, so the server cannot depend on them.
 func TestImportsPointDownward(t *testing.T) {
-	const module = "woodhaven.example/escrowdb/"
+	groupPrefix := regexp.MustCompile(`^internal/(core/|base/)?`)
 	layers := map[string]int{}
 	for layer, names := range []string{
 		"node",
-		"server transport console credentials objectstore statementcsv",
+		"node/server node/transport node/console credentials storage/objectstore node/statementcsv",
 		"replica",
 		"shard coordinator",
 		"shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
-		"link router shard/call shard/proposal",
+		"link router shard/call proposal",
 		"outbox turn",
-		"diskrepair raftgroup recreation restorepoint rights witness",
+		"storage/diskrepair raftgroup recreation restorepoint rights witness",
 		"background ledger",
 		"ledger/audit ledger/checkpoint ledger/freezes ledger/listing",
 		"ledger/holds ledger/lookup",
 		"ledger/replaystate",
 		"ledger/history",
-		"archive ledger/accounts",
+		"storage/archive ledger/accounts",
 		"ledger/netchange",
 		"ledger/postings",
 		"cut pace stream storage walltime",
@@ -46,7 +66,7 @@ func TestImportsPointDownward(t *testing.T) {
 		var names []string
 		for path := range strings.FieldsSeq(line) {
 			if name, isOwn := strings.CutPrefix(path, module); isOwn {
-				names = append(names, strings.TrimPrefix(name, "internal/"))
+				names = append(names, groupPrefix.ReplaceAllString(name, ""))
 			}
 		}
 		for _, name := range names {

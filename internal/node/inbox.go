@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/config/configtest"
-	"woodhaven.example/escrowdb/internal/credentials"
-	"woodhaven.example/escrowdb/internal/pace"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/core/pace"
 )
 
 // The server has a default for most options, so it would start without one.

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/config"
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 const cpuProfileDuration = 10 * time.Second

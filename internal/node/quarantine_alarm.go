@@ -10,7 +10,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/rawio"
+	"woodhaven.example/escrowdb/internal/base/rawio"
 )
 
 const quarantinePollInterval = time.Second

@@ -5,10 +5,10 @@ import (
 	"io/fs"
 	"syscall"
 
-	"woodhaven.example/escrowdb/internal/ledger/postings"
-	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/storage"
-	"woodhaven.example/escrowdb/internal/version"
 )
 
 // ErrPermanent is wrapped by an error of Run that a restart of the same binary on the same disk would repeat.

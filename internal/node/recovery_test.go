@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"woodhaven.example/escrowdb/internal/codec"
-	"woodhaven.example/escrowdb/internal/ledger/postings"
-	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/storage"
-	"woodhaven.example/escrowdb/internal/version"
 )
 
 func TestOnlyDiskFailuresAreRecovered(t *testing.T) {

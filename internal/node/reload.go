@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/rawio"
-	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/rawio"
+	"woodhaven.example/escrowdb/internal/core/replica"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/ledger/checkpoint"
-	"woodhaven.example/escrowdb/internal/replica"
+	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
+	"woodhaven.example/escrowdb/internal/core/replica"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/config/configtest"
-	"woodhaven.example/escrowdb/internal/server"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/node/server"
 )
 
 func TestStalledBackendTimesOut(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/config"
-	"woodhaven.example/escrowdb/internal/transport"
-	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/node/transport"
 )
 
 // describePeerVersions adds the results of the handshakes with peers to status.

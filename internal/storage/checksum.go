@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 	"unsafe"
 
-	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // Every unit on disk (block, small file, index state) ends in a trailer: the format version, then a CRC32C of all

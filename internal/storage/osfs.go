@@ -9,7 +9,7 @@ import (
 	"sync"
 	"syscall"
 
-	"woodhaven.example/escrowdb/internal/rawio"
+	"woodhaven.example/escrowdb/internal/base/rawio"
 )
 
 // OSFS is an FS on a directory of the operating system. It is safe for concurrent use.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/version"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // putNewerTrailer is putTrailer of a release with the next format version.

@@ -1,0 +1,161 @@
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"woodhaven.example/escrowdb/internal/base/jsonerror"
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+// A file has formatVersion from version.V4 on, and negotiatedFormatVersion before. An earlier release then reports
+// version.ErrUnsupported instead of an unknown field.
+const negotiatedFormatVersion, formatVersion = 2, 3
+
+type clusterFile struct {
+	FormatVersion int `json:"format_version"`
+	Cluster
+	// IssuedTokensDigest shows an edit of IssuedTokens without the previous file. Only formatVersion has it.
+	IssuedTokensDigest uint64 `json:"issued_tokens_digest,omitempty,string"`
+}
+
+func (f *clusterFile) hashIssuedTokens() uint64 { return hashValues(strings.Join(f.IssuedTokens, " ")) }
+
+// Load reads and validates a configuration file. Unknown fields are errors.
+func Load(path string) (*Cluster, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster configuration: %w", err)
+	}
+	file, err := parseFile(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if file.IssuedTokensDigest != 0 && file.IssuedTokensDigest != file.hashIssuedTokens() {
+		return nil, fmt.Errorf("%s: issued_tokens was edited, so a deleted token could stay valid; undo that, or edit a new export", path)
+	}
+	file.recordEdits()
+	return &file.Cluster, nil
+}
+
+// Parse decodes and validates the content of a configuration file.
+func Parse(content []byte) (*Cluster, error) {
+	file, err := parseFile(content)
+	if err != nil {
+		return nil, err
+	}
+	file.recordEdits()
+	return &file.Cluster, nil
+}
+
+func parseFile(content []byte) (*clusterFile, error) {
+	if err := CheckFormatVersion(content, formatVersion); err != nil {
+		return nil, err
+	}
+	var file clusterFile
+	if err := DecodeJSON(content, &file); err != nil {
+		return nil, err
+	}
+	if file.FormatVersion == 1 {
+		file.migrateFromFormat1()
+	}
+	return &file, file.Validate()
+}
+
+// CheckFormatVersion returns version.ErrUnsupported if content is a JSON object whose format_version is not from 1 to
+// newestVersion. It reads no other field, since those of an unknown format may not decode.
+func CheckFormatVersion(content []byte, newestVersion uint32) error {
+	var header struct {
+		FormatVersion uint32 `json:"format_version"`
+	}
+	if json.Unmarshal(content, &header) == nil {
+		return version.Range{Min: 1, Max: newestVersion}.Check("format_version", header.FormatVersion)
+	}
+	return nil
+}
+
+// Encode returns the region in the form that Cluster.ReplaceRegion reads.
+func (r *Region) Encode() []byte { return encodeJSON(r) }
+
+// ReplaceRegion returns a validated copy of c with an encoded region, and with a Version of at least minimumVersion.
+func (c *Cluster) ReplaceRegion(index int, encoded []byte, minimumVersion uint64) (*Cluster, error) {
+	next := c.Clone()
+	next.Version, next.Regions[index] = max(c.Version, minimumVersion), Region{}
+	if err := DecodeJSON(encoded, &next.Regions[index]); err != nil {
+		return nil, err
+	}
+	return next, next.Validate()
+}
+
+func encodeJSON(value any) []byte {
+	content, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode the cluster configuration: %v", err))
+	}
+	return content
+}
+
+// DecodeJSON decodes one JSON value into target. Unknown fields and trailing data are errors.
+func DecodeJSON(content []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return fmt.Errorf("decode JSON: %w", jsonerror.Explain(content, err))
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("unexpected data after the JSON object")
+	}
+	return nil
+}
+
+// Save validates the configuration and writes it to path with WriteFile.
+func (c *Cluster) Save(path string) error {
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	return WriteFile(path, c.Encode())
+}
+
+// Encode returns the content of the configuration file.
+func (c *Cluster) Encode() []byte {
+	file := clusterFile{FormatVersion: negotiatedFormatVersion, Cluster: *c.Clone()}
+	if c.GetClusterVersion() >= version.V4 {
+		file.FormatVersion, file.IssuedTokensDigest = formatVersion, file.hashIssuedTokens()
+	}
+	content, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		panic(fmt.Sprintf("encode the cluster configuration: %v", err))
+	}
+	return append(content, '\n')
+}
+
+// WriteFile atomically and durably replaces a configuration or credential file. The file's mode is 0600.
+func WriteFile(path string, content []byte) error {
+	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	_, err = temporary.Write(content)
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(temporary.Name())))
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the entries of a directory durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

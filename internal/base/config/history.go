@@ -1,0 +1,118 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+// MaxHistoryLength is the number of changes that a configuration remembers.
+const MaxHistoryLength = 1000
+
+// Change records who changed one setting. An operator sends a change to every node, and each records it, so a merge keeps only
+// the earliest record of an ID.
+type Change struct {
+	ID               uint64 `json:"id,string"`
+	Version          uint64 `json:"version"`
+	UnixMilliseconds int64  `json:"unix_milliseconds"`
+	// TokenName is empty for an edit of a node's file.
+	TokenName   string `json:"token_name,omitempty"`
+	Description string `json:"description"`
+}
+
+// RecordChanges returns c with a record of each setting in which next differs from previous. It returns c itself if there is
+// none, or if the cluster version has no history.
+func (c *Cluster) RecordChanges(previous, next *Cluster, tokenName string, now time.Time) *Cluster {
+	var changes []Change
+	describeChanges(previous.Clone(), next.Clone(), func(subjectVersion uint64, format string, arguments ...any) {
+		description := fmt.Sprintf(format, arguments...)
+		changes = append(changes, Change{hashValues(subjectVersion, description), next.Version, now.UnixMilli(), tokenName, description})
+	})
+	if len(changes) == 0 || c.GetClusterVersion() < version.V4 {
+		return c
+	}
+	return c.ReplaceHistory(mergeHistories(c.History, changes))
+}
+
+// ReplaceHistory returns a copy of c with history.
+func (c *Cluster) ReplaceHistory(history []Change) *Cluster {
+	clone := c.Clone()
+	clone.History = history
+	return clone
+}
+
+// mergeHistories returns a new list, oldest first.
+func mergeHistories(a, b []Change) []Change {
+	merged, isListed := slices.Concat(a, b), map[uint64]bool{}
+	slices.SortFunc(merged, func(x, y Change) int {
+		return cmp.Or(cmp.Compare(x.UnixMilliseconds, y.UnixMilliseconds), cmp.Compare(x.Version, y.Version),
+			cmp.Compare(x.Description, y.Description), cmp.Compare(x.TokenName, y.TokenName), cmp.Compare(x.ID, y.ID))
+	})
+	merged = slices.DeleteFunc(merged, func(change Change) (isRepeated bool) {
+		isRepeated, isListed[change.ID] = isListed[change.ID], true
+		return isRepeated
+	})
+	return merged[max(0, len(merged)-MaxHistoryLength):]
+}
+
+// changeRecorder takes the description of a change. subjectVersion separates the changes that have equal descriptions.
+type changeRecorder func(subjectVersion uint64, format string, arguments ...any)
+
+func describeChanges(previous, next *Cluster, record changeRecorder) {
+	for _, token := range next.Tokens {
+		if index := previous.indexToken(token.SHA256); index < 0 {
+			record(token.Stamp.Version, "create token %s with %s", token.formatIdentity(), token.formatLimits())
+		} else if previous.Tokens[index].Stamp != token.Stamp {
+			record(token.Stamp.Version, "change token %s to %s", token.formatIdentity(), token.formatLimits())
+		}
+	}
+	for _, token := range previous.Tokens {
+		if next.indexToken(token.SHA256) < 0 {
+			record(0, "revoke token %s", token.formatIdentity())
+		}
+	}
+	for _, serialNumber := range next.RevokedCertificates {
+		if !slices.Contains(previous.RevokedCertificates, serialNumber) {
+			record(0, "revoke certificate %s", serialNumber)
+		}
+	}
+	if previous.GetClusterVersion() != next.GetClusterVersion() {
+		record(0, "raise the cluster version to %d", next.GetClusterVersion())
+	}
+	if previous.RightsPolicy != next.RightsPolicy {
+		record(next.RightsPolicyStamp.Version, "set rights_policy to %q", next.RightsPolicy)
+	}
+	if previous.ArchiveStamp != next.ArchiveStamp {
+		record(next.ArchiveStamp.Version, "change the archive settings")
+	}
+	for index := range next.Regions {
+		describeRegionChanges(&previous.Regions[index], &next.Regions[index], record)
+	}
+}
+
+func describeRegionChanges(previous, next *Region, record changeRecorder) {
+	var steps []string
+	for index, node := range next.Nodes {
+		switch {
+		case index >= len(previous.Nodes) || previous.Nodes[index].Name != node.Name:
+			steps = append(steps, "add "+node.Name)
+		case previous.Nodes[index].State != node.State:
+			steps = append(steps, fmt.Sprintf("mark %s as %s", node.Name, cmp.Or(node.State, "active")))
+		case previous.Nodes[index].Stamp != node.Stamp:
+			record(node.Stamp.Version, "change the addresses of node %s", node.Name)
+		}
+	}
+	switch {
+	case !previous.hasSameRestore(next):
+		record(next.Restore.Version, "restore region %s", next.Name)
+	case previous.Restore.State != next.Restore.State:
+		record(next.Restore.Version, "mark region %s as %s", next.Name, next.Restore.State)
+	}
+	if previous.hasSameRestore(next) && !previous.HasSameMembership(next) {
+		record(0, "propose membership version %d of region %s: %s", next.Version, next.Name, cmp.Or(strings.Join(steps, ", "), "move replicas"))
+	}
+}

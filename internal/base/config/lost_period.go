@@ -1,0 +1,91 @@
+package config
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+const (
+	// tokenShiftMargin, 2.3 years, is how far a lost write may be dated after every clock that its restore sees.
+	tokenShiftMargin = 1 << 56
+	// maxTotalTokenShift keeps the token of every timestamp within 64 bits.
+	maxTotalTokenShift = math.MaxInt64
+)
+
+// LostPeriod is a range of a region's timestamps, in Unix nanoseconds, in which a restore may have lost writes. It excludes
+// After and includes Until. Until is an estimate, since nothing that survives bounds the lost timestamps.
+type LostPeriod struct {
+	After uint64 `json:"after,string"`
+	Until uint64 `json:"until,string"`
+	// TokenShift is added to every timestamp above After in the consistency tokens that are issued from this restore on.
+	// The tokens of lost writes lie in the resulting gap, whatever Until is. It is 0 for a restore below version.V4.
+	TokenShift uint64 `json:"token_shift,string,omitempty"`
+}
+
+// AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.
+func (c *Cluster) AddLostPeriod(region int, period LostPeriod, restoreTime time.Time) {
+	if c.GetClusterVersion() >= version.V4 {
+		period.TokenShift = max(period.Until, uint64(max(0, restoreTime.UnixNano()))) - period.After + tokenShiftMargin
+	}
+	restore := &c.Regions[region].Restore
+	restore.LostPeriods = append(restore.LostPeriods, period)
+}
+
+func (r *Restore) hasValidTokenShifts() bool {
+	var total uint64
+	for _, period := range r.LostPeriods {
+		if period.TokenShift > maxTotalTokenShift-total {
+			return false
+		}
+		total += period.TokenShift
+	}
+	return true
+}
+
+// IsBeforeRestore reports whether timestamp precedes the last restore.
+func (r *Restore) IsBeforeRestore(timestamp uint64) bool {
+	return len(r.LostPeriods) > 0 && timestamp <= r.LostPeriods[len(r.LostPeriods)-1].Until
+}
+
+// EncodeToken returns the component of a consistency token for a timestamp of the region. It preserves order, so
+// clients merge tokens by their maximum.
+func (r *Restore) EncodeToken(timestamp uint64) uint64 {
+	for index := 0; index < len(r.LostPeriods); index++ {
+		if period := r.LostPeriods[index]; period.TokenShift == 0 && period.After < timestamp && timestamp <= period.Until {
+			timestamp, index = period.Until+1, -1
+		}
+	}
+	return timestamp + r.sumTokenShifts(timestamp)
+}
+
+// sumTokenShifts moves the gap of a restore to that of a later one from an older backup, which loses the tokens between.
+func (r *Restore) sumTokenShifts(timestamp uint64) (sum uint64) {
+	after := uint64(math.MaxUint64)
+	for _, period := range slices.Backward(r.LostPeriods) {
+		if after = min(after, period.After); after < timestamp {
+			sum += period.TokenShift
+		}
+	}
+	return sum
+}
+
+// DecodeToken inverts EncodeToken. If component is of a write that may be lost, it returns the lowest timestamp that covers
+// all that survives of a lost period, and whose token is above component.
+func (r *Restore) DecodeToken(component uint64) (timestamp uint64, isLost bool) {
+	if r.EncodeToken(component) == component {
+		return component, false
+	}
+	timestamp = math.MaxUint64
+	for _, period := range r.LostPeriods {
+		if shift := r.sumTokenShifts(period.After + 1); shift <= component && r.EncodeToken(component-shift) == component {
+			return component - shift, false
+		}
+		if r.EncodeToken(period.Until+1) > component {
+			timestamp = min(timestamp, period.Until+1)
+		}
+	}
+	return timestamp, true
+}

@@ -1,0 +1,80 @@
+package config
+
+import (
+	"cmp"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+// MaxRestoreCount is the limit on the restores of one region. Each takes a range of the disk incarnations.
+const MaxRestoreCount = 63
+
+// Restore records the last restore of a region. It fences the region's older disks: their nodes stop, and other nodes
+// ignore their messages.
+type Restore struct {
+	Count uint64 `json:"count"`
+	// Version is the Cluster.Version that recorded the restore, and the Region.Version from which the region continues.
+	Version uint64 `json:"version"`
+	// LostPeriods has an entry for this restore and the earlier ones. A read with a consistency token from one fails.
+	LostPeriods []LostPeriod `json:"lost_periods,omitempty"`
+	// AuthoritySHA256 is the hash of the certificate authority that nodes must use, once a restore has replaced it.
+	AuthoritySHA256 string `json:"authority_sha256,omitempty"`
+	// State is empty after a restore below version.V4, whose nodes reject the field. It is not part of the membership.
+	State RestoreState `json:"state,omitempty"`
+}
+
+// GetID distinguishes the restores of a region, even two from one configuration. It is 0 before the first.
+func (r *Restore) GetID() uint64 {
+	if len(r.LostPeriods) == 0 {
+		return r.Count
+	}
+	return r.Count + r.LostPeriods[len(r.LostPeriods)-1].Until
+}
+
+// RestoreState says whether a restored region accepts writes. For one restore, it only advances in restoreStates.
+type RestoreState string
+
+const (
+	// RestoreClosed means that the region accepts no write but a replay.
+	RestoreClosed RestoreState = "closed"
+	// RestoreOpen means that an operator has opened the region.
+	RestoreOpen RestoreState = "open"
+)
+
+var restoreStates = []RestoreState{"", RestoreClosed, RestoreOpen}
+
+// IsClosed reports whether region was restored, and has not been opened since.
+func (c *Cluster) IsClosed(region int) bool { return c.Regions[region].Restore.State == RestoreClosed }
+
+// NewOpenSuccessor is NewSuccessor with region, which must be closed, open.
+func (c *Cluster) NewOpenSuccessor(region int) *Cluster {
+	next := c.NewSuccessor()
+	next.Regions[region].Restore.State = RestoreOpen
+	return next
+}
+
+func (r *Region) mergeRestoreState(other *Region) {
+	if r.hasSameRestore(other) && slices.Index(restoreStates, other.Restore.State) > slices.Index(restoreStates, r.Restore.State) {
+		r.Restore.State = other.Restore.State
+	}
+}
+
+// MarkRestored modifies a result of NewSuccessor: it records a restore of region, and closes it. That is the only change
+// of a region's membership that its coordinator does not commit, and it supersedes whatever the fenced nodes commit.
+func (c *Cluster) MarkRestored(region int) {
+	restored := &c.Regions[region]
+	restored.Groups, restored.Version, restored.Restore.Version = c.GetGroups(region), c.Version, c.Version
+	restored.Restore.Count++
+	if c.GetClusterVersion() >= version.V4 {
+		restored.Restore.State = RestoreClosed
+	}
+}
+
+func compareRestores(a, b Restore) int {
+	return cmp.Or(cmp.Compare(a.Count, b.Count), cmp.Compare(a.Version, b.Version), cmp.Compare(a.AuthoritySHA256, b.AuthoritySHA256))
+}
+
+func (r *Region) hasSameRestore(other *Region) bool {
+	return compareRestores(r.Restore, other.Restore) == 0
+}

@@ -1,0 +1,166 @@
+// Package coordinator runs the Raft group that commits a region's cuts and its membership.
+package coordinator
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/raftgroup"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// idleCutInterval is the time between cuts while no posting waits for one.
+	idleCutInterval = time.Second
+	// cutResendInterval is how long the coordinator waits for a shard to report a cut before it sends it again.
+	cutResendInterval = 100 * time.Millisecond
+	// backlogPacingPeriod is how long after a change of leader the cuts are paced. In one cut, the remote postings that
+	// the change held up would stall every node of the region (journal/failover.md).
+	backlogPacingPeriod = 2 * time.Second
+)
+
+// Replica is a replica of the region's coordinator. Its whole state fits in a snapshot, so it has no files and no history.
+type Replica struct {
+	*cut.Log
+	turn   Environment
+	outbox *outbox.Outbox
+	group  *raftgroup.Group
+	leader *leaderState
+}
+
+// leaderGroup is what the leader uses of its raftgroup.Group, so that a test can step it without Raft.
+type leaderGroup interface {
+	Propose(entry []byte) bool
+	GetTerm() uint64
+}
+
+// leaderState is the volatile state of the coordinator's leader.
+type leaderState struct {
+	group   leaderGroup
+	planner *cut.Planner
+	// reported means that a report has arrived since the last attempt to plan a cut.
+	reported    bool
+	proposing   bool
+	proposeTime time.Duration
+	noticeTime  time.Duration
+	pacingEnd   time.Duration
+	// sendTimes is, by shard, when cuts were last sent to it.
+	sendTimes []time.Duration
+}
+
+// NewReplica returns a replica in the initial state that has not started.
+func NewReplica(environment Environment, messages *outbox.Outbox) *Replica {
+	return &Replica{Log: new(cut.Log), turn: environment, outbox: messages}
+}
+
+// IsLeader reports whether this replica leads.
+func (c *Replica) IsLeader() bool { return c.leader != nil }
+
+// GetGroup returns nil before Start.
+func (c *Replica) GetGroup() *raftgroup.Group { return c.group }
+
+// Start joins the Raft group.
+func (c *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
+	c.group, err = startGroup(c, func(leading bool) {
+		if c.leader = nil; leading {
+			c.startTerm(c.group)
+		}
+	})
+	return err
+}
+
+func (c *Replica) startTerm(group leaderGroup) {
+	c.leader = &leaderState{
+		group: group, planner: cut.NewPlanner(c.turn.Region, c.turn.RegionCount, c.turn.ShardCount, c.turn.Tuning.CutInterval),
+		sendTimes: make([]time.Duration, c.turn.ShardCount),
+	}
+}
+
+// ReceiveReport takes the report of a shard, which must be in range.
+func (c *Replica) ReceiveReport(report *wire.ShardReport) {
+	if c.leader == nil {
+		return
+	}
+	c.leader.planner.Observe(report)
+	c.leader.reported = true
+	if c.turn.Now-c.leader.sendTimes[report.Shard] >= cutResendInterval+c.turn.Tuning.CutInterval {
+		c.sendCuts(int(report.Shard))
+	}
+}
+
+func (c *Replica) sendCuts(shard int) {
+	applied, reported := c.leader.planner.GetAppliedCut(shard)
+	if cuts := c.GetCutsAfter(applied); reported && len(cuts) > 0 {
+		if envelope := c.outbox.GetLeaderEnvelope(shard); envelope != nil {
+			envelope.CutBatches = append(envelope.CutBatches, &wire.CutBatch{Shard: uint32(shard), Cuts: cuts})
+			c.leader.sendTimes[shard] = c.turn.Now
+		}
+	}
+}
+
+// ObserveNewLeader is called when any group of the region has a new leader.
+func (c *Replica) ObserveNewLeader(group int) {
+	if c.leader == nil {
+		return
+	}
+	if c.GetLatest().Number > 0 { // The first leaders of a region find no backlog.
+		c.leader.pacingEnd = c.turn.Now + backlogPacingPeriod
+	}
+	if group < c.turn.ShardCount {
+		c.sendCuts(group)
+	}
+}
+
+// Flush proposes the next cut if one is due.
+func (c *Replica) Flush() {
+	leader := c.leader
+	if leader == nil {
+		return
+	}
+	c.outbox.AnnounceLeadership(c.turn.GetCoordinatorGroup(), leader.group.GetTerm(), &leader.noticeTime)
+	elapsed := c.turn.Now - leader.proposeTime
+	if !leader.reported || leader.proposing || elapsed < c.turn.Tuning.CutInterval {
+		return
+	}
+	leader.reported, leader.planner.PacesBacklog = false, c.turn.Now < leader.pacingEnd
+	if next, due := leader.planner.PlanCut(c.GetLatest(), elapsed >= idleCutInterval); due {
+		isProposed, err := c.ProposeEntry(next.Encode(c.turn.RegionCount))
+		c.turn.RecordFailure(err)
+		leader.proposing, leader.proposeTime = isProposed, c.turn.Now
+	}
+}
+
+// Apply implements raftgroup.StateMachine.
+func (c *Replica) Apply(entry []byte) error {
+	if err := c.Log.Apply(entry); err != nil || c.leader == nil || cut.IsMembershipEntry(entry) {
+		return err
+	}
+	c.leader.proposing = false
+	c.turn.Counters["cuts"]++
+	for shard := range c.turn.ShardCount {
+		c.sendCuts(shard)
+	}
+	return nil
+}
+
+// CanApply implements raftgroup.StateMachine.
+func (c *Replica) CanApply() bool { return true }
+
+// IsReadyToLead implements raftgroup.StateMachine.
+func (c *Replica) IsReadyToLead() bool { return true }
+
+// IsBacklogged implements raftgroup.StateMachine.
+func (c *Replica) IsBacklogged() bool { return false }
+
+// SyncFiles implements raftgroup.StateMachine.
+func (c *Replica) SyncFiles(done func([]byte, func())) { done(nil, func() {}) }
+
+// FindMissingHistory implements raftgroup.StateMachine.
+func (c *Replica) FindMissingHistory([]byte) (*wire.LogChunk, error) { return nil, nil }
+
+// ReadHistory implements raftgroup.StateMachine.
+func (c *Replica) ReadHistory(*wire.LogChunk, int) ([]byte, error) { return nil, nil }
+
+// ExtendHistory implements raftgroup.StateMachine.
+func (c *Replica) ExtendHistory(*wire.LogChunk) bool { return false }

@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// getEntryVersion returns the cluster version from which entry may be proposed. A replica of an earlier release would
+// ignore a field that it lacks, and so differ from the others.
+func getEntryVersion(entry *wire.Cut) version.Number {
+	negotiated := &wire.Cut{Number: entry.Number, Components: entry.Components, Clock: entry.Clock, NetChangeEpoch: entry.NetChangeEpoch}
+	required := version.Negotiated
+	if membership := entry.Membership; membership != nil {
+		negotiated.Membership = &wire.Membership{
+			Version: membership.Version, ConfigurationVersion: membership.ConfigurationVersion, Region: membership.Region,
+		}
+		required = config.GetRegionVersion(membership.Region)
+	}
+	if !proto.Equal(entry, negotiated) {
+		return version.Latest
+	}
+	return required
+}
+
+// ProposeEntry reports whether Raft has taken entry. It returns an error if the cluster version does not allow entry.
+// The replica must lead.
+func (c *Replica) ProposeEntry(entry *wire.Cut) (bool, error) {
+	if current := c.turn.ClusterVersion; current < version.Latest {
+		if required := getEntryVersion(entry); required > current {
+			return false, fmt.Errorf("the cluster version is %d, but a coordinator entry needs %d; run escrowdb cluster upgrade", current, required)
+		}
+	}
+	return c.leader.group.Propose(wire.Marshal(entry)), nil
+}

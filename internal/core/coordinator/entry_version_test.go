@@ -1,0 +1,36 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func TestClusterVersionGatesNewEntries(t *testing.T) {
+	region := configtest.NewCluster(1, 3, 3, "us").NewRegionSuccessor(0).Regions[0]
+	region.Restore = config.Restore{Count: 1, Version: 1, AuthoritySHA256: "hash", LostPeriods: []config.LostPeriod{{After: 1, Until: 2}}}
+	region.Groups[0].Departing = region.Groups[0].Replicas
+	node := &region.Nodes[0]
+	node.Witness, node.State, node.APITLS, node.PeerAddressFrom = true, config.NodeDraining, true, map[string]string{"us": "127.0.0.1:1"}
+	cutEntry := &wire.Cut{Number: 1, Components: []uint64{2}, Clock: 3, NetChangeEpoch: 4}
+	membershipEntry := &wire.Cut{Membership: &wire.Membership{Version: 1, ConfigurationVersion: 2, Region: region.Encode()}}
+	require.Equal(t, version.Negotiated, getEntryVersion(cutEntry))
+	require.Equal(t, version.Negotiated, getEntryVersion(membershipEntry))
+
+	newField := protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
+	cutEntry.ProtoReflect().SetUnknown(newField)
+	membershipEntry.Membership.ProtoReflect().SetUnknown(newField)
+	regionEntry := &wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}
+	replica := NewReplica(Environment{Topology: &turn.Topology{ClusterVersion: version.Negotiated}}, nil)
+	for _, entry := range []*wire.Cut{cutEntry, membershipEntry, regionEntry} {
+		_, err := replica.ProposeEntry(entry)
+		require.ErrorContains(t, err, "escrowdb cluster upgrade", "entry %v", entry)
+	}
+}

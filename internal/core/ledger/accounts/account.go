@@ -1,0 +1,134 @@
+package accounts
+
+import (
+	"fmt"
+	"math"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// Account is a copy of an account's state.
+type Account struct {
+	Currency money.Currency
+	// Shares is indexed by region.
+	Shares [config.MaxRegions]money.Sum
+	// Held is the sum of all regions' held amounts.
+	Held money.Sum
+	// Frozen is the live value, also in a snapshot.
+	Frozen bool
+	// IsAnnotated means that the account's opening has an annotation.
+	IsAnnotated bool
+	// HasPlacement is false if GetPlacement would return the zero value.
+	HasPlacement bool
+}
+
+// GetAvailable returns the sum of the shares.
+func (a *Account) GetAvailable() money.Sum {
+	var available money.Sum
+	for _, share := range &a.Shares {
+		available = available.Add(share)
+	}
+	return available
+}
+
+// GetBalance returns the sum of the shares and the held amounts.
+func (a *Account) GetBalance() money.Sum { return a.GetAvailable().Add(a.Held) }
+
+// GetAccount returns the live state of an account.
+func (t *Table) GetAccount(key postings.AccountKey) Account {
+	t.foldAccount(key)
+	stored := t.GetRow(key)
+	account := Account{Currency: stored.GetCurrency(), Frozen: stored.IsFrozen(), IsAnnotated: stored[2]&rowAnnotated != 0}
+	account.HasPlacement = stored.HasPlacement()
+	for region := range t.regionCount {
+		account.Shares[region] = t.GetStoredShare(key, stored, region)
+		account.Held = account.Held.Add(t.getHeld(key, stored, region))
+	}
+	return account
+}
+
+// GetCurrency returns the currency of an account.
+func (t *Table) GetCurrency(key postings.AccountKey) money.Currency {
+	return t.GetRow(key).GetCurrency()
+}
+
+// GetAccountID returns the ID of an account, which the caller must not modify.
+func (t *Table) GetAccountID(key postings.AccountKey) []byte {
+	return t.getID(t.GetRow(key))
+}
+
+// GetPostingCount returns the number of postings that the shard has applied to an account.
+func (t *Table) GetPostingCount(key postings.AccountKey) uint64 {
+	return t.GetRow(key).GetPostingCount()
+}
+
+// GetShare returns one region's live share of an account, capped at the largest amount.
+func (t *Table) GetShare(key postings.AccountKey, region int) int64 {
+	t.foldAccount(key)
+	return t.GetStoredShare(key, t.GetRow(key), region).Clamp()
+}
+
+// GetLocalShare returns this region's share of an account.
+func (t *Table) GetLocalShare(key postings.AccountKey, account Row) money.Sum {
+	t.foldAccount(key)
+	return t.GetStoredShare(key, account, t.region)
+}
+
+// GetBalance is GetAccount(key).GetBalance() without the copy.
+func (t *Table) GetBalance(key postings.AccountKey, account Row) (balance money.Sum) {
+	t.foldAccount(key)
+	if sum, union := account.sumShares(); union <= math.MaxInt64/config.MaxRegions && account.getHeldMask() == 0 {
+		return money.Sum{Low: sum}
+	}
+	for region := range t.regionCount {
+		balance = balance.Add(t.GetStoredShare(key, account, region)).Add(t.getHeld(key, account, region))
+	}
+	return balance
+}
+
+// CountAccountsFrom returns the number of accounts that have the owner of start, and a key of at least start.
+func (t *Table) CountAccountsFrom(start postings.AccountKey) int {
+	return max(0, t.counts[start.GetOwner()]-start.GetCounter())
+}
+
+// AccountMemorySize is the approximate number of bytes of memory that a replica needs for each account.
+const AccountMemorySize = 100
+
+// EstimateMemorySize returns the number of bytes of memory that another replica of the shard would need.
+func (t *Table) EstimateMemorySize() uint64 {
+	return uint64(t.CountAccounts()) * AccountMemorySize
+}
+
+// ResolveAccount returns the row that record changes, creating it for an opening, or nil for a refusal.
+func (t *Table) ResolveAccount(record *postings.Record) (Row, error) {
+	if record.IsRefused() {
+		return nil, nil
+	}
+	if record.Kind == postings.KindOpening && record.Account == t.GetNextKey(record.Origin) {
+		t.Add(record.Origin, record.AccountID, record.GetCurrency())
+		t.setOpeningRegions(t.GetRow(record.Account), t.newValidRegionList(record.GetRightsRegions()))
+		if len(record.Annotation) > 0 || record.IsPartial() {
+			t.GetRow(record.Account)[2] |= rowAnnotated
+		}
+	}
+	if !t.HasAccount(record.Account) {
+		return nil, fmt.Errorf("%w: posting at offset %d of origin %d is for unknown account %d",
+			postings.ErrInvariant, record.Offset, record.Origin, record.Account)
+	}
+	return t.GetRow(record.Account), nil
+}
+
+// ApplyChanges adds record to the shares and held amounts of account.
+func (t *Table) ApplyChanges(record *postings.Record, account Row) error {
+	valid := true
+	record.VisitChanges(record.Origin, func(region int, share, held int64) {
+		valid = valid && region < t.regionCount && (t.addChange(record.Account, account, region, share, held) || len(t.folds) > 0)
+	})
+	if !valid {
+		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share or held amount of account %q negative",
+			postings.ErrInvariant, record.Offset, record.Origin, t.getID(account))
+	}
+	return nil
+}

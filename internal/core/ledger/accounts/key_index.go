@@ -1,0 +1,108 @@
+package accounts
+
+import (
+	"math/rand/v2"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+const (
+	keyPartitionBits = 8
+	keyPositionBits  = 32 - keyPartitionBits
+	minKeySlotCount  = 8
+)
+
+// keyHashMultiplier keeps a client from choosing IDs that form one long probe sequence. It changes only the layout of
+// a keyIndex, which no result depends on.
+var keyHashMultiplier = rand.Uint32() | 1
+
+// keyIndex maps the hashes of account IDs to keys. It is a linear-probing table whose slots hold a tag, which is
+// derived from the hash and never 0, above a key. A lookup reads one cache line at an address that can be prefetched,
+// where a Go map reads three. The partitions grow separately, so no insert moves more than a 256th of the slots.
+type keyIndex struct {
+	partitions [1 << keyPartitionBits]keyPartition
+	count      int
+}
+
+// keyPartition is 53% to 80% full once it has grown.
+type keyPartition struct {
+	slots []uint64
+	count int
+}
+
+func getKeyTag(hash uint32) uint32 { return hash*keyHashMultiplier | 1 }
+
+func (x *keyIndex) getPartition(tag uint32) *keyPartition { return &x.partitions[tag>>keyPositionBits] }
+
+func (p *keyPartition) getHomeIndex(tag uint32) int {
+	return int(uint64(tag%(1<<keyPositionBits)) * uint64(len(p.slots)) >> keyPositionBits)
+}
+
+func (p *keyPartition) getNextIndex(index int) int {
+	if index++; index == len(p.slots) {
+		return 0
+	}
+	return index
+}
+
+// find returns the first key that was inserted under hash and satisfies matches, which may also see other keys.
+func (x *keyIndex) find(hash uint32, matches func(key postings.AccountKey) bool) (postings.AccountKey, bool) {
+	tag := getKeyTag(hash)
+	partition := x.getPartition(tag)
+	if partition.count == 0 {
+		return 0, false
+	}
+	for index := partition.getHomeIndex(tag); partition.slots[index] != 0; index = partition.getNextIndex(index) {
+		if slot := partition.slots[index]; uint32(slot>>32) == tag && matches(postings.AccountKey(slot)) {
+			return postings.AccountKey(slot), true
+		}
+	}
+	return 0, false
+}
+
+// loadHomeSlot returns the slot at which find starts.
+func (x *keyIndex) loadHomeSlot(hash uint32) uint64 {
+	tag := getKeyTag(hash)
+	if partition := x.getPartition(tag); partition.count > 0 {
+		return partition.slots[partition.getHomeIndex(tag)]
+	}
+	return 0
+}
+
+// resetSlots empties x, and sizes it to be two thirds full with keyCount keys.
+func (x *keyIndex) resetSlots(keyCount int) {
+	*x = keyIndex{}
+	for index := range x.partitions {
+		x.partitions[index].slots = makeKeySlots(keyCount / len(x.partitions) * 3 / 2)
+	}
+}
+
+func makeKeySlots(count int) []uint64 {
+	slots := make([]uint64, max(minKeySlotCount, count))
+	clear(slots) // A new page that is read before it is written faults twice.
+	return slots
+}
+
+func (x *keyIndex) insert(hash uint32, key postings.AccountKey) {
+	tag := getKeyTag(hash)
+	partition := x.getPartition(tag)
+	if previous := partition.slots; 5*(partition.count+1) > 4*len(previous) {
+		partition.slots = makeKeySlots(len(previous) * 3 / 2)
+		for _, slot := range previous {
+			if slot != 0 {
+				partition.storeSlot(slot)
+			}
+		}
+	}
+	partition.storeSlot(uint64(tag)<<32 | uint64(key))
+	partition.count++
+	x.count++
+}
+
+func (p *keyPartition) storeSlot(slot uint64) {
+	index := p.getHomeIndex(uint32(slot >> 32))
+	for p.slots[index] != 0 {
+		index = p.getNextIndex(index)
+	}
+	p.slots[index] = slot
+}

@@ -1,0 +1,92 @@
+package accounts
+
+import (
+	"runtime"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// A cache miss costs more than the rest of a posting. The functions here load what the next few commands will need in
+// loops of independent reads, whose misses overlap. They change no state (journal/single-machine-performance.md).
+
+// PrefetchBatchSize is the number of accounts that are fetched from memory together.
+const PrefetchBatchSize = 32
+
+// PrefetchAccounts loads the rows of records.
+func (t *Table) PrefetchAccounts(records []postings.Record) {
+	var touched uint64
+	for index := range records {
+		if key := records[index].Account; t.HasAccount(key) {
+			touched |= t.GetRow(key)[0]
+		}
+	}
+	runtime.KeepAlive(touched)
+}
+
+// VisitPrefetched loads the accounts of records, and then calls visit with each until one fails.
+func (t *Table) VisitPrefetched(records []postings.Record, visit func(record *postings.Record) error) error {
+	t.PrefetchAccounts(records)
+	for index := range records {
+		if err := visit(&records[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Prefetcher gathers accounts, of any ledgers, that are about to be found by ID. Its zero value is empty.
+type Prefetcher struct {
+	lookups [PrefetchBatchSize]prefetchedLookup
+	count   int
+}
+
+type prefetchedLookup struct {
+	table *Table
+	hash  uint32
+	key   postings.AccountKey
+	found bool
+}
+
+// Add gathers an account of table, unless PrefetchBatchSize are gathered already.
+func (p *Prefetcher) Add(table *Table, accountID []byte) {
+	if p.count < len(p.lookups) {
+		p.lookups[p.count] = prefetchedLookup{table: table, hash: hashAccountID(accountID)}
+		p.count++
+	}
+}
+
+// GetIDHash returns the HashID of the account that was gathered at index.
+func (p *Prefetcher) GetIDHash(index int) uint32 { return shortenIDHash(p.lookups[index].hash) }
+
+// Load loads the slots, then the rows, then the IDs of the gathered accounts, and empties p.
+func (p *Prefetcher) Load() {
+	lookups, touched := p.lookups[:p.count], uint64(0)
+	for _, lookup := range lookups {
+		touched |= lookup.table.keys.loadHomeSlot(lookup.hash)
+	}
+	for index := range lookups {
+		lookup := &lookups[index]
+		lookup.key, lookup.found = lookup.table.keys.find(lookup.hash, func(postings.AccountKey) bool { return true })
+	}
+	for _, lookup := range lookups {
+		if lookup.found {
+			touched |= lookup.table.GetRow(lookup.key)[0]
+		}
+	}
+	for _, lookup := range lookups {
+		if lookup.found {
+			touched |= uint64(len(lookup.table.getID(lookup.table.GetRow(lookup.key))))
+		}
+	}
+	runtime.KeepAlive(touched)
+	p.count = 0
+}
+
+// PrefetchRows loads the rows of existing accounts.
+func (t *Table) PrefetchRows(keys []postings.AccountKey) {
+	var touched uint64
+	for _, key := range keys {
+		touched |= t.GetRow(key)[0]
+	}
+	runtime.KeepAlive(touched)
+}

@@ -1,0 +1,318 @@
+// Package accounts holds a shard's accounts in memory: their shares, held amounts, freezes and placements. All of it is a function of
+// the history.
+package accounts
+
+import (
+	"bytes"
+	"math"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/google/btree"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// Row is an account's fixed-size state. With five regions it is one cache line.
+//
+//	word 0: currency (16 bits) | link to the newest arrival (48 bits)
+//	word 1: hash of the ID (24 bits) | number of postings (40 bits)
+//	word 2: mask of the regions with a held amount (16 bits) | flags (8 bits) | position of the ID in idChunks (40 bits)
+//	word 3+r: share of region r, or wideShare
+type Row []uint64
+
+const (
+	rowHeaderWords = 3
+	// wideShare marks a share that exceeds int64 and is stored in Table.wideShares.
+	wideShare = 1 << 63
+
+	idPositionMask = 1<<40 - 1
+	// rowAnnotated means that the opening has an annotation.
+	rowAnnotated = 1 << 40
+	// rowHasFreezeRegister and rowHasFreezeList mean that the map of that name in Table has the account.
+	rowHasFreezeRegister = 1 << 41
+	rowFrozen            = 1 << 42
+	rowHasFreezeList     = 1 << 43
+	// rowOpenedWithRegions means that a list of rights regions follows the ID in idChunks.
+	rowOpenedWithRegions = 1 << 44
+	// rowHasRightsRegister and rowHasHints mean that the map of that name in Table has the account.
+	rowHasRightsRegister = 1 << 45
+	rowHasHints          = 1 << 46
+	rowPlacementFlags    = rowOpenedWithRegions | rowHasRightsRegister | rowHasHints
+	heldMaskShift        = 48
+)
+
+// GetNewest returns the link of the account's newest posting.
+func (r Row) GetNewest() postings.Link { return postings.Link(r[0] & (1<<48 - 1)) }
+
+// GetCurrency returns the account's currency.
+func (r Row) GetCurrency() money.Currency { return money.Currency(r[0] >> 48) }
+
+// GetPostingCount returns the length of the account's chain.
+func (r Row) GetPostingCount() uint64 { return r[1] & (1<<40 - 1) }
+
+// GetIDHash returns the HashID of the account's ID.
+func (r Row) GetIDHash() uint32 { return uint32(r[1] >> 40) }
+
+// SetNewest sets the newest posting and the length of the account's chain.
+func (r Row) SetNewest(newest postings.Link, postingCount uint64) {
+	r[0] = r[0]>>48<<48 | uint64(newest)
+	r[1] = r[1]>>40<<40 | postingCount
+}
+
+func hashAccountID(accountID []byte) uint32 { return uint32(xxhash.Sum64(accountID)) }
+
+// shortenIDHash returns the part of an ID's hash that a row stores.
+func shortenIDHash(hash uint32) uint32 { return hash >> 8 }
+
+// HashID returns the row.GetIDHash of an account, which need not exist.
+func HashID(accountID []byte) uint32 { return shortenIDHash(hashAccountID(accountID)) }
+
+type shareKey struct {
+	account postings.AccountKey
+	region  int32
+}
+
+// Rows and IDs are stored in chunks, so that growth never copies much.
+const (
+	RowsPerChunk = 1 << 12
+	idChunkSize  = 1 << 16
+)
+
+// Table holds a shard's accounts in memory that has no pointer per account, so that the garbage collector's
+// work does not depend on their number.
+type Table struct {
+	region, regionCount, rowWords int
+	// rowChunks and counts are indexed by owner.
+	rowChunks [config.MaxRegions][][]uint64
+	counts    [config.MaxRegions]int
+	// idChunks holds each ID after its length.
+	idChunks   [][]byte
+	keys       keyIndex
+	wideShares map[shareKey]money.Sum
+	// heldAmounts has no zero values.
+	heldAmounts     map[shareKey]money.Sum
+	freezeRegisters map[postings.AccountKey]FreezeRegister
+	freezeLists     map[postings.AccountKey][]byte
+	rightsRegisters map[postings.AccountKey]rightsRegister
+	hints           map[postings.AccountKey][]Hint
+	hintExpiries    *btree.BTreeG[hintExpiry]
+	// hasPlacements means that an account has had one of rowPlacementFlags.
+	hasPlacements bool
+	// TimeOrderedFreezes is the cache of listTimeOrderedFreezes.
+	TimeOrderedFreezes map[postings.AccountKey][]postings.Freeze
+	// digestCaches is indexed like rowChunks. Only audits use it.
+	digestCaches [config.MaxRegions][]digestCache
+	folds        []fold
+	// foldErr is the error of a fold, which ContinueFold returns.
+	foldErr error
+}
+
+// NewTable returns the empty table of a replica in region.
+func NewTable(region, regionCount int) Table {
+	return Table{
+		region:             region,
+		regionCount:        regionCount,
+		rowWords:           rowHeaderWords + regionCount,
+		wideShares:         map[shareKey]money.Sum{},
+		heldAmounts:        map[shareKey]money.Sum{},
+		freezeRegisters:    map[postings.AccountKey]FreezeRegister{},
+		freezeLists:        map[postings.AccountKey][]byte{},
+		rightsRegisters:    map[postings.AccountKey]rightsRegister{},
+		hints:              map[postings.AccountKey][]Hint{},
+		hintExpiries:       newHintExpiries(),
+		TimeOrderedFreezes: map[postings.AccountKey][]postings.Freeze{},
+	}
+}
+
+// HasAccount reports whether key is the key of an account.
+func (t *Table) HasAccount(key postings.AccountKey) bool {
+	return key.GetCounter() < t.counts[key.GetOwner()]
+}
+
+// GetRow returns the row of an existing account. It may lack a net change that is not folded yet.
+func (t *Table) GetRow(key postings.AccountKey) Row {
+	start := key.GetCounter() % RowsPerChunk * t.rowWords
+	return t.rowChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk][start : start+t.rowWords]
+}
+
+func (t *Table) getID(account Row) []byte {
+	position := account[2] & idPositionMask
+	stored := t.idChunks[position/idChunkSize][position%idChunkSize:]
+	return stored[1 : 1+int(stored[0])]
+}
+
+// FindAccount returns the key of the account with the given ID.
+func (t *Table) FindAccount(accountID []byte) (postings.AccountKey, bool) {
+	return t.keys.find(hashAccountID(accountID), func(key postings.AccountKey) bool { return bytes.Equal(t.getID(t.GetRow(key)), accountID) })
+}
+
+// GetNextKey returns the key that add will assign next.
+func (t *Table) GetNextKey(owner int) postings.AccountKey {
+	return postings.NewAccountKey(owner, t.counts[owner])
+}
+
+// Add creates an account with no postings.
+func (t *Table) Add(owner int, accountID []byte, currency money.Currency) {
+	t.keys.insert(t.addRow(owner, accountID, currency))
+}
+
+// addRow is add without making the account findable by ID.
+func (t *Table) addRow(owner int, accountID []byte, currency money.Currency) (hash uint32, key postings.AccountKey) {
+	key = t.GetNextKey(owner)
+	if key.GetCounter()%RowsPerChunk == 0 {
+		t.rowChunks[owner] = append(t.rowChunks[owner], makeChunk[uint64](len(t.rowChunks[owner]), RowsPerChunk*t.rowWords))
+	}
+	rows := &t.rowChunks[owner][key.GetCounter()/RowsPerChunk]
+	*rows = append(*rows, make([]uint64, t.rowWords)...)
+	t.counts[owner]++
+
+	// The chunk must also have room for setOpeningRegions.
+	if len(t.idChunks) == 0 || len(t.idChunks[len(t.idChunks)-1])+1+len(accountID)+1+config.MaxRegions > idChunkSize {
+		t.idChunks = append(t.idChunks, makeChunk[byte](len(t.idChunks), idChunkSize))
+	}
+	idChunk := &t.idChunks[len(t.idChunks)-1]
+	hash = hashAccountID(accountID)
+	account := t.GetRow(key)
+	account[0] = uint64(currency) << 48
+	account[1] = uint64(shortenIDHash(hash)) << 40
+	account[2] = uint64((len(t.idChunks)-1)*idChunkSize + len(*idChunk))
+	*idChunk = append(append(*idChunk, byte(len(accountID))), accountID...)
+	return hash, key
+}
+
+// RebuildKeys makes all accounts findable by ID. It sizes the index once, and overlaps the cache misses of the inserts.
+func (t *Table) RebuildKeys() {
+	t.keys.resetSlots(t.CountAccounts())
+	var buffer [PrefetchBatchSize]uint32
+	for owner, count := range t.counts {
+		for first := 0; first < count; first += len(buffer) {
+			hashes, touched := buffer[:min(len(buffer), count-first)], uint64(0)
+			for index := range hashes {
+				hashes[index] = hashAccountID(t.getID(t.GetRow(postings.NewAccountKey(owner, first+index))))
+			}
+			for _, hash := range hashes {
+				touched |= t.keys.loadHomeSlot(hash)
+			}
+			runtime.KeepAlive(touched)
+			for index, hash := range hashes {
+				t.keys.insert(hash, postings.NewAccountKey(owner, first+index))
+			}
+		}
+	}
+}
+
+// makeChunk preallocates every chunk but the first, so that a small shard stays small.
+func makeChunk[T any](index, capacity int) []T {
+	if index == 0 {
+		return nil
+	}
+	return make([]T, 0, capacity)
+}
+
+// GetStoredShare returns the share of region without folding, so it may be negative.
+func (t *Table) GetStoredShare(key postings.AccountKey, account Row, region int) money.Sum {
+	if word := account[rowHeaderWords+region]; word != wideShare {
+		return money.NewSum(int64(word))
+	}
+	return t.wideShares[shareKey{key, int32(region)}]
+}
+
+// SetStoredShare replaces the share of region.
+func (t *Table) SetStoredShare(key postings.AccountKey, account Row, region int, share money.Sum) {
+	word := &account[rowHeaderWords+region]
+	if !share.FitsInt64() || share.Clamp() == math.MinInt64 {
+		*word = wideShare
+		t.wideShares[shareKey{key, int32(region)}] = share
+		return
+	}
+	if *word == wideShare {
+		delete(t.wideShares, shareKey{key, int32(region)})
+	}
+	*word = share.Low
+}
+
+func (r Row) getHeldMask() uint64 { return r[2] >> heldMaskShift }
+
+func (t *Table) getHeld(key postings.AccountKey, account Row, region int) money.Sum {
+	if account.getHeldMask()&(1<<region) == 0 {
+		return money.Sum{}
+	}
+	return t.heldAmounts[shareKey{key, int32(region)}]
+}
+
+// SetHeld replaces the held amount of region.
+func (t *Table) SetHeld(key postings.AccountKey, account Row, region int, held money.Sum) {
+	if held == (money.Sum{}) {
+		account[2] &^= 1 << (heldMaskShift + region)
+		delete(t.heldAmounts, shareKey{key, int32(region)})
+		return
+	}
+	account[2] |= 1 << (heldMaskShift + region)
+	t.heldAmounts[shareKey{key, int32(region)}] = held
+}
+
+// addChange adds to a region's share and held amount, and reports whether both are still non-negative.
+func (t *Table) addChange(key postings.AccountKey, account Row, region int, shareChange, heldChange int64) bool {
+	// A wide share, a negative one and an overflow all have the sign bit set.
+	if word := &account[rowHeaderWords+region]; heldChange == 0 && int64(*word|(*word+uint64(shareChange))) >= 0 {
+		*word += uint64(shareChange)
+		return true
+	}
+	share := t.GetStoredShare(key, account, region).AddAmount(shareChange)
+	t.SetStoredShare(key, account, region, share)
+	if heldChange == 0 {
+		return share.High >= 0
+	}
+	held := t.getHeld(key, account, region).AddAmount(heldChange)
+	t.SetHeld(key, account, region, held)
+	return share.High >= 0 && held.High >= 0
+}
+
+// CountAccounts returns the number of accounts.
+func (t *Table) CountAccounts() int { return t.keys.count }
+
+// Iterator visits every account once, and tolerates accounts being added between calls.
+type Iterator struct{ Owner, Counter int }
+
+// TakeNextKey returns the next key of table, or false after the last.
+func (i *Iterator) TakeNextKey(table *Table) (postings.AccountKey, bool) {
+	for ; i.Owner < len(table.counts); i.Owner, i.Counter = i.Owner+1, 0 {
+		if i.Counter < table.counts[i.Owner] {
+			i.Counter++
+			return postings.NewAccountKey(i.Owner, i.Counter-1), true
+		}
+	}
+	return 0, false
+}
+
+// IsFrozen reports whether the account has a freeze that nothing has lifted.
+func (r Row) IsFrozen() bool { return r[2]&rowFrozen != 0 }
+
+// HasPlacement reports whether the account has rights regions or hints.
+func (r Row) HasPlacement() bool { return r[2]&rowPlacementFlags != 0 }
+
+// HasHints reports whether the account has a hint, which may have expired.
+func (r Row) HasHints() bool { return r[2]&rowHasHints != 0 }
+
+// GetCounts returns the number of accounts by owner.
+func (t *Table) GetCounts() [config.MaxRegions]int { return t.counts }
+
+// GetHeldAmounts returns the held amounts of region that are not 0.
+func (t *Table) GetHeldAmounts(region int) map[postings.AccountKey]money.Sum {
+	amounts := map[postings.AccountKey]money.Sum{}
+	for key, held := range t.heldAmounts {
+		if int(key.region) == region {
+			amounts[key.account] = held
+		}
+	}
+	return amounts
+}
+
+// IsFull reports whether this region has opened postings.MaxAccountsPerOwner accounts.
+func (t *Table) IsFull() bool { return t.counts[t.region] == postings.MaxAccountsPerOwner }
+
+// RemoveAll empties the table.
+func (t *Table) RemoveAll() { *t = NewTable(t.region, t.regionCount) }

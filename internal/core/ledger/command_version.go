@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// commandLimits holds the highest value of each enumeration that a command can contain.
+type commandLimits struct {
+	command      uint8
+	kind         postings.Kind
+	nameEncoding postings.NameEncoding
+	flags        uint8
+	role         postings.RepairRole
+	reason       postings.StoredReason
+}
+
+// earlierVersions lists the limits of each version from version.Oldest to before version.Latest, oldest first. What a
+// released command does never changes, since replicas of different releases apply it: a change needs a value above these.
+var earlierVersions = [...]struct {
+	number version.Number
+	limits commandLimits
+}{
+	{version.Negotiated, commandLimits{commandElapsedTime, postings.KindSummaryDebit, postings.NameRecent, postings.FlagRole<<1 - 1, postings.RoleAdvance, postings.ReasonAmountExceedsPayment}},
+}
+
+func (used commandLimits) getVersion() version.Number {
+	for _, earlier := range earlierVersions {
+		if limits := earlier.limits; used.command <= limits.command && used.kind <= limits.kind && used.flags <= limits.flags &&
+			used.nameEncoding <= limits.nameEncoding && used.role <= limits.role && used.reason <= limits.reason {
+			return earlier.number
+		}
+	}
+	return version.Latest
+}
+
+// GetCommandVersion returns the cluster version from which the encoded command may be proposed.
+func GetCommandVersion(command []byte) version.Number {
+	reader := codec.NewReader(command)
+	used := commandLimits{command: reader.ReadUint8()}
+	if used.command == commandWrite {
+		var posting postings.Posting
+		if used.flags = posting.ReadFields(&reader, false); reader.Err() != nil {
+			return version.Latest
+		}
+		if len(posting.GetRightsRegions()) > 0 {
+			return version.V4
+		}
+		if posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {
+			return version.V4
+		}
+		used.kind, used.nameEncoding = posting.Kind, postings.NameEncoding(command[1]>>postings.NameEncodingShift)
+		used.role, used.reason = posting.Role, postings.ToStoredReason(posting.Refusal)
+	}
+	return used.getVersion()
+}
+
+// GetKindVersion returns the cluster version from which a posting of kind k may be made.
+func GetKindVersion(k postings.Kind) version.Number { return commandLimits{kind: k}.getVersion() }
+
+// AppendVersion appends the command from which the shard applies the rules of number, which is at least version.V4.
+func AppendVersion(entry []byte, number version.Number) []byte {
+	return binary.AppendUvarint(append(entry, commandVersion), uint64(number))
+}
+
+// GetVersion returns the highest number that AppendVersion has committed, or 0. Unlike a node's cluster version, it is the
+// same on all replicas at one entry.
+func (l *Ledger) GetVersion() version.Number { return l.version }

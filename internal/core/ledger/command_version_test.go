@@ -1,0 +1,69 @@
+package ledger_test
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// The numbers are those of the release 72d9fb2.
+func TestCommandVersionCoversEveryEnumeration(t *testing.T) {
+	requireVersion := func(isReleased bool, command []byte) {
+		t.Helper()
+		require.Equal(t, isReleased, ledger.GetCommandVersion(command) == version.Negotiated, "command %x", command)
+	}
+	encodeWrite := func(posting postings.Posting) []byte { return ledger.AppendWrite(nil, &ledger.Write{Posting: posting}) }
+	for value := uint8(3); value < 64; value++ {
+		requireVersion(value <= 13, []byte{value})
+		requireVersion(value <= 3, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Role: postings.RepairRole(value)}))
+		if postings.Kind(value) != postings.KindEscape {
+			requireVersion(value <= 19, encodeWrite(postings.Posting{Kind: postings.Kind(value)}))
+		}
+	}
+	for reason := range pb.Reason_name {
+		requireVersion(reason <= 11, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Refusal: pb.Reason(reason)}))
+	}
+	flagged := encodeWrite(postings.Posting{Kind: postings.KindDeposit, LocalOnly: true, OpensFrozen: true})
+	requireVersion(true, flagged)
+	flagged[len(flagged)-3] |= 0x80 // The reserve and the payee count follow the flags.
+	requireVersion(false, flagged)
+}
+
+// applyLocalOnlyCommands applies local_only withdrawals of 61, 101 and 60, as 72d9fb2 encodes them, to an account with a local
+// share of 60 and a balance of 100.
+func applyLocalOnlyCommands(t *testing.T, number version.Number) (results []ledger.Result, streamEnd stream.Cursor) {
+	c := NewClusterAtVersion(t, number)
+	c.RequireConfirmed(US, NewOpening("us.alice", 60, 40))
+	target := c.GetReplica(US, "us.alice")
+	for _, encoded := range []string{
+		"0214016100003d07030875732e616c6963650000", "0214016200006507030875732e616c6963650000", "0214016300003c07030875732e616c6963650000",
+	} {
+		entry, err := hex.DecodeString(encoded)
+		require.NoError(t, err)
+		c.ApplyEntry(target, entry)
+		entryResults, _ := target.GetResults()
+		results = append(results, ledger.Result{Outcome: entryResults[0].Outcome, Refusal: entryResults[0].Refusal})
+	}
+	return results, target.History.GetStreamEnd(US)
+}
+
+// The expected values are those of 72d9fb2. A replica that decided otherwise would diverge during an upgrade.
+func TestReleasedLocalOnlyCommandsApplyAsBefore(t *testing.T) {
+	results, streamEnd := applyLocalOnlyCommands(t, 0)
+	refused := ledger.Result{Outcome: ledger.Decided, Refusal: pb.Reason_rights_unavailable}
+	require.Equal(t, []ledger.Result{refused, refused, {Outcome: ledger.Decided}}, results)
+	require.Equal(t, stream.Cursor{Offset: 114, Hash: 2598540174}, streamEnd)
+}
+
+func TestLeaderDecidesLocalOnlyRefusalsFromVersion4(t *testing.T) {
+	results, _ := applyLocalOnlyCommands(t, version.V4)
+	require.Equal(t, []ledger.Result{{Outcome: ledger.ShareTooSmall}, {Outcome: ledger.ShareTooSmall}, {Outcome: ledger.Decided}}, results)
+}

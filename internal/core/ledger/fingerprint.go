@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// fingerprintWindowSize is the number of each owner's accounts in one fingerprint.
+const fingerprintWindowSize = 512
+
+// ComputeFingerprint hashes the replicated state, which includes a running hash of all history, and one window of the
+// account table. Consecutive rounds take consecutive windows, so that all accounts are covered at a bounded cost per
+// call. Replicas that have applied the same entries return the same values.
+func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
+	counts := l.Accounts.GetCounts()
+	window = uint32(round % uint64(slices.Max(counts[:])/fingerprintWindowSize+1))
+	state := l.buildState()
+	state.TimeMarks = nil
+	for _, origin := range state.Origins {
+		origin.OffsetBounds = nil // They decide no outcome, and a checkpoint may lack them.
+	}
+	digest, buffer := xxhash.New(), wire.Marshal(state)
+	_, _ = digest.Write(buffer)
+	start := int(window) * fingerprintWindowSize
+	for owner, count := range counts {
+		for counter := start; counter < min(count, start+fingerprintWindowSize); counter++ {
+			key := postings.NewAccountKey(owner, counter)
+			account := l.Accounts.GetAccount(key)
+			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.Accounts.GetAccountID(key)...),
+				uint16(account.Currency))
+			for _, share := range account.Shares[:l.options.RegionCount] {
+				buffer = postings.AppendSum(buffer, share)
+			}
+			if buffer = postings.AppendSum(buffer, account.Held); account.Frozen {
+				buffer = append(buffer, 1)
+			}
+			_, _ = digest.Write(buffer)
+		}
+	}
+	return window, digest.Sum64()
+}

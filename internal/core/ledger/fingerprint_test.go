@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+func newFingerprintLedger(accountCount int) *Ledger {
+	const regionCount = 5
+	l := newLedger(Options{RegionCount: regionCount})
+	for index := range accountCount {
+		l.Accounts.Add(index%regionCount, fmt.Appendf(nil, "us.account-%d", index), 1)
+	}
+	return l
+}
+
+func TestFingerprintsCoverEveryAccount(t *testing.T) {
+	const windowCount = 3
+	l := newFingerprintLedger(5 * (windowCount*fingerprintWindowSize - 1))
+	var healthy [windowCount]uint64
+	for round := range healthy {
+		_, healthy[round] = l.ComputeFingerprint(uint64(round))
+	}
+	for _, counter := range []int{0, fingerprintWindowSize - 1, fingerprintWindowSize, windowCount*fingerprintWindowSize - 2} {
+		key := postings.NewAccountKey(4, counter)
+		l.Accounts.SetStoredShare(key, l.Accounts.GetRow(key), 3, money.NewSum(1))
+		for round := range uint64(2 * windowCount) {
+			window, hash := l.ComputeFingerprint(round)
+			require.Equal(t, int(window) == counter/fingerprintWindowSize, hash != healthy[window], "counter %d, round %d", counter, round)
+		}
+		l.Accounts.SetStoredShare(key, l.Accounts.GetRow(key), 3, money.Sum{})
+	}
+}
+
+func BenchmarkComputeFingerprint(b *testing.B) {
+	l := newFingerprintLedger(1_000_000)
+	for round := uint64(0); b.Loop(); round++ {
+		l.ComputeFingerprint(round)
+	}
+}

@@ -1,0 +1,146 @@
+// Package history stores a shard's append-only logs: the stream of each origin, the arrival log and the archive's catalog.
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Store holds the history of a shard: the stream of each origin, the order in which their postings arrived, and the archive's catalog.
+//
+// After a long partition a range of a stream arrives as a net change first, and as history later. See OriginLog and stagedNetChange.
+type Store struct {
+	region, shard int
+	accounts      *accounts.Table
+	// onFold is called when a net change is queued in accounts.
+	onFold func()
+
+	cut                cut.Cut
+	origins            []OriginLog
+	arrivals           Log
+	Archive            archiveState
+	timeMarks          timeMarks
+	ArchivedNetChanges []archivedNetChange
+
+	// covered is the result of CollectCut, in which the postings of an origin end at coveredEnds[origin].
+	covered      []stagedPosting
+	coveredEnds  [config.MaxRegions]int
+	stagedChunks [][]byte
+
+	// Buffers that are reused between calls.
+	span                       Span
+	recordBatch                [ApplyBatchSize]postings.Record
+	recordBuffer, markerBuffer []byte
+	arrivalBuffer              [postings.ArrivalSize]byte
+}
+
+// NewStore returns a store that needs OpenLogs. cache is nil without an archive.
+func NewStore(region, regionCount, shard int, cache *archive.Cache, table *accounts.Table, onFold func()) Store {
+	return Store{
+		region: region, shard: shard, accounts: table, onFold: onFold, origins: make([]OriginLog, regionCount),
+		Archive: archiveState{SegmentTable: SegmentTable{Cache: cache, RegionCount: regionCount}},
+	}
+}
+
+// GetCut returns the last applied cut, which the caller must not modify.
+func (s *Store) GetCut() *cut.Cut { return &s.cut }
+
+// OverrideCut replaces the applied cut without applying anything, for a rebuild whose stream lacks the cuts in between.
+func (s *Store) OverrideCut(number uint64, vector *cut.Vector) {
+	s.cut.Number, s.cut.Vector = number, *vector
+}
+
+// GetLatest returns the highest timestamp of a posting in the stream of origin.
+func (s *Store) GetLatest(origin int) cut.Timestamp { return s.origins[origin].latest }
+
+// GetMarker returns the last marker in the stream of origin.
+func (s *Store) GetMarker(origin int) cut.Cut { return s.origins[origin].marker }
+
+// GetCutFloor returns the lowest component of the applied cut.
+func (s *Store) GetCutFloor() cut.Timestamp { return slices.Min(s.cut.Vector[:len(s.origins)]) }
+
+// GetHistoryFloor returns a timestamp below those of all postings of origin that the history lacks.
+func (s *Store) GetHistoryFloor(origin int) cut.Timestamp {
+	if missing := s.GetMissingHistory(origin); missing.Size > 0 {
+		return min(s.cut.Vector[origin], missing.Timestamp)
+	}
+	return s.cut.Vector[origin]
+}
+
+// GetSummaryTimestamp returns the timestamp of the last summary in the stream of origin, or 0. No cut of origin between
+// the start of the lost postings and that timestamp is a consistent state.
+func (s *Store) GetSummaryTimestamp(origin int) cut.Timestamp {
+	return s.origins[origin].summaryTimestamp
+}
+
+// AppendOwnPosting appends payload, the encoded posting of record, to this region's stream, and sets the position of record.
+func (s *Store) AppendOwnPosting(record *postings.Record, payload []byte) {
+	own := &s.origins[s.region]
+	record.Origin, record.Offset = s.region, own.Length
+	s.appendOwnRecord(payload)
+	record.StreamHash = own.end.Hash
+	own.latest = max(own.latest, record.Timestamp)
+}
+
+func (s *Store) appendOwnRecord(payload []byte) {
+	own := &s.origins[s.region]
+	s.recordBuffer = own.end.AppendRecord(s.recordBuffer[:0], payload)
+	own.appendRecords(s.recordBuffer)
+}
+
+// DecodeState also returns the length that each history log has in the state, in the order of GetLog.
+func DecodeState(encoded []byte, shard, regionCount int) (*wire.LedgerState, []uint64, error) {
+	state := new(wire.LedgerState)
+	if err := state.UnmarshalVT(encoded); err != nil {
+		return nil, nil, fmt.Errorf("decode state of shard %d: %w", shard, err)
+	}
+	if len(state.Origins) > regionCount {
+		return nil, nil, fmt.Errorf("state has %d origins, the cluster has %d regions", len(state.Origins), regionCount)
+	}
+	lengths := make([]uint64, countLogs(regionCount))
+	for index, origin := range state.Origins {
+		lengths[index] = getStreamLogLength(origin)
+		lengths[regionCount+1+2*index], lengths[regionCount+2+2*index] = origin.BackfillLength, origin.NetChangeLogLength
+	}
+	lengths[regionCount] = state.ArrivalCount * postings.ArrivalSize
+	lengths[len(lengths)-2], lengths[len(lengths)-1] = state.Archive.GetCatalogLength(), state.Archive.GetSubtotalsLength()
+	return state, lengths, nil
+}
+
+// EncodeState returns a state in which only the fields of the history are set.
+func (s *Store) EncodeState() *wire.LedgerState {
+	regionCount := len(s.origins)
+	state := &wire.LedgerState{
+		Cut: s.cut.Encode(regionCount), ArrivalCount: s.GetArrivalCount(), Archive: s.Archive.encodeState(), TimeMarks: s.timeMarks.encodeState(),
+	}
+	for index := range s.origins {
+		state.Origins = append(state.Origins, s.origins[index].encodeState(regionCount))
+	}
+	return state
+}
+
+// RestoreState advances to the results of DecodeState. The log files must already hold that history.
+func (s *Store) RestoreState(state *wire.LedgerState, lengths []uint64) error {
+	for index, length := range lengths {
+		log := s.GetLog(index)
+		if length < log.Length || length > log.File.GetLength() {
+			return fmt.Errorf("%w: state needs %d bytes of log %d of shard %d, which has %d applied and %d stored",
+				postings.ErrInvariant, length, index, s.shard, log.Length, log.File.GetLength())
+		}
+		log.Length = length
+	}
+	s.cut, s.timeMarks = cut.Decode(state.Cut), decodeTimeMarks(state.TimeMarks)
+	for index, stored := range state.Origins {
+		if err := s.restoreOrigin(&s.origins[index], stored); err != nil {
+			return fmt.Errorf("restore origin %d of shard %d: %w", index, s.shard, err)
+		}
+	}
+	return s.Archive.restoreState(state.Archive)
+}

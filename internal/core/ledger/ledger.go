@@ -1,0 +1,198 @@
+// Package ledger is the state machine of one shard in one region. It is deterministic: the same Raft entries give
+// the same state, and the same bytes in the history logs, on every replica.
+package ledger
+
+import (
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/audit"
+	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
+	"woodhaven.example/escrowdb/internal/core/ledger/freezes"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/ledger/holds"
+	"woodhaven.example/escrowdb/internal/core/ledger/listing"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/ledger/replaystate"
+	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+)
+
+// Options configures a Ledger.
+type Options struct {
+	Region, RegionCount int
+	Shard, ShardCount   int
+	FS                  storage.FS
+	Scheduler           storage.Scheduler
+	// Archive reads the deleted history. It is nil if the region has no archive.
+	Archive *archive.Cache
+	// ImageArrivals is the least number of postings between two account images.
+	ImageArrivals uint64
+	Index         storage.IndexOptions
+	// IsPaced makes the index's flushes and merges, SyncFiles and account images wait for calls of RunFileStep.
+	IsPaced bool
+}
+
+// Ledger decides a shard's writes, and applies its commands to the components that hold its state. Readers call the components
+// directly. Only Apply and a rebuild may change their replicated state.
+//
+// The history is the source of truth. It is one append-only stream log per origin, which is also the backlog and the
+// staging area of replication, and an arrival log that lists the applied postings and chains them by account. The
+// account table and the idempotency index are functions of those logs. Hence:
+//
+//   - A checkpoint syncs the logs and stores their lengths; recovery replays the arrivals that an older account image
+//     and index lack.
+//   - A Raft snapshot is the same small state; its receiver fetches the log suffixes that it lacks, and replays them.
+//   - The state at a recent cut is the live state less the end of each account's chain, so no undo log is kept.
+type Ledger struct {
+	// Each component refers only to those above it.
+	Accounts   accounts.Table
+	Holds      holds.Schedule
+	History    history.Store
+	NetChanges netchange.Source
+	Audits     audit.Auditor
+	Restores   replaystate.State
+	Index      lookup.Index
+	Freezes    freezes.Resolver
+	Listings   listing.Reader
+	Files      checkpoint.Files
+
+	options Options
+	version version.Number
+	clock   cut.Timestamp
+	credits []creditStream
+	// observer is nil except on the leader.
+	observer Observer
+
+	results []Result
+	grants  []GrantResult
+
+	// Buffers that are reused between calls.
+	creditBatch   [history.ApplyBatchSize]postings.Record
+	writeBatch    [history.ApplyBatchSize]Write
+	unpacker      postings.BatchUnpacker
+	payloadBuffer []byte
+	derivedBuffer []byte
+}
+
+// newLedger returns a ledger whose files are not open yet.
+func newLedger(options Options) *Ledger {
+	l := &Ledger{options: options, credits: make([]creditStream, options.ShardCount)}
+	l.Accounts = accounts.NewTable(options.Region, options.RegionCount)
+	l.Holds = holds.NewSchedule(options.Region)
+	l.History = history.NewStore(options.Region, options.RegionCount, options.Shard, options.Archive, &l.Accounts, l.Files.AbortImage)
+	l.NetChanges = netchange.NewSource(&l.History, &l.Accounts, options.RegionCount, options.FS, options.Scheduler, history.GetFileName(options.Shard, ""))
+	l.Audits = audit.NewAuditor(&l.Accounts, &l.History)
+	l.Restores = replaystate.NewState(options.Region, &l.History)
+	l.Index = lookup.NewIndex(options.Region, options.Shard, &l.Accounts, &l.History, &l.Restores)
+	l.Freezes = freezes.NewResolver(&l.Accounts, &l.History, &l.Index)
+	l.Listings = listing.NewReader(&l.Accounts, &l.History, &l.Index)
+	l.Files = checkpoint.NewFiles(checkpoint.Options{
+		Shard: options.Shard, FS: options.FS, Scheduler: options.Scheduler,
+		ImageArrivals: options.ImageArrivals, MemtableEntries: options.Index.MemtableEntries, IsPaced: options.IsPaced,
+	}, &l.Accounts, &l.Holds, &l.History, &l.Index, l.deriveState)
+	return l
+}
+
+// creditStream is both directions between this shard and one other shard of the region.
+type creditStream struct {
+	// backlog holds the credits to the other shard that it is not known to have committed, in timestamp order.
+	backlog  stream.Backlog
+	received stream.Cursor
+}
+
+// GetClock returns the shard's hybrid logical clock. Every later posting of this shard has a higher timestamp.
+func (l *Ledger) GetClock() cut.Timestamp { return l.clock }
+
+// GetCreditBacklog returns the credit stream to shard, which the caller must not modify.
+func (l *Ledger) GetCreditBacklog(shard int) *stream.Backlog { return &l.credits[shard].backlog }
+
+// GetCreditCursor returns the cursor of the credit stream from shard.
+func (l *Ledger) GetCreditCursor(shard int) stream.Cursor { return l.credits[shard].received }
+
+// AppendPosting appends a posting of this region to its stream, and applies it.
+func (l *Ledger) AppendPosting(posting *postings.Posting) error {
+	l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
+	record := postings.Record{Posting: *posting}
+	return l.postEncoded(&record, l.payloadBuffer)
+}
+
+// postEncoded is AppendPosting for a record whose Posting is already encoded as payload.
+func (l *Ledger) postEncoded(record *postings.Record, payload []byte) error {
+	l.History.AppendOwnPosting(record, payload)
+	return l.ApplyRecord(record)
+}
+
+// ApplyRecord adds a posting that is in its origin's stream to the arrival log, and to everything derived from that.
+func (l *Ledger) ApplyRecord(record *postings.Record) error {
+	account, err := l.Accounts.ResolveAccount(record)
+	if err != nil {
+		return err
+	}
+	record.Previous, record.Ordinal = 0, 0
+	isBackfilled := l.History.IsBackfilled(record)
+	if account != nil {
+		if record.Previous, record.Ordinal = account.GetNewest(), account.GetPostingCount()+1; isBackfilled {
+			l.Audits.Totals.AddToDigest(record, 1)
+		} else {
+			l.Audits.Totals.Add(record, account.GetCurrency(), 1)
+		}
+		if l.Restores.IsAffectedBy(record) {
+			l.Restores.ObservePosting(record)
+		}
+		if record.Kind >= postings.KindFreeze && l.History.Archive.CountSegments() > 0 {
+			l.History.Archive.RetainFreezeChange(record, postings.Link(l.History.GetArrivalCount()+1))
+		}
+	}
+	l.History.AppendArrival(&record.Arrival)
+	if l.observer != nil && !isBackfilled {
+		l.notifyObserver(record)
+	}
+	err = l.deriveState(record, account)
+	if err == nil && account != nil && record.Ordinal%history.SubtotalInterval == 0 && l.History.Archive.CountSegments() > 0 {
+		l.History.AppendSubtotal(record, account, l.clock, isBackfilled)
+	}
+	return err
+}
+
+// deriveState brings the account table and the index past the next arrival, unless they already include it.
+func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) error {
+	self, isIndexed := l.Files.AdvanceReplayCursor()
+	if !isIndexed {
+		l.Index.IndexRecord(record, account, self)
+	}
+	if account != nil && record.Kind >= postings.KindHold {
+		if l.Holds.UpdateOpenHolds(record); record.Origin == l.options.Region && l.History.Archive.CountSegments() > 0 {
+			l.Index.RetainHoldPosting(record, account, self)
+		}
+	}
+	if account == nil || account.GetNewest() >= self {
+		return nil
+	}
+	if account.SetNewest(self, record.Ordinal); l.History.IsBackfilled(record) {
+		return nil
+	}
+	if record.Kind.ChangesFreezes() {
+		if err := l.Freezes.ApplyFreezeChange(record, account); err != nil {
+			return err
+		}
+	}
+	if record.Kind == postings.KindRightsChange || record.Kind == postings.KindHint || account.HasHints() {
+		if l.Accounts.UpdatePlacement(record, account) {
+			l.notifyPlacementChange(record.Account)
+		}
+	}
+	return l.Accounts.ApplyChanges(record, account)
+}
+
+// GetRegion returns the index of the region.
+func (l *Ledger) GetRegion() int { return l.options.Region }
+
+// RaiseClock makes the shard date its next posting after timestamp.
+func (l *Ledger) RaiseClock(timestamp cut.Timestamp) { l.clock = max(l.clock, timestamp) }
+
+// GetShard returns the number of the shard.
+func (l *Ledger) GetShard() int { return l.options.Shard }

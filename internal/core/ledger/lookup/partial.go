@@ -1,0 +1,58 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// mergeParts replaces record, which is one of several postings that satisfy matches, with the write that they form.
+func (x *Index) mergeParts(key Key, record *postings.Record, matches func() bool) error {
+	var parts []postings.Record
+	_, err := x.findRecord(key, record, func() bool {
+		if matches() {
+			parts = append(parts, *record)
+		}
+		return false
+	})
+	if err != nil {
+		return err
+	}
+	if len(parts) > 1 {
+		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsTombstone() })
+	}
+	slices.SortFunc(parts, func(a, b postings.Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	for _, part := range slices.Backward(parts) {
+		if *record = part; record.Role == postings.RoleCompletion {
+			x.expandCompletion(&record.Posting)
+		}
+		if !record.IsPartial() {
+			return nil
+		}
+	}
+	*record = parts[len(parts)-1]
+	var payees []*pb.Payee
+	record.Amount = 0
+	for index := range parts {
+		payees, record.Amount = append(payees, parts[index].GetPayees()...), record.Amount+parts[index].Amount
+	}
+	if record.Kind == postings.KindDebit {
+		record.Detail = postings.AppendPayeeList(nil, payees)
+	} else if record.IsDetachedCapture() {
+		record.SetDetachedCapture(record.GetRelatedName(), payees)
+	}
+	return nil
+}
+
+// expandCompletion turns a completion into the whole write. That of an opening is a deposit. Where the Detail of the
+// write differs from that of the posting, it is in Derived.
+func (x *Index) expandCompletion(p *postings.Posting) {
+	if p.Amount = p.WholeAmount; p.CompletesOpening() {
+		p.Kind, p.AccountID = postings.KindOpening, x.accounts.GetAccountID(p.Account)
+	}
+	if p.Kind == postings.KindOpening || p.Kind == postings.KindDebit {
+		p.Detail, p.Derived = p.Derived, nil
+	}
+}

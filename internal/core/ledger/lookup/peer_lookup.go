@@ -1,0 +1,128 @@
+package lookup
+
+import (
+	"errors"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// PeerFinder passes another region's answer to FindPostings, or an error, to done in a later turn.
+type PeerFinder func(query *wire.KeyQuery, done func(postings []*wire.FoundPosting, err error))
+
+// peerLookups replaces the reads of a segment that fail with another region's copy of its postings. A segment has exactly the
+// keyed postings of this region between the clocks of two seals, so the answer does not depend on the order of arrival. The period
+// of another origin also has postings of other segments, so its answers serve only reads.
+type peerLookups struct {
+	// findAtPeer is nil unless the replica leads, and there is another region.
+	findAtPeer PeerFinder
+	pending    map[peerLookupID]*archive.Miss
+	// The answers are kept for two generations of maxPeerAnswers.
+	answers, olderAnswers map[peerLookupID][]evidenceItem
+	// itemCount numbers the answers' items, whose links are unknown, above all real links.
+	itemCount uint64
+}
+
+type peerLookupID struct {
+	hash          uint64
+	segmentNumber int
+}
+
+const maxPeerAnswers = 8192
+
+// SetPeerFinder is called with nil when a leader's term ends.
+func (x *Index) SetPeerFinder(finder PeerFinder) {
+	x.peerLookups = peerLookups{findAtPeer: finder, pending: map[peerLookupID]*archive.Miss{}}
+}
+
+// loadItemsOrAskPeer is loadSegmentItems, but asks another region if the store fails.
+func (x *Index) loadItemsOrAskPeer(number int, key Key) ([]evidenceItem, error) {
+	lookups, id, isOwn := &x.peerLookups, peerLookupID{key.Hash, number}, key.origin == x.region
+	if lookups.findAtPeer == nil || key.origin == noOrigin || (!isOwn && (x.evidence.isCollecting || len(x.candidates) > 0)) {
+		return x.loadSegmentItems(number, key.Hash)
+	}
+	for _, answers := range [...]map[peerLookupID][]evidenceItem{lookups.answers, lookups.olderAnswers} {
+		if items, found := answers[id]; found {
+			return items, nil
+		}
+	}
+	items, err := x.loadSegmentItems(number, key.Hash)
+	miss := archive.FindMiss(err)
+	if miss == nil {
+		return items, err
+	}
+	searched, err := x.history.Archive.ReadSegment(number)
+	if err != nil {
+		return nil, err
+	}
+	query := &wire.KeyQuery{Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, Start: searched.Start.GetClock(), End: searched.End.Clock}
+	if !isOwn && searched.Start != nil {
+		query.Start = searched.Start.Floors[key.origin]
+	}
+	switch {
+	case x.history.GetSummaryTimestamp(key.origin) > query.Start || (!isOwn && !x.CanFindPostings(query)):
+		return nil, miss // Regions may differ in what a restore has summarized, and in what has arrived.
+	case !miss.IsFailing:
+		return nil, miss.IgnoreFailure()
+	case lookups.pending[id] == nil:
+		x.askPeer(id, query)
+	}
+	return nil, lookups.pending[id]
+}
+
+func (x *Index) askPeer(id peerLookupID, query *wire.KeyQuery) {
+	lookups := &x.peerLookups
+	miss, finishMiss := archive.NewPendingMiss(x.shard)
+	lookups.pending[id] = miss
+	lookups.findAtPeer(query, func(postingList []*wire.FoundPosting, err error) {
+		var items []evidenceItem
+		for _, posting := range postingList {
+			var record postings.Record
+			if err = errors.Join(err, record.DecodeWholeRecord(posting.Record)); err == nil && record.Kind == postings.KindHold && !record.IsRefused() {
+				posting.Offset = record.GetProgress().Hold.Offset // The peer may have it from a net change.
+			}
+			lookups.itemCount++
+			entry := segmentEntry{id.hash, storage.MaxIndexValue + lookups.itemCount}
+			items = append(items, evidenceItem{entry, postings.Arrival{Origin: int(query.Origin), Offset: posting.Offset}, posting.Record})
+		}
+		if lookups.answers == nil || len(lookups.answers) >= maxPeerAnswers {
+			lookups.answers, lookups.olderAnswers = map[peerLookupID][]evidenceItem{}, lookups.answers
+		}
+		if delete(lookups.pending, id); err == nil {
+			lookups.answers[id] = items
+		}
+		finishMiss(err)
+	})
+}
+
+// CanFindPostings reports whether the history has all postings that query selects.
+func (x *Index) CanFindPostings(query *wire.KeyQuery) bool {
+	origin := int(query.GetOrigin())
+	return query != nil && origin < x.history.CountOrigins() && x.history.GetHistoryFloor(origin) >= query.End && x.history.GetSummaryTimestamp(origin) <= query.Start
+}
+
+// FindPostings answers another region's query, which CanFindPostings must accept. The error may be an archive.Miss.
+func (x *Index) FindPostings(query *wire.KeyQuery) (postingList []*wire.FoundPosting, err error) {
+	first, firstErr := x.history.Archive.FindSegmentNumber(func(record *wire.Segment) bool { return record.Clock > query.Start })
+	last, lastErr := x.history.Archive.FindSegmentNumber(func(record *wire.Segment) bool { return record.Floors[query.Origin] >= query.End })
+	if x.candidates, err = x.Keys.Find(storage.IndexKey{Hash: query.Hash, Order: query.Order}, x.candidates[:0]); err != nil {
+		return nil, err
+	}
+	x.dropCandidates(x.history.Archive.DeletedCount)
+	items, err := x.loadItems(query.Hash, x.candidates)
+	errs := []error{firstErr, lastErr, err}
+	for number := first; number < min(last+1, x.history.Archive.DeletedCount); number++ {
+		found, err := x.loadSegmentItems(number, query.Hash)
+		items, errs = append(items, found...), append(errs, err)
+	}
+	for _, item := range items {
+		payload, _ := stream.SplitRecord(item.record)
+		if timestamp := postings.GetTimestamp(payload); item.Origin == int(query.Origin) && timestamp > query.Start && timestamp <= query.End {
+			postingList = append(postingList, &wire.FoundPosting{Offset: item.Offset, Record: item.record})
+		}
+	}
+	return postingList, archive.SelectError(errs...)
+}

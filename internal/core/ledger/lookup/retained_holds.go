@@ -1,0 +1,95 @@
+package lookup
+
+import (
+	"bytes"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// RetainedHolds keeps the postings of this region's open holds in memory and in the image, so that settling one needs no
+// archive. It starts with the first seal. A hold that it lacks is read like any other payment, so replicas may differ in it.
+type RetainedHolds struct {
+	// byHash maps the hash of a hold's key to evidence items: the hold, and then all its follow-ups.
+	byHash       map[uint64][]byte
+	hashByOffset map[uint64]uint64
+	// current replaces the deleted segments during the lookup of one hold.
+	current []evidenceItem
+}
+
+// maxRetainedHoldSize admits about 500 partial captures.
+const maxRetainedHoldSize = 64 << 10
+
+func decodeRetainedHold(encoded []byte) (items []evidenceItem) {
+	for reader := codec.NewReader(encoded); reader.HasMore(); {
+		items = append(items, readEvidenceItem(&reader))
+	}
+	return items
+}
+
+// AddHold retains the hold that FindByOffset has returned as encoded, unless it is retained already.
+func (r *RetainedHolds) AddHold(encoded []byte) {
+	if r.byHash == nil {
+		r.byHash, r.hashByOffset = map[uint64][]byte{}, map[uint64]uint64{}
+	}
+	if items := decodeRetainedHold(encoded); len(items) > 0 && r.byHash[items[0].hash] == nil {
+		r.byHash[items[0].hash] = bytes.Clone(encoded)
+		for _, item := range items {
+			r.hashByOffset[item.Offset] = items[0].hash
+		}
+	}
+}
+
+// FindByOffset returns nil unless a retained hold has a posting at offset in this region's stream.
+func (r *RetainedHolds) FindByOffset(offset uint64) []byte {
+	if hash, found := r.hashByOffset[offset]; found {
+		return r.byHash[hash]
+	}
+	return nil
+}
+
+// RetainHoldPosting is called with each confirmed posting of this region from KindHold on. Like UpdateOpenHolds, it is idempotent.
+func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row, self postings.Link) {
+	encodeItem := func(key Key) []byte {
+		item := evidenceItem{segmentEntry{key.Hash, uint64(self)}, record.Arrival, new(stream.Cursor).AppendRecord(nil, record.AppendTo(nil))}
+		return item.appendTo(nil)
+	}
+	retained := &x.RetainedHolds
+	if record.Kind == postings.KindHold && record.Role == 0 {
+		retained.AddHold(encodeItem(NewPaymentKey(account.GetIDHash(), record.Origin, &record.PaymentName)))
+	}
+	if !record.Kind.FollowsHold() {
+		return
+	}
+	hash, progress := NewPaymentKey(account.GetIDHash(), record.Origin, new(postings.NewName(record.GetRelatedName()))).Hash, record.GetProgress()
+	switch encoded := retained.byHash[hash]; {
+	case encoded == nil || progress.Sequence == 0:
+	case progress.Remaining == 0 || len(encoded) > maxRetainedHoldSize:
+		for _, item := range decodeRetainedHold(encoded) {
+			delete(retained.hashByOffset, item.Offset)
+		}
+		delete(retained.byHash, hash)
+	case !slices.ContainsFunc(decodeRetainedHold(encoded), func(item evidenceItem) bool { return postings.Link(item.link) == self }):
+		retained.byHash[hash] = append(encoded, encodeItem(newFollowUpKey(&record.Posting, record.Origin, progress.Sequence))...)
+		retained.hashByOffset[record.Offset] = hash
+	}
+}
+
+// selectRetainedHold makes the lookups until deselectRetainedHold use the retained postings of a hold, if there are any.
+func (x *Index) selectRetainedHold(accountID []byte, origin int, holdName []byte) {
+	if x.evidence.isApplying || x.history.Archive.DeletedCount == 0 {
+		return
+	}
+	name := postings.NewName(holdName)
+	items := decodeRetainedHold(x.RetainedHolds.byHash[NewPaymentKey(accounts.HashID(accountID), origin, &name).Hash])
+	var hold postings.Record
+	if len(items) > 0 && origin == x.region && hold.DecodeStreamRecord(items[0].record) == nil &&
+		hold.PaymentName.IsEqual(&name) && bytes.Equal(x.accounts.GetAccountID(hold.Account), accountID) {
+		x.RetainedHolds.current = items
+	}
+}
+
+func (x *Index) deselectRetainedHold() { x.RetainedHolds.current = nil }

@@ -1,0 +1,196 @@
+package lookup
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	storedHashMask = 1<<64 - anchorBit
+	// A segment's index consists of sorted parts of indexPartEntries, which bounds a builder's memory.
+	indexPartEntries = 2 << 20
+	// entryBucketBits makes a bucket small enough to sort in one step.
+	entryBucketBits = 9
+
+	// SegmentBytesPerStep and each of the next two take about 0.2 ms.
+	SegmentBytesPerStep    = 128 << 10
+	scannedEntriesPerStep  = 16 << 10
+	segmentPostingsPerStep = 2048
+)
+
+func appendFilterKey(buffer []byte, hash, time uint64) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, hash&storedHashMask|time>>32), uint32(time))
+}
+
+func decodeFilterKey(encoded []byte) storage.IndexKey {
+	return storage.IndexKey{Hash: binary.BigEndian.Uint64(encoded) & storedHashMask, Order: binary.BigEndian.Uint64(encoded[4:]) << 16 >> 16}
+}
+
+type segmentEntry struct{ hash, link uint64 }
+
+func (e segmentEntry) appendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(buffer, e.hash&storedHashMask|e.link>>24)
+	return append(buffer, byte(e.link>>16), byte(e.link>>8), byte(e.link))
+}
+
+func decodeSegmentEntry(encoded []byte) segmentEntry {
+	return segmentEntry{binary.BigEndian.Uint64(encoded) & storedHashMask, binary.BigEndian.Uint64(encoded[3:]) & storage.MaxIndexValue}
+}
+
+// SegmentBuilder produces the bytes of the oldest sealed segment. It runs in steps, between which the ledger may change. At each,
+// the ledger must be current and must not have that segment in its catalog.
+type SegmentBuilder struct {
+	// Objects has its counts after the last step.
+	Objects *wire.SegmentObjects
+
+	index *Index
+	history.Segment
+	// The keys whose time is above minOrder and at most that of the seal stay out of the filter.
+	minOrder uint64
+	// log and offset are the position of the next byte to copy.
+	log    int
+	offset uint64
+	// anchorScan finds the anchors of the first segment, which has no subtotals. It may find one twice.
+	anchorScan                *storage.IndexScan
+	anchorLinks               map[uint64]bool
+	nextArrival, nextSubtotal uint64
+	// buckets holds the entries of the current part of the index, by their high hash bits, and overflow those of the next.
+	buckets  [1 << entryBucketBits][]segmentEntry
+	overflow []segmentEntry
+	// The first writtenBucketCount buckets are written. partEntryCount includes their entries.
+	writtenBucketCount, partEntryCount int
+	output                             []byte
+}
+
+// NewSegmentBuilder returns a builder of the oldest sealed segment, which must exist.
+func (x *Index) NewSegmentBuilder(uploadID uint64) *SegmentBuilder {
+	table := &x.history.Archive.SegmentTable
+	number := table.CountUploaded()
+	b := &SegmentBuilder{
+		Objects: &wire.SegmentObjects{Shard: uint32(x.shard), Number: uint64(number), UploadId: uploadID},
+		index:   x, Segment: history.Segment{Table: table, Start: table.GetEnd(number), End: x.history.Archive.Sealed[0]},
+		minOrder:    max(x.history.Archive.FirstOrder, history.GetTimeOrder(table.GetEnd(number-1).GetClock())),
+		nextArrival: x.history.CountArchivedArrivals(number), nextSubtotal: history.GetLogEnd(table.GetEnd(number), x.history.CountLogs()-1) / history.SubtotalSize,
+	}
+	if number == 0 {
+		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: b.End.LogEnds[x.history.CountOrigins()] / postings.ArrivalSize}, map[uint64]bool{}
+	}
+	return b
+}
+
+// IsFinished reports whether RunStep has returned all bytes.
+func (b *SegmentBuilder) IsFinished() bool { return b.writtenBucketCount == len(b.buckets) }
+
+// RunStep returns the next bytes of a section, if any. They are valid until the next call.
+func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err error) {
+	b.output, section = b.output[:0], archive.SectionFilterKeys
+	arrivalCount := b.End.LogEnds[b.index.history.CountOrigins()]/postings.ArrivalSize - b.nextArrival
+	subtotalCount := b.End.LogEnds[len(b.End.LogEnds)-1]/history.SubtotalSize - b.nextSubtotal
+	for b.log < len(b.End.LogEnds) && max(b.offset, history.GetLogEnd(b.Start, b.log)) == b.End.LogEnds[b.log] {
+		b.log, b.offset = b.log+1, 0
+	}
+	switch isScanned := b.anchorScan == nil && arrivalCount+subtotalCount == 0; {
+	case b.log < len(b.End.LogEnds):
+		b.offset = max(b.offset, history.GetLogEnd(b.Start, b.log))
+		data, err = b.index.history.GetLog(b.log).Read(b.offset, int(min(SegmentBytesPerStep, b.End.LogEnds[b.log]-b.offset)))
+		b.offset += uint64(len(data))
+		return b.Table.GetSection(b.log), data, err
+	case isScanned || b.partEntryCount == indexPartEntries:
+		section = archive.SectionLocal
+		b.writeBuckets(isScanned)
+	case b.anchorScan != nil:
+		err = b.addAnchors()
+	case arrivalCount > 0:
+		err = b.index.history.ScanArrivals(b.nextArrival, min(arrivalCount, segmentPostingsPerStep), b.addKeys)
+	default:
+		err = b.addSubtotals(min(subtotalCount, segmentPostingsPerStep))
+	}
+	return section, b.output, err
+}
+
+func (b *SegmentBuilder) addEntry(entry segmentEntry) {
+	if b.partEntryCount == indexPartEntries {
+		b.overflow = append(b.overflow, entry)
+		return
+	}
+	bucket := &b.buckets[entry.hash>>(64-entryBucketBits)]
+	*bucket, b.partEntryCount = append(*bucket, entry), b.partEntryCount+1
+	b.Objects.IndexEntryCount++
+}
+
+func (b *SegmentBuilder) addFilterKey(hash, time uint64) {
+	b.output = appendFilterKey(b.output, hash, time)
+	b.Objects.FilterKeyCount++
+}
+
+func (b *SegmentBuilder) addAnchors() error {
+	isFinished, err := b.anchorScan.RunStep(b.index.Keys, scannedEntriesPerStep, func(hash, value uint64) {
+		if hash&anchorBit != 0 && !b.anchorLinks[value] {
+			b.anchorLinks[value] = true
+			b.addEntry(segmentEntry{hash, value})
+			b.addFilterKey(hash, 0)
+		}
+	})
+	if isFinished {
+		b.anchorScan, b.anchorLinks = nil, nil
+	}
+	return err
+}
+
+func (b *SegmentBuilder) addSubtotals(count uint64) error {
+	data, err := b.index.history.Archive.Subtotals.Read(b.nextSubtotal*history.SubtotalSize, int(count)*history.SubtotalSize)
+	for encoded := range slices.Chunk(data, history.SubtotalSize) {
+		decoded := history.DecodeSubtotal(encoded)
+		hash := newSubtotalKey(decoded.Account, decoded.Ordinal).Hash
+		b.addEntry(segmentEntry{hash, b.nextSubtotal})
+		b.addFilterKey(hash, 0)
+		b.nextSubtotal++
+	}
+	return err
+}
+
+func (b *SegmentBuilder) addKeys(record *postings.Record) error {
+	x := b.index
+	if b.nextArrival++; record.Kind == postings.KindCredit {
+		return nil
+	}
+	var account accounts.Row
+	if !record.IsRefused() {
+		account = x.accounts.GetRow(record.Account)
+	}
+	var buffer [maxKeysPerRecord]Key
+	for _, key := range x.appendIndexKeys(buffer[:0], record, account) {
+		b.addEntry(segmentEntry{key.Hash, b.nextArrival})
+		isFoundByTime := key.time > b.minOrder && key.time <= history.GetTimeOrder(b.End.Clock)
+		if !isFoundByTime && (record.Origin == x.region || !record.IsFoundByOwnerOnly()) {
+			b.addFilterKey(key.Hash, key.time)
+		}
+	}
+	return nil
+}
+
+// writeBuckets writes the next entries of the current part. After its last, it starts another unless all keys are written.
+func (b *SegmentBuilder) writeBuckets(isScanned bool) {
+	for ; !b.IsFinished() && len(b.output) < segmentPostingsPerStep*history.SegmentEntrySize; b.writtenBucketCount++ {
+		bucket := b.buckets[b.writtenBucketCount]
+		slices.SortFunc(bucket, func(x, y segmentEntry) int { return cmp.Compare(x.hash, y.hash) })
+		for _, entry := range bucket {
+			b.output = entry.appendTo(b.output)
+		}
+		b.buckets[b.writtenBucketCount] = nil
+	}
+	if overflow := b.overflow; b.IsFinished() && (!isScanned || len(overflow) > 0) {
+		b.writtenBucketCount, b.partEntryCount, b.overflow = 0, 0, nil
+		for _, entry := range overflow {
+			b.addEntry(entry)
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package ledger
+
+import (
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// prepareMissingVoid is checkWrite for a void with AllowMissing that has no confirmed hold. It also posts the tombstone, which
+// precedes the void so that no prefix of the stream has the void alone.
+func (l *Ledger) prepareMissingVoid(write *Write, exists bool) (Result, error) {
+	if !exists {
+		return l.checkWrite(write, write.Account, exists), nil
+	}
+	l.setProgress(&write.Posting, new(postings.Progress))
+	if found, err := l.Index.FindPayment(write.AccountID, l.options.Region, write.GetRelatedName(), new(postings.Record)); found || err != nil {
+		return Result{}, err
+	}
+	l.clock++
+	return Result{}, l.AppendPosting(&postings.Posting{
+		Kind: postings.KindHold, Refusal: pb.Reason_hold_closed, Timestamp: l.clock, PaymentName: postings.NewName(write.GetRelatedName()), AccountID: write.AccountID,
+	})
+}

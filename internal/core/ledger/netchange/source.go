@@ -1,0 +1,37 @@
+package netchange
+
+import (
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+// Streams is the part of a shard's history that a Builder sums.
+type Streams interface {
+	ReadCursor(origin int, offset uint64) (stream.Cursor, error)
+	HasCursor(origin int, cursor stream.Cursor) bool
+	GetNetChangeLimit(origin int) uint64
+	AppendScans(scans []Scan, origin int, start, end uint64, sign int64) []Scan
+}
+
+// Currencies resolves the currency of an inflow.
+type Currencies interface {
+	HasAccount(key postings.AccountKey) bool
+	GetCurrency(key postings.AccountKey) money.Currency
+}
+
+// Source makes the builders and sum files of one shard.
+type Source struct {
+	streams     Streams
+	accounts    Currencies
+	regionCount int
+	fs          storage.FS
+	scheduler   storage.Scheduler
+	filePrefix  string
+}
+
+// NewSource returns a source whose files have names that start with filePrefix.
+func NewSource(streams Streams, accounts Currencies, regionCount int, fs storage.FS, scheduler storage.Scheduler, filePrefix string) Source {
+	return Source{streams: streams, accounts: accounts, regionCount: regionCount, fs: fs, scheduler: scheduler, filePrefix: filePrefix}
+}

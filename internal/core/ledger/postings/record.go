@@ -1,0 +1,95 @@
+package postings
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// Link refers to an arrival by its index plus 1. The zero link refers to none.
+type Link uint64
+
+// Arrival is a record of the arrival log, which lists a shard's postings in the order that this region applied them.
+// The postings of one account form a chain, newest first.
+type Arrival struct {
+	Previous Link
+	Origin   int
+	Offset   uint64
+}
+
+// ArrivalSize is the size of an encoded Arrival: previous in 40 bits, and then offset with origin in 48.
+const ArrivalSize = 11
+
+// Encode writes a into buffer, and returns that as a slice.
+func (a *Arrival) Encode(buffer *[ArrivalSize]byte) []byte {
+	position := a.Offset<<OwnerBits | uint64(a.Origin)
+	binary.LittleEndian.PutUint64(buffer[0:], uint64(a.Previous))
+	binary.LittleEndian.PutUint32(buffer[5:], uint32(position))
+	binary.LittleEndian.PutUint16(buffer[9:], uint16(position>>32))
+	return buffer[:]
+}
+
+// Record is a posting with its position in the history.
+type Record struct {
+	Posting
+	Arrival
+	// Ordinal is the posting's position in its account's chain, from 1. It is set only while the posting is applied.
+	Ordinal uint64
+	// StreamHash is the running hash of the origin's stream after the posting.
+	StreamHash uint32
+}
+
+// DecodeStreamRecord decodes the first of records.
+func (r *Record) DecodeStreamRecord(records []byte) error {
+	payload, size := stream.SplitRecord(records)
+	if err := r.Decode(payload); err != nil {
+		return err
+	}
+	r.StreamHash = stream.GetHash(records[:size])
+	return nil
+}
+
+// DecodeWholeRecord is DecodeStreamRecord, but checks that encoded is exactly one record.
+func (r *Record) DecodeWholeRecord(encoded []byte) error {
+	if _, size := stream.SplitRecord(encoded); size == 0 || size != len(encoded) {
+		return errors.New("a stream record of another region is incomplete")
+	}
+	return r.DecodeStreamRecord(encoded)
+}
+
+// GetShareChange returns what r adds to the sum of its account's shares.
+func (r *Record) GetShareChange() (change int64) {
+	r.VisitChanges(r.Origin, func(_ int, share, _ int64) { change += share })
+	return change
+}
+
+// IsFoundByOwnerOnly reports whether a region that does not find r under its ID loses nothing by asking the origin.
+func (r *Record) IsFoundByOwnerOnly() bool {
+	return r.Role == 0 && r.Kind < KindHold && (r.Kind != KindOpening || len(r.Annotation) == 0)
+}
+
+// SortKey orders postings by timestamp, identically in every region.
+type SortKey struct {
+	Timestamp cut.Timestamp
+	Origin    int
+	Offset    uint64
+}
+
+// GetSortKey returns the position of r in timestamp order.
+func (r *Record) GetSortKey() SortKey { return SortKey{r.Timestamp, r.Origin, r.Offset} }
+
+// Compare orders by timestamp, origin and offset.
+func (k SortKey) Compare(other SortKey) int {
+	return cmp.Or(cmp.Compare(k.Timestamp, other.Timestamp), cmp.Compare(k.Origin, other.Origin), cmp.Compare(k.Offset, other.Offset))
+}
+
+// MixHash combines two values. Stored keys and digests depend on its result.
+func MixHash(a, b uint64) uint64 {
+	high, low := bits.Mul64(a^0x9e3779b97f4a7c15, b^0xd6e8feb86659fd93)
+	high, low = bits.Mul64(high^0xa0761d6478bd642f, low^0xe7037ed1a0b428db)
+	return high ^ low
+}

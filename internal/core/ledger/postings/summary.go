@@ -1,0 +1,96 @@
+package postings
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/money"
+)
+
+// SummaryDetail is the Detail of a summary: a posting that stands for the lost postings of one account; see BuildReplacement.
+type SummaryDetail struct {
+	// Held moves from the origin's share to its held amount.
+	Held int64
+	// PaymentCount and inflows are added to the audit's totals. One summary carries those of all accounts, less what
+	// each KindSummaryDeposit and KindSummaryWithdrawal implies: one payment, and its amount.
+	PaymentCount int64
+	Inflows      map[money.Currency]money.Sum
+}
+
+// EncodeFields omits trailing fields that are zero.
+func (d *SummaryDetail) EncodeFields() (detail []byte) {
+	hasTotals := d.PaymentCount != 0 || len(d.Inflows) > 0
+	if hasTotals || d.Held != 0 {
+		detail = binary.AppendVarint(detail, d.Held)
+	}
+	if hasTotals {
+		detail = binary.AppendVarint(detail, d.PaymentCount)
+	}
+	for _, currency := range slices.Sorted(maps.Keys(d.Inflows)) {
+		detail = AppendSum(binary.AppendUvarint(detail, uint64(currency)), d.Inflows[currency])
+	}
+	return detail
+}
+
+// GetSummaryDetail decodes the Detail of the summary p.
+func (p *Posting) GetSummaryDetail() (detail SummaryDetail) {
+	reader := codec.NewReader(p.Detail)
+	if reader.HasMore() {
+		detail.Held = reader.ReadVarint()
+	}
+	if reader.HasMore() {
+		detail.PaymentCount, detail.Inflows = reader.ReadVarint(), map[money.Currency]money.Sum{}
+	}
+	for reader.HasMore() {
+		currency := money.Currency(reader.ReadUvarint(math.MaxUint16))
+		detail.Inflows[currency] = ReadSum(&reader)
+	}
+	if p.IsExternal() {
+		detail.PaymentCount++
+	}
+	return detail
+}
+
+// GetSummaryHeld returns what a summary adds to its account's held amount.
+func (p *Posting) GetSummaryHeld() int64 { return p.GetSummaryDetail().Held }
+
+// IsSummary reports whether p stands for lost postings.
+func (p *Posting) IsSummary() bool { return p.Kind.isSummary() }
+
+func (k Kind) isSummary() bool {
+	return k == KindSummaryCredit || k == KindSummaryDebit || k == KindSummaryDeposit || k == KindSummaryWithdrawal
+}
+
+// IsEncodedSummary is IsSummary for an encoded posting.
+func IsEncodedSummary(payload []byte) bool {
+	return Kind(payload[0]&KindMask) == KindEscape && len(payload) > HeaderSize && Kind(payload[HeaderSize]).isSummary()
+}
+
+// AddSummaryTotals adds the totals of a summary to inflows if sign is 1, and subtracts them if sign is -1. It returns the
+// change of the payment count.
+func AddSummaryTotals[Key money.Currency | uint64](inflows map[Key]money.Sum, summary *Posting, sign int64) int64 {
+	detail := summary.GetSummaryDetail()
+	for currency, inflow := range detail.Inflows {
+		if sign < 0 {
+			inflow = NegateSum(inflow)
+		}
+		inflows[Key(currency)] = inflows[Key(currency)].Add(inflow)
+	}
+	return sign * detail.PaymentCount
+}
+
+// GetFeedCorrection returns the amount of a feed correction, or 0 if p is none.
+//
+// The feed lists a payment's credits as the payees of its debit, but a summary covers one shard. So it includes credits
+// that a surviving debit lists too, and hides the debits of credits that survive. A feed correction is the difference for one
+// account. It is stored as a grant of nothing, which has no effect at any cluster version, with the amount in Derived.
+func (p *Posting) GetFeedCorrection() int64 {
+	if p.Kind != KindGrant {
+		return 0
+	}
+	amount, _ := binary.Varint(p.Derived)
+	return amount
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// receiveCredits posts the new credits in a batch from another shard of this region.
+func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
+	received := &l.credits[shard].received
+	records := history.AcceptBatch(*received, batch)
+	*received = received.Advance(records)
+	var payloads [history.ApplyBatchSize][]byte
+	for len(records) > 0 {
+		count := 0
+		for ; count < history.ApplyBatchSize && len(records) > 0; count++ {
+			payload, size := stream.SplitRecord(records)
+			if err := l.creditBatch[count].Decode(payload); err != nil {
+				return err
+			}
+			payloads[count], records = payload, records[size:]
+		}
+		l.Accounts.PrefetchAccounts(l.creditBatch[:count])
+		for index, payload := range payloads[:count] {
+			l.clock = max(l.clock, l.creditBatch[index].Timestamp)
+			if err := l.postEncoded(&l.creditBatch[index], payload); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ApplyCut applies the remote postings that next newly covers, and appends next to this region's stream.
+func (l *Ledger) ApplyCut(next *cut.Cut) error {
+	if next.Number != l.History.GetCut().Number+1 {
+		return nil
+	}
+	if err := l.ApplyRemotePostings(next); err != nil {
+		return err
+	}
+	l.clock = max(l.clock, next.Clock) + 1
+	l.History.RecordCut(next, l.clock)
+	l.Accounts.ExpireHints(l.clock, l.History.GetCutFloor(), l.notifyPlacementChange)
+	return nil
+}
+
+// ApplyRemotePostings applies the postings and net changes of other origins that next covers and the applied cut does not.
+func (l *Ledger) ApplyRemotePostings(next *cut.Cut) error {
+	l.clock = max(l.clock, slices.Max(next.Vector[:l.options.RegionCount]))
+	netChanges, err := l.History.CollectCut(next)
+	if err != nil {
+		return err
+	}
+	observer := l.observer
+	if len(netChanges) > 0 {
+		// The shares lack the net changes until those are folded, so they would mislead an observer.
+		l.observer = nil
+	}
+	err = l.History.ApplyCovered(l.ApplyRecord)
+	for l.observer = observer; err == nil && len(netChanges) > 0; netChanges = netChanges[1:] {
+		err = l.Audits.AddNetChangeTotals(netChanges[0])
+	}
+	return err
+}
+
+func (l *Ledger) applySeal(number uint64) error {
+	if number != uint64(l.History.Archive.CountSegments()) {
+		return nil
+	}
+	if number == 0 {
+		if err := errors.Join(l.History.StartArchive(l.clock), l.Freezes.RetainFreezeChanges()); err != nil {
+			return err
+		}
+	}
+	l.History.SealSegment(l.clock)
+	return nil
+}

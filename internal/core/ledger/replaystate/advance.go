@@ -1,0 +1,82 @@
+package replaystate
+
+import (
+	"maps"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// addReconstructedDebit is called with each RolePartial posting of this region that takes its amount from the share.
+func (s *State) addReconstructedDebit(debit *postings.Posting) {
+	s.replay.Debits = append(s.replay.Debits, &wire.ReconstructedDebit{Account: uint32(debit.Account), Timestamp: debit.Timestamp, Amount: debit.Amount})
+}
+
+// SumReconstructedDebits returns what restores have taken from an account for writes that follow timestamp.
+func (s *State) SumReconstructedDebits(key postings.AccountKey, timestamp cut.Timestamp) (sum int64) {
+	for _, debit := range s.replay.GetDebits() {
+		if postings.AccountKey(debit.Account) == key && debit.Timestamp > timestamp {
+			sum = money.AddSaturating(sum, debit.Amount)
+		}
+	}
+	return sum
+}
+
+// GetDebt returns what an account owes for advances.
+func (s *State) GetDebt(key postings.AccountKey) int64 { return s.advances.debts[key] }
+
+// HasChangedDebtor reports whether an account with a debt has a new posting.
+func (s *State) HasChangedDebtor() bool { return len(s.advances.changed) > 0 }
+
+// TakeChangedDebtor removes and returns the first such account.
+func (s *State) TakeChangedDebtor() (key postings.AccountKey) {
+	key, s.advances.changed = s.advances.changed[0], s.advances.changed[1:]
+	return key
+}
+
+// advanceTable holds what accounts owe for the advances of this region's restores.
+//
+// A restore deposits an advance where a surviving payment's funding is lost. The account repays it as soon as it has a
+// local share again, so that repeating the lost funding does not leave it with that money twice.
+type advanceTable struct {
+	debts map[postings.AccountKey]int64
+	// changed lists the debtors with new postings. It is empty between commands.
+	changed []postings.AccountKey
+}
+
+func (t *advanceTable) observePosting(posting *postings.Posting, isOwn bool) {
+	debt := t.debts[posting.Account]
+	if isOwn && posting.Role == postings.RoleAdvance {
+		debt = money.NewSum(debt).AddAmount(posting.GetBalanceChange()).Clamp()
+		t.setDebt(posting.Account, debt)
+	}
+	if debt > 0 {
+		t.changed = append(t.changed, posting.Account)
+	}
+}
+
+func (t *advanceTable) setDebt(key postings.AccountKey, debt int64) {
+	if t.debts == nil {
+		t.debts = map[postings.AccountKey]int64{}
+	}
+	if t.debts[key] = debt; debt <= 0 {
+		delete(t.debts, key)
+	}
+}
+
+func (t *advanceTable) encodeDebts() (debts []*wire.Debt) {
+	for _, key := range slices.Sorted(maps.Keys(t.debts)) {
+		debts = append(debts, &wire.Debt{Account: uint32(key), Amount: t.debts[key]})
+	}
+	return debts
+}
+
+func (t *advanceTable) decodeDebts(debts []*wire.Debt) {
+	*t = advanceTable{}
+	for _, debt := range debts {
+		t.setDebt(postings.AccountKey(debt.Account), debt.Amount)
+	}
+}

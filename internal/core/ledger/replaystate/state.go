@@ -1,0 +1,129 @@
+// Package replaystate has what a shard remembers of its region's restores: summarized periods, reconstructed debits and advances.
+package replaystate
+
+import (
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// State is the replicated state that the region's restores have left on a shard.
+type State struct {
+	region  int
+	history *history.Store
+	// replay is nil unless the region was restored at cluster version 4 or later.
+	replay   *wire.ReplayState
+	advances advanceTable
+}
+
+// NewState returns the state of a region that was never restored.
+func NewState(region int, store *history.Store) State {
+	return State{region: region, history: store}
+}
+
+// ObservePosting updates the replicated state that follows from the postings of restores.
+func (s *State) ObservePosting(record *postings.Record) {
+	if record.IsSummary() {
+		s.history.RaiseSummaryTimestamp(record.Origin, record.Timestamp)
+	}
+	if s.replay != nil && record.Origin == s.region && (record.IsSummary() || record.Kind == postings.KindRecorded) {
+		s.updateSummarizedPeriods(&record.Posting)
+	}
+	if s.replay != nil && record.Origin == s.region && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
+		s.addReconstructedDebit(&record.Posting)
+	}
+	s.advances.observePosting(&record.Posting, record.Origin == s.region)
+}
+
+// EnableReplay makes a shard of a Rebuilder accept replays, which needs cluster version 4.
+func (s *State) EnableReplay(restoreTime time.Time) {
+	s.replay = &wire.ReplayState{RestoreTime: uint64(max(0, restoreTime.UnixNano())), Periods: s.replay.GetPeriods(), Debits: s.replay.GetDebits()}
+}
+
+// updateSummarizedPeriods is called with each summary and each KindRecorded posting of this region.
+func (s *State) updateSummarizedPeriods(posting *postings.Posting) {
+	if posting.Kind == postings.KindRecorded {
+		var write postings.Posting
+		if write.Decode(posting.Detail) == nil && write.IsPayment() {
+			if period := s.FindSummarizedPeriod(write.Timestamp); period.GetUnreplayedCount() > 0 {
+				period.UnreplayedCount--
+			}
+		}
+		return
+	}
+	periods, after := s.replay.Periods, s.history.GetMarker(s.region).Vector[s.region]
+	if len(periods) == 0 || periods[len(periods)-1].After != after {
+		s.replay.Periods = append(s.replay.Periods, &wire.SummarizedPeriod{After: after})
+	}
+	period := s.replay.Periods[len(s.replay.Periods)-1]
+	period.Until = max(period.Until, posting.Timestamp)
+	period.UnreplayedCount += uint64(posting.GetSummaryDetail().PaymentCount)
+}
+
+// FindSummarizedPeriod returns the period of this region that contains timestamp, or nil.
+func (s *State) FindSummarizedPeriod(timestamp cut.Timestamp) *wire.SummarizedPeriod {
+	for _, period := range s.replay.GetPeriods() {
+		if period.After < timestamp && timestamp <= period.Until {
+			return period
+		}
+	}
+	return nil
+}
+
+// CountUnreplayedPayments returns the number of payments in this region's summarized periods that no replay has recorded.
+func (s *State) CountUnreplayedPayments() (count uint64) {
+	for _, period := range s.replay.GetPeriods() {
+		count += period.UnreplayedCount
+	}
+	return count
+}
+
+// MayHidePaymentsAfter reports whether a summary includes an unreplayed payment of this region that may follow timestamp.
+func (s *State) MayHidePaymentsAfter(timestamp cut.Timestamp) bool {
+	return slices.ContainsFunc(s.replay.GetPeriods(), func(period *wire.SummarizedPeriod) bool {
+		return period.UnreplayedCount > 0 && period.Until > timestamp
+	})
+}
+
+// Version3ClockLead is how far the time in an ID may be after the end of a summary, in a shard without a State.
+// Replicas of cluster version 3 apply writes with this rule, so it cannot change.
+const Version3ClockLead = time.Second
+
+// MayBeSummarized reports whether name is time-ordered, and so old that it may be that of an unreplayed payment of origin.
+// There is no lower bound, since a write can be decided any time after its ID was minted.
+func (s *State) MayBeSummarized(origin int, name *postings.Name) bool {
+	end := s.history.GetSummaryTimestamp(origin)
+	if end == 0 || !name.Packed.IsValid() {
+		return false
+	}
+	if end += uint64(Version3ClockLead); s.replay != nil && origin == s.region {
+		if s.CountUnreplayedPayments() == 0 {
+			return false
+		}
+		end = max(end, s.replay.RestoreTime)
+	}
+	return name.Packed.GetOrder()-1 <= end/uint64(time.Millisecond)
+}
+
+// IsEnabled reports whether the shard accepts replays.
+func (s *State) IsEnabled() bool { return s.replay != nil }
+
+// IsAffectedBy reports whether the confirmed record needs ObservePosting.
+func (s *State) IsAffectedBy(record *postings.Record) bool {
+	return record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || len(s.advances.debts) > 0
+}
+
+// EncodeState stores s in state, which then refers to it.
+func (s *State) EncodeState(state *wire.LedgerState) {
+	state.Replay, state.Debts = s.replay, s.advances.encodeDebts()
+}
+
+// RestoreState is the inverse of encodeState.
+func (s *State) RestoreState(state *wire.LedgerState) {
+	s.replay = state.Replay
+	s.advances.decodeDebts(state.Debts)
+}

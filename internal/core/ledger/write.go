@@ -1,0 +1,260 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// applyWrite decides a write: it loads, checks every refusal, and only then changes state.
+func (l *Ledger) applyWrite(write *Write) error {
+	key, exists := l.Accounts.FindAccount(write.AccountID)
+	if write.Account = key; write.Kind == postings.KindHint {
+		return l.postHint(write, exists)
+	}
+	if exists || write.Kind != postings.KindOpening {
+		var first postings.Record
+		found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
+		if err != nil {
+			return err
+		}
+		if found && first.IsTombstone() && write.Kind == postings.KindHold {
+			return l.postWrite(write, Result{Refusal: pb.Reason_hold_closed})
+		}
+		if found && first.IsPartial() && first.IsPartOf(&write.Posting) {
+			return l.completeWrite(*write, first)
+		}
+		if found && first.HasSameBody(&write.Posting) {
+			return l.addResult(getRetryResult(&first.Posting))
+		}
+		if found || write.Kind == postings.KindOpening {
+			return l.addResult(Result{Outcome: Conflict})
+		}
+		if l.Restores.MayBeSummarized(l.options.Region, &write.PaymentName) {
+			return l.addResult(Result{Outcome: Summarized})
+		}
+	}
+
+	result, err := l.prepareWrite(write, exists)
+	if err != nil {
+		return err
+	}
+	return l.postWrite(write, result)
+}
+
+// getResult returns the answer to a retry of the write p.
+func getRetryResult(p *postings.Posting) Result {
+	result := Result{Refusal: p.Refusal, Timestamp: p.Timestamp, HoldDeadline: p.GetAgreedDeadline(), Author: p.Author}
+	if p.Kind == postings.KindCapture && !p.IsRefused() {
+		result.PayeeID = p.GetProgress().PayeeID
+	}
+	return result
+}
+
+// prepareWrite is checkWrite for any kind of write. It also sets what the ledger derives for it.
+func (l *Ledger) prepareWrite(write *Write, exists bool) (result Result, err error) {
+	switch {
+	case write.Kind == postings.KindHold:
+		result = l.prepareHold(write, exists)
+	case write.Kind.FollowsHold():
+		result, err = l.prepareSettlement(write, exists)
+	case write.Kind.ChangesFreezes():
+		result, err = l.prepareFreezeChange(write, exists)
+	case write.Kind == postings.KindRightsChange:
+		result = l.prepareRightsChange(write, exists)
+	case write.Kind == postings.KindRefund:
+		result, err = l.prepareRefund(write, exists)
+	case write.Kind == postings.KindOpening && write.OpensFrozen:
+		result, err = l.checkFrozenOpening(write)
+	default:
+		result = l.checkWrite(write, write.Account, exists)
+	}
+	return result, err
+}
+
+// postWrite adds result, the outcome of prepareWrite, and posts write if that is Decided.
+func (l *Ledger) postWrite(write *Write, result Result) error {
+	if result.Outcome.IsDeferred() {
+		result.IDHash = HashWriteID(string(write.AccountID), write.PaymentName.String())
+	}
+	if result.Outcome != Decided {
+		return l.addResult(result)
+	}
+	l.clock++
+	posting := write.Posting
+	posting.Timestamp, posting.Refusal, result.Timestamp = l.clock, result.Refusal, l.clock
+	switch {
+	case posting.IsRefused():
+		posting.Account, posting.Derived, result.Remaining = 0, l.encodeAmountLimit(write, &result), 0
+	case posting.Kind == postings.KindOpening:
+		posting.Account = l.Accounts.GetNextKey(l.options.Region)
+	default:
+		posting.AccountID = nil
+	}
+	result.HoldDeadline, result.Author = posting.GetAgreedDeadline(), posting.Author
+	if err := l.AppendPosting(&posting); err != nil {
+		return err
+	}
+	if posting.Kind == postings.KindOpening && posting.OpensFrozen {
+		if err := l.appendOpeningFreeze(&posting); err != nil {
+			return err
+		}
+	}
+	if !posting.IsRefused() && posting.Kind != postings.KindHold {
+		if err := l.issueCredits(write); err != nil {
+			return err
+		}
+	}
+	return l.addResult(result)
+}
+
+func (l *Ledger) addResult(result Result) error {
+	l.results = append(l.results, result)
+	return nil
+}
+
+// checkWrite returns the result of a write whose ID is new, without its timestamp.
+func (l *Ledger) checkWrite(write *Write, key postings.AccountKey, exists bool) Result {
+	switch {
+	case write.Kind == postings.KindOpening && l.Accounts.IsFull():
+		return Result{Outcome: ShardFull}
+	case write.Kind == postings.KindOpening:
+		return Result{}
+	case write.Kind.NamesPayees() && len(write.Payees) == 0:
+		return Result{Refusal: pb.Reason_account_not_found}
+	case !exists && write.Refusal == pb.Reason_account_not_found:
+		return Result{Refusal: write.Refusal}
+	case !exists:
+		return Result{Outcome: AccountUnknown}
+	}
+
+	account := l.Accounts.GetRow(key)
+	if !write.paysCurrency(account.GetCurrency()) {
+		return Result{Refusal: pb.Reason_currency_mismatch}
+	}
+	if write.Kind == postings.KindDeposit || write.Kind == postings.KindRightsChange || write.Kind.ChangesFreezes() {
+		return Result{}
+	}
+	// A replay was confirmed before any freeze that applies now, and with rights that may have been in a lost grant.
+	if account.IsFrozen() && write.Answer == nil {
+		return Result{Refusal: pb.Reason_account_frozen}
+	}
+	if l.Accounts.GetLocalShare(key, account).AddAmount(-write.Reserve).Clamp() >= write.Amount {
+		return Result{}
+	}
+	// From version.V4 a credit may be pending, so the leader decides when to refuse a local_only debit.
+	if (write.LocalOnly && write.Answer == nil && l.version < version.V4) || write.Refusal == pb.Reason_rights_unavailable {
+		return Result{Refusal: pb.Reason_rights_unavailable}
+	}
+	if write.Refusal == pb.Reason_insufficient_funds {
+		// A credit may have arrived since the leader looked.
+		if live := l.Accounts.GetAccount(key); live.GetAvailable().Clamp() < write.Amount {
+			return Result{Refusal: write.Refusal}
+		}
+	}
+	return Result{Outcome: ShareTooSmall, Account: key}
+}
+
+// issueCredits posts or enqueues the credits of the debit that was just posted. They keep its timestamp.
+func (l *Ledger) issueCredits(write *Write) error {
+	credit := write.NewCredit(write.AccountID, l.clock)
+	var err error
+	payees := write.Payees
+	write.VisitPayees(func(_ []byte, amount int64) {
+		if err == nil && len(payees) == 0 {
+			err = fmt.Errorf("%w: debit %q has more payees than keys", postings.ErrInvariant, write.PaymentName)
+		}
+		if err != nil {
+			return
+		}
+		credit.Account, credit.Amount = payees[0].Key, amount
+		if shard := payees[0].Shard; shard == l.options.Shard {
+			err = l.AppendPosting(&credit)
+		} else {
+			l.payloadBuffer = credit.AppendTo(l.payloadBuffer[:0])
+			l.credits[shard].backlog.Append(l.payloadBuffer)
+		}
+		payees = payees[1:]
+	})
+	return err
+}
+
+// applyGrant moves rights to other regions, as far as the local share exceeds reserve.
+func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve int64) error {
+	grant := postings.Posting{Kind: postings.KindGrant, Account: key}
+	var amounts [config.MaxRegions]int64
+	if l.Accounts.HasAccount(key) {
+		spare := max(0, l.Accounts.GetLocalShare(key, l.Accounts.GetRow(key)).AddAmount(-reserve).Clamp())
+		postings.VisitShareList(requested, func(region int, amount int64) {
+			if region != l.options.Region && region < l.options.RegionCount {
+				amount = min(amount, spare-grant.Amount)
+				amounts[region] += amount
+				grant.Amount += amount
+			}
+		})
+	}
+	if grant.Amount == 0 {
+		l.grants = append(l.grants, GrantResult{})
+		return nil
+	}
+	l.clock++
+	var list [64]byte
+	grant.Timestamp, grant.Detail = l.clock, postings.AppendShareList(list[:0], amounts[:l.options.RegionCount])
+	l.grants = append(l.grants, GrantResult{Amount: grant.Amount, Timestamp: grant.Timestamp})
+	return l.AppendPosting(&grant)
+}
+
+// prefetchWrites loads the accounts and index slots of writes.
+func (l *Ledger) prefetchWrites(writes []Write) {
+	var prefetcher accounts.Prefetcher
+	var indexHashes [accounts.PrefetchBatchSize]uint64
+	for index := range writes {
+		prefetcher.Add(&l.Accounts, writes[index].AccountID)
+		indexHashes[index] = lookup.NewPaymentKey(prefetcher.GetIDHash(index), l.options.Region, &writes[index].PaymentName).Hash
+	}
+	l.Index.Keys.Prefetch(indexHashes[:len(writes)])
+	prefetcher.Load()
+}
+
+// postHint executes a write of KindHint, which has no ID.
+func (l *Ledger) postHint(write *Write, exists bool) error {
+	if !exists {
+		return l.addResult(Result{Outcome: AccountUnknown})
+	}
+	return l.postWrite(write, Result{})
+}
+
+// prepareRefund is checkWrite for a refund. It also sets the refund's Progress.
+func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
+	if !exists || write.OriginalAmount == 0 {
+		return Result{Refusal: pb.Reason_payment_not_found}, nil
+	}
+	var last postings.Record
+	found, err := l.Index.FindLastFollowUp(&write.Posting, l.options.Region, 0, &last)
+	progress := postings.Progress{Remaining: write.OriginalAmount}
+	if found {
+		progress = last.GetProgress()
+	}
+	if err == nil && l.Restores.IsEnabled() && (write.Answer != nil || last.IsPartial()) {
+		progress, err = l.sumRefunds(write)
+	}
+	if err != nil || write.Amount > progress.Remaining {
+		return Result{Refusal: pb.Reason_amount_exceeds_payment, Remaining: progress.Remaining}, err
+	}
+	l.setProgress(&write.Posting, &postings.Progress{Sequence: progress.Sequence + 1, Remaining: progress.Remaining - write.Amount})
+	return l.checkWrite(write, write.Account, exists), nil
+}
+
+// prepareRightsChange is checkWrite for a rights change.
+func (l *Ledger) prepareRightsChange(write *Write, exists bool) Result {
+	if write.Answer != nil {
+		write.Derived = binary.LittleEndian.AppendUint64(nil, min(write.Answer.Timestamp, l.clock))
+	}
+	return l.checkWrite(write, write.Account, exists)
+}

@@ -1,0 +1,86 @@
+package link
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+)
+
+const (
+	// directTimeout is the silence after which a route is lost. Traffic then goes through a third region, if one can relay it.
+	directTimeout = 600 * time.Millisecond
+	// UnreachableTimeout is how long a peer may give no answer before debits that need it are refused.
+	UnreachableTimeout = 1500 * time.Millisecond
+	// progressTimeout is how long a peer that answers may have no leader, or no cut. It covers the second between an idle region's
+	// cuts, plus a replication connection that stalls until the transport replaces it.
+	progressTimeout = 5 * time.Second
+	// catchUpTimeout replaces progressTimeout after a heal or a net change. Cuts then wait for the slowest shard, whose
+	// progress this one cannot see.
+	catchUpTimeout = 15 * time.Second
+)
+
+type peerHealth int
+
+const (
+	peerAlive peerHealth = iota
+	peerStalled
+	peerSilent
+)
+
+// failureDetector decides whether one peer is unreachable, and so whether a debit that needs it is refused. A peer that only lags
+// must cause a timeout, which can be retried, since a refusal is final. The peer is silent from silenceDeadline on, and otherwise
+// stalled from stallDeadline on. Each event postpones one of them:
+//
+//	a route exists             silenceDeadline  UnreachableTimeout after the last status
+//	a first status arrives     silenceDeadline  UnreachableTimeout
+//	a follower answers         silenceDeadline  the same, up to progressTimeout after the last status
+//	the peer's cut advances    stallDeadline    progressTimeout
+//	a catch-up is under way    stallDeadline    catchUpTimeout
+type failureDetector struct {
+	silenceDeadline, stallDeadline time.Duration
+	// lastStatusTime is directTimeout before there last was a route.
+	lastStatusTime time.Duration
+	cutTimestamp   cut.Timestamp
+}
+
+// newFailureDetector assumes a route and a catch-up, since the previous leader may have seen a heal.
+func newFailureDetector(now time.Duration) (d failureDetector) {
+	d.observeRoute(now)
+	d.observeCatchUp(now)
+	return d
+}
+
+// observeRoute reports whether the route returns after UnreachableTimeout without a status.
+func (d *failureDetector) observeRoute(now time.Duration) (isHealed bool) {
+	isHealed, d.lastStatusTime = now-d.lastStatusTime >= UnreachableTimeout, now-directTimeout
+	d.silenceDeadline = max(d.silenceDeadline, d.lastStatusTime+UnreachableTimeout)
+	return isHealed
+}
+
+// observeFirstStatus leaves the peer time to confirm the other direction.
+func (d *failureDetector) observeFirstStatus(now time.Duration) {
+	d.silenceDeadline = now + UnreachableTimeout
+}
+
+func (d *failureDetector) observeFollowerAck(now time.Duration) {
+	d.silenceDeadline = max(d.silenceDeadline, min(now+UnreachableTimeout, d.lastStatusTime+progressTimeout))
+}
+
+func (d *failureDetector) observeCut(now time.Duration, timestamp cut.Timestamp) {
+	if timestamp > d.cutTimestamp {
+		d.cutTimestamp, d.stallDeadline = timestamp, max(d.stallDeadline, now+progressTimeout)
+	}
+}
+
+func (d *failureDetector) observeCatchUp(now time.Duration) { d.stallDeadline = now + catchUpTimeout }
+
+func (d *failureDetector) getHealth(now time.Duration, hasRoute bool) peerHealth {
+	switch {
+	case !hasRoute && now >= d.silenceDeadline:
+		return peerSilent
+	case now >= d.stallDeadline:
+		return peerStalled
+	default:
+		return peerAlive
+	}
+}

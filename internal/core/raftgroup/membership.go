@@ -1,0 +1,191 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+)
+
+const (
+	// snapshotResendInterval is how often a leader repeats a snapshot that has not been acknowledged.
+	snapshotResendInterval = time.Second
+	// slowDiskTimeout is how long a leader's disk may trail both followers before it hands over. Meanwhile the
+	// followers commit without it, so a short lag costs less than a handover. A node stops serving after 1 s in one sync.
+	slowDiskTimeout = 600 * time.Millisecond
+	// preferredLeaderDelay is how long the preferred leader must have been eligible to lead before it gets leadership back.
+	preferredLeaderDelay = 2 * time.Second
+)
+
+// membershipState is a leader's volatile state for supervising its followers.
+type membershipState struct {
+	changePending bool
+	snapshotTime  time.Duration
+	// previousCommit is the commit index at the previous heartbeat. A follower that has reached it is caught up.
+	previousCommit uint64
+	// currentFollowers lists the other voters of the placement that had caught up then, and were able to lead.
+	currentFollowers []config.NodeID
+	// slowFor is how long this replica has not been caught up, and preferredFor how long the preferred leader has been.
+	slowFor, preferredFor time.Duration
+}
+
+func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
+
+func (g *Group) hasPlacedVoters() bool {
+	return !slices.ContainsFunc(g.Placement, func(node config.NodeID) bool { return !g.isVoter(g.getCurrentID(node)) })
+}
+
+// Stop makes the replica ignore the syncs that complete later. No other method may be called afterwards.
+func (g *Group) Stop() { g.stopped = true }
+
+// superviseFollowers runs on the leader at every heartbeat.
+func (g *Group) superviseFollowers() {
+	state := &g.membership
+	var caughtUp, awaitingSnapshot []uint64
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.State == tracker.StateSnapshot {
+			awaitingSnapshot = append(awaitingSnapshot, id)
+		} else if progress.Match >= state.previousCommit && state.previousCommit > 0 {
+			caughtUp = append(caughtUp, id)
+		}
+	})
+	state.previousCommit = g.log.hardState.GetCommit()
+	if len(awaitingSnapshot) == 0 {
+		state.snapshotTime = g.now
+	} else if g.now-state.snapshotTime >= snapshotResendInterval {
+		state.snapshotTime = g.now
+		for _, id := range awaitingSnapshot {
+			g.raft.ReportSnapshot(id, raft.SnapshotFailure)
+		}
+	}
+
+	if change := g.planMembershipChange(caughtUp); change != nil && g.leading && !state.changePending {
+		state.changePending = g.raft.ProposeConfChange(change) == nil
+	}
+	g.balanceLeadership(caughtUp)
+}
+
+// planMembershipChange returns the next single step toward a membership that holds, as voters, the current
+// incarnation of each node in the placement. A new replica is a learner until it has caught up, and a departing
+// voter is removed only after that, by a leader in the placement.
+func (g *Group) planMembershipChange(caughtUp []uint64) *raftpb.ConfChange {
+	newChange := func(kind raftpb.ConfChangeType, id uint64) *raftpb.ConfChange {
+		return &raftpb.ConfChange{Type: &kind, NodeId: &id}
+	}
+	members := slices.Concat(g.log.members.Voters, g.log.members.Learners)
+	for _, id := range members {
+		if g.getCurrentID(getNodeID(id)) > id {
+			return newChange(raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+	if !g.Node.IsPlacementCurrent() {
+		return nil
+	}
+	isDeparting := func(id uint64) bool { return !slices.Contains(g.Placement, getNodeID(id)) }
+	if index := slices.IndexFunc(g.log.members.Learners, isDeparting); index >= 0 {
+		return newChange(raftpb.ConfChangeRemoveNode, g.log.members.Learners[index])
+	}
+	for _, node := range g.Placement {
+		isMember := slices.ContainsFunc(members, func(id uint64) bool { return getNodeID(id) == node })
+		if !isMember && g.Node.GetIncarnation(node) != 0 {
+			return newChange(raftpb.ConfChangeAddLearnerNode, g.getCurrentID(node))
+		}
+	}
+	for _, id := range g.log.members.Learners {
+		if slices.Contains(caughtUp, id) {
+			return newChange(raftpb.ConfChangeAddNode, id)
+		}
+	}
+	isLagging := func(node config.NodeID) bool { return !slices.Contains(caughtUp, g.getCurrentID(node)) }
+	index := slices.IndexFunc(g.log.members.Voters, isDeparting)
+	if index >= 0 && !isDeparting(g.id) && g.hasPlacedVoters() && !slices.ContainsFunc(g.Placement, isLagging) {
+		return newChange(raftpb.ConfChangeRemoveNode, g.log.members.Voters[index])
+	}
+	return nil
+}
+
+func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
+	change := new(raftpb.ConfChange)
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		return err
+	}
+	g.log.members, g.membership.changePending = g.raft.ApplyConfChange(change), false
+	g.Node.IncrementCounter("membership_changes")
+	g.Logger.Info("membership changed", "change", change.GetType().String(), "raft_id", change.GetNodeId())
+	return nil
+}
+
+// balanceLeadership hands leadership to the first eligible replica of the placement if this one is ineligible or departs, and
+// otherwise back to the preferred leader once that has been eligible for a while, or to a spare node or a faster replica.
+func (g *Group) balanceLeadership(caughtUp []uint64) {
+	state := &g.membership
+	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) {
+		state.slowFor = 0
+	}
+	state.currentFollowers = slices.DeleteFunc(slices.Clone(g.Placement), func(node config.NodeID) bool {
+		id := g.getCurrentID(node)
+		return id == g.id || !g.isVoter(id) || !slices.Contains(caughtUp, id) || !g.Node.CanLead(node)
+	})
+	isWarmingUp := func(node config.NodeID) bool { return g.speed.getReport(node, g.now).isWarmingUp }
+	successors := slices.DeleteFunc(slices.Clone(state.currentFollowers), isWarmingUp)
+	if g.isHandbackDeclined() && len(successors) > 1 && successors[0] == g.Placement[0] {
+		successors = append(successors[1:], successors[0])
+	}
+	if state.preferredFor += heartbeatInterval; !slices.Contains(successors, g.Placement[0]) || g.isHandbackDeclined() {
+		state.preferredFor = 0
+	}
+	isHandbackDue := state.preferredFor > preferredLeaderDelay
+	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
+	if mustYield && len(successors) == 0 {
+		successors = state.currentFollowers
+	}
+	switch {
+	case len(successors) == 0:
+	case mustYield || isHandbackDue:
+		g.Logger.Info("handing over leadership", "to_preferred_leader", !mustYield, "disk_lag", state.slowFor.String())
+		g.startHandover(successors[0])
+	case !g.IsHandingOver():
+		if index := slices.IndexFunc(successors, g.isSpareNode); index >= 0 && state.preferredFor == 0 {
+			g.Logger.Info("handing over leadership to a node that leads no group")
+			g.startHandover(successors[index])
+		} else {
+			g.moveToFasterReplica(successors)
+		}
+	}
+}
+
+// isSpareNode reports whether node leads no group, while an election has added this one to another group of this node. The
+// preferred leader is excluded, since its handback has further conditions.
+func (g *Group) isSpareNode(node config.NodeID) bool {
+	return g.Self != g.Placement[0] && node != g.Placement[0] && g.Node.CountLedGroups(node) == 0 && g.Node.CountLedGroups(g.Self) > 1
+}
+
+func (g *Group) startHandover(successor config.NodeID) {
+	g.membership.preferredFor, g.membership.slowFor = 0, 0
+	g.Node.IncrementCounter("leadership_handovers")
+	g.raft.TransferLeader(g.getCurrentID(successor))
+}
+
+// ListCurrentFollowers returns a leader's voting followers that had caught up at the last heartbeat, in the order of the placement.
+func (g *Group) ListCurrentFollowers() []config.NodeID { return g.membership.currentFollowers }
+
+// IsHandingOver reports whether this replica leads, and has begun to hand over.
+func (g *Group) IsHandingOver() bool { return g.raft.BasicStatus().LeadTransferee != raft.None }
+
+// PostponeHandback restarts the waits after which a leader yields to the preferred one, or to a faster replica.
+func (g *Group) PostponeHandback() {
+	g.membership.preferredFor = 0
+	g.speed.discardCommits()
+}
+
+// SetWarmingUp tells the leader whether this replica is still filling a cache that a leader needs. It is then the successor only of a
+// leader that must yield and has no other.
+func (g *Group) SetWarmingUp(isWarmingUp bool) {
+	g.speed.isReportDue = g.speed.isReportDue || isWarmingUp != g.speed.isWarmingUp
+	g.speed.isWarmingUp = isWarmingUp
+}

@@ -1,0 +1,72 @@
+package rebuild
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// postFeedCorrections makes the payees and corrections in the region's streams add up to their credits.
+func (r *Rebuilder) postFeedCorrections() error {
+	if len(r.replacements) == 0 {
+		return nil
+	}
+	unlisted := map[string]money.Sum{}
+	for _, l := range r.Shards {
+		if err := addUnlistedCredits(l, unlisted); err != nil {
+			return err
+		}
+	}
+	for _, accountID := range slices.Sorted(maps.Keys(unlisted)) {
+		l := r.getShard(accountID)
+		key, found := l.Accounts.FindAccount([]byte(accountID))
+		if !found {
+			return fmt.Errorf("%w: the payee %q of a debit is unknown", postings.ErrInvariant, accountID)
+		}
+		for _, amount := range postings.SplitSum(unlisted[accountID]) {
+			l.RaiseClock(l.GetClock() + 1)
+			if err := l.AppendPosting(&postings.Posting{Kind: postings.KindGrant, Timestamp: l.GetClock(), Account: key,
+				Derived: binary.AppendVarint(nil, amount)}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addUnlistedCredits adds this shard's own credits to unlisted, by account ID, and subtracts what the feed lists for them.
+func addUnlistedCredits(l *ledger.Ledger, unlisted map[string]money.Sum) error {
+	addAmount := func(accountID []byte, amount int64) {
+		unlisted[string(accountID)] = unlisted[string(accountID)].AddAmount(amount)
+	}
+	span := l.History.GetSpan(l.GetRegion(), 0)
+	for offset := uint64(0); offset < span.GetEnd().Offset; {
+		records, err := stream.ReadRecords(&span, offset, netchange.ScanChunkSize)
+		if err != nil {
+			return err
+		}
+		offset += uint64(len(records))
+		err = postings.VisitStreamPostings(records, func(posting *postings.Posting) {
+			switch {
+			case posting.IsRefused() || posting.Kind == postings.KindHold:
+			case posting.Kind == postings.KindCredit:
+				addAmount(l.Accounts.GetAccountID(posting.Account), posting.Amount)
+			case posting.Kind == postings.KindGrant:
+				addAmount(l.Accounts.GetAccountID(posting.Account), -posting.GetFeedCorrection())
+			default:
+				posting.VisitPayees(func(payeeID []byte, amount int64) { addAmount(payeeID, -amount) })
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

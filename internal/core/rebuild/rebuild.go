@@ -1,0 +1,215 @@
+// Package rebuild reconstructs the ledgers of a lost region from the streams and net changes that survive. It runs offline.
+package rebuild
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/restorepoint"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// Rebuilder reconstructs all shards of a region from the streams that survive.
+//
+// A region's own stream lists its postings and its cuts in the order that the shard applied them, so replaying it over
+// the other origins' streams reproduces the shard, and any prefix is a state that the shard really had. But the
+// shards' prefixes end at different times. Up to the floor, the last cut in every prefix, each transfer has both
+// halves. Above it, Repair appends the missing ones. Nothing that survives is dropped or rewritten, since a peer may
+// hold it, and since its money may have left the ledger.
+type Rebuilder struct {
+	// Shards holds a ledger for each shard of the region, which is empty or has the state of a Point.
+	Shards []*ledger.Ledger
+	// Floor is the oldest of the last markers of the region's own streams.
+	Floor cut.Cut
+	// NamePrefix, such as "restore-1", starts the names of the repairs.
+	NamePrefix string
+	RegionName string
+	// SummarizedPeriods is set by ReplayRecords.
+	SummarizedPeriods []SummarizedPeriod
+
+	// cuts holds the cuts after Floor, oldest first.
+	cuts []cut.Cut
+	// credits and holds are the region's postings above Floor. expectedCredits are those that its debits there imply.
+	credits, expectedCredits, holds []tailPosting
+	repairs                         []Repair
+	// replacements has the shards whose own stream has a replacement.
+	replacements map[int]*replacementReplay
+	// nameCount is the number of repair names that are used or skipped.
+	nameCount int
+}
+
+// tailPosting is a credit or a hold, with the IDs of the accounts that it links.
+type tailPosting struct {
+	postings.Posting
+	payerID, payeeID string
+}
+
+// ReplayRecords adds the next records of a stream to a shard. The other origins' streams must precede the region's own.
+func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
+	l := r.Shards[shard]
+	start := l.History.GetReceiveCursor(origin)
+	if r.isDeferring(shard) {
+		start = r.replacements[shard].deferred.GetEnd()
+	}
+	var err error
+	if origin != l.GetRegion() {
+		err = l.Apply(ledger.AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records}))
+	} else {
+		err = visitWholeRecords(records, func(record []byte) error { return r.replayOwnRecord(l, record) })
+	}
+	if err == nil && !r.isDeferring(shard) && l.History.GetReceiveCursor(origin) != start.Advance(records) {
+		err = fmt.Errorf("%w: the replay of origin %d differs from its stream after offset %d", postings.ErrInvariant, origin, start.Offset)
+	}
+	return err
+}
+
+// visitWholeRecords is stream.VisitRecords, but includes the length and the running hash of each record.
+func visitWholeRecords(records []byte, visit func(record []byte) error) error {
+	return stream.VisitRecords(records, func([]byte) error {
+		record := records[:stream.GetRecordSize(records)]
+		records = records[len(record):]
+		return visit(record)
+	})
+}
+
+func (r *Rebuilder) replayOwnRecord(l *ledger.Ledger, encoded []byte) error {
+	payload, _ := stream.SplitRecord(encoded)
+	if postings.IsMarker(payload) {
+		marker, err := postings.DecodeMarker(payload, l.History.CountOrigins())
+		if err == nil {
+			err = r.replayDeferred(l, &marker)
+		}
+		if err != nil {
+			return err
+		}
+		r.addCut(marker)
+		// The numbers skip after a replacement, and in a stream from a StreamTrimmer.
+		l.History.OverrideCut(marker.Number-1, &l.History.GetCut().Vector)
+		return l.ApplyCut(&marker)
+	}
+	if r.deferRecord(l, encoded) {
+		return nil
+	}
+	return r.replayOwnPosting(l, encoded)
+}
+
+// replayOwnPosting replays a stream record that is no marker.
+func (r *Rebuilder) replayOwnPosting(l *ledger.Ledger, encoded []byte) error {
+	var record postings.Record
+	if isPosting, err := l.History.CopyOwnRecord(encoded, &record); err != nil || !isPosting {
+		return err
+	}
+	l.RaiseClock(record.Timestamp)
+	payload, _ := stream.SplitRecord(encoded)
+	if err := l.ApplyRecord(&record); err != nil {
+		return err
+	}
+	return r.addTailPosting(l, payload)
+}
+
+func (r *Rebuilder) addCut(marker cut.Cut) {
+	if marker.Number > r.GetLastCut().Number {
+		r.cuts = append(r.cuts, marker)
+	}
+}
+
+// addTailPosting is called with each posting of the region that l has applied.
+func (r *Rebuilder) addTailPosting(l *ledger.Ledger, payload []byte) error {
+	if postings.GetTimestamp(payload) <= r.Floor.Vector[l.GetRegion()] {
+		return nil
+	}
+	var posting postings.Posting
+	if err := posting.Decode(bytes.Clone(payload)); err != nil || posting.IsRefused() {
+		return err
+	}
+	accountID := string(l.Accounts.GetAccountID(posting.Account))
+	if posting.Kind == postings.KindCredit {
+		r.credits = append(r.credits, tailPosting{posting, string(posting.Detail), accountID})
+	}
+	posting.VisitPayees(func(payeeID []byte, amount int64) {
+		if posting.Kind == postings.KindHold {
+			r.holds = append(r.holds, tailPosting{posting, accountID, string(payeeID)})
+			return
+		}
+		if amount == 0 {
+			return // The completion of a capture only closes its hold.
+		}
+		credit := posting.NewCredit([]byte(accountID), posting.Timestamp)
+		credit.Amount = amount
+		r.expectedCredits = append(r.expectedCredits, tailPosting{credit, accountID, string(payeeID)})
+	})
+	return nil
+}
+
+// Resume replaces the ReplayRecords of all that point has, after a shard has replayed its CopyTo. That may include records above the floor.
+func (r *Rebuilder) Resume(shard int, point *restorepoint.Point) error {
+	l := r.Shards[shard]
+	// Applying a cut raises the clock to its components.
+	offset, err := point.FindOwnOffset(r.Floor.Vector[l.GetRegion()])
+	for span := l.History.GetSpan(l.GetRegion(), offset); err == nil && offset < span.GetEnd().Offset; {
+		var records []byte
+		if records, err = stream.ReadRecords(&span, offset, netchange.ScanChunkSize); err != nil {
+			break
+		}
+		offset += uint64(len(records))
+		err = stream.VisitRecords(records, func(payload []byte) error {
+			if postings.IsMarker(payload) {
+				marker, err := postings.DecodeMarker(payload, l.History.CountOrigins())
+				r.addCut(marker)
+				return err
+			}
+			if postings.IsPadding(payload) {
+				return nil
+			}
+			return r.addTailPosting(l, payload)
+		})
+	}
+	return err
+}
+
+// Merge adds what a copy of the initial r has collected from one shard. So shards can be replayed concurrently, each by its own copy.
+func (r *Rebuilder) Merge(other *Rebuilder) {
+	for _, marker := range other.cuts {
+		r.addCut(marker)
+	}
+	r.credits, r.expectedCredits = append(r.credits, other.credits...), append(r.expectedCredits, other.expectedCredits...)
+	r.holds, r.SummarizedPeriods = append(r.holds, other.holds...), append(r.SummarizedPeriods, other.SummarizedPeriods...)
+	if r.replacements == nil {
+		r.replacements = map[int]*replacementReplay{}
+	}
+	maps.Copy(r.replacements, other.replacements)
+}
+
+// RaiseClocks makes every shard date its next posting after timestamp.
+func (r *Rebuilder) RaiseClocks(timestamp cut.Timestamp) {
+	for _, l := range r.Shards {
+		l.RaiseClock(timestamp)
+	}
+}
+
+// GetLastCut returns the newest cut of any shard. After Repair, every shard has applied it.
+func (r *Rebuilder) GetLastCut() cut.Cut {
+	if len(r.cuts) == 0 {
+		return r.Floor
+	}
+	return r.cuts[len(r.cuts)-1]
+}
+
+// applyCutsBefore applies the surviving cuts whose components are all below timestamp to the shards that lack them.
+// A posting at timestamp can have depended on those only.
+func (r *Rebuilder) applyCutsBefore(timestamp cut.Timestamp) error {
+	for _, l := range r.Shards {
+		for index := l.History.GetCut().Number - r.Floor.Number; index < uint64(len(r.cuts)) && slices.Max(r.cuts[index].Vector[:]) < timestamp; index++ {
+			if err := l.ApplyCut(&r.cuts[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

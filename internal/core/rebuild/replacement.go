@@ -1,0 +1,178 @@
+package rebuild
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// SummarizedPeriod is a period in which the writes of a shard are in effect, but survive only as summaries.
+type SummarizedPeriod struct {
+	Shard int
+	// The period excludes After and includes Until.
+	After, Until cut.Timestamp
+}
+
+// replacementReplay is what a Rebuilder knows about the replacements in the region's stream on one shard.
+type replacementReplay struct {
+	// deferred holds the records from the start of a replacement on, until the next marker is known.
+	deferred stream.Backlog
+	// staleHolds were open before a replacement, which may stand for their follow-ups.
+	staleHolds []postings.OpenHold
+}
+
+func (r *Rebuilder) isDeferring(shard int) bool {
+	return r.replacements[shard] != nil && len(r.replacements[shard].deferred.Records) > 0
+}
+
+// deferRecord reports whether a stream record, which is no marker, must wait for the next marker.
+func (r *Rebuilder) deferRecord(l *ledger.Ledger, record []byte) bool {
+	shard := l.GetShard()
+	payload, _ := stream.SplitRecord(record)
+	if !r.isDeferring(shard) && !postings.IsPadding(payload) && !postings.IsEncodedSummary(payload) && !needsLostCut(l, payload) {
+		return false
+	}
+	if r.replacements == nil {
+		r.replacements = map[int]*replacementReplay{}
+	}
+	if r.replacements[shard] == nil {
+		r.replacements[shard] = new(replacementReplay)
+	}
+	deferred := &r.replacements[shard].deferred
+	deferred.Start, deferred.Records = l.History.GetStreamEnd(l.GetRegion()), append(deferred.Records, record...)
+	return true
+}
+
+// needsLostCut reports whether payload is a grant that the state does not cover. Only a replacement can start with one.
+func needsLostCut(l *ledger.Ledger, payload []byte) bool {
+	var grant postings.Posting
+	return postings.Kind(payload[0]&postings.KindMask) == postings.KindGrant && grant.Decode(payload) == nil &&
+		(!l.Accounts.HasAccount(grant.Account) || l.Accounts.GetShare(grant.Account, l.GetRegion()) < grant.Amount)
+}
+
+// replayDeferred replays a replacement and the records up to the marker next. The cuts of the gap are lost, so it first applies
+// the other origins' postings that next covers, which include theirs.
+func (r *Rebuilder) replayDeferred(l *ledger.Ledger, next *cut.Cut) error {
+	replay, region := r.replacements[l.GetShard()], l.GetRegion()
+	if !r.isDeferring(l.GetShard()) {
+		return nil
+	}
+	period := SummarizedPeriod{Shard: l.GetShard(), After: l.History.GetCut().Vector[region]}
+	if err := l.ApplyRemotePostings(next); err != nil {
+		return err
+	}
+	l.History.OverrideCut(l.History.GetCut().Number, &next.Vector)
+	records, earlierHolds := replay.deferred.Records, l.Holds.OpenHolds.Clone()
+	replay.deferred = stream.Backlog{}
+	err := visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(l, record) })
+	if period.Until = l.History.GetSummaryTimestamp(region); period.Until > period.After {
+		r.SummarizedPeriods = append(r.SummarizedPeriods, period)
+		earlierHolds.Ascend(func(hold postings.OpenHold) bool {
+			replay.staleHolds = append(replay.staleHolds, hold)
+			return true
+		})
+	}
+	return err
+}
+
+// releaseSummarizedHolds voids the holds whose state a replacement hides. What each of them still held is unknown, so its void
+// releases nothing, and one release per account returns the held amount that no other hold explains.
+func (r *Rebuilder) releaseSummarizedHolds(l *ledger.Ledger) error {
+	replay := r.replacements[l.GetShard()]
+	if replay == nil {
+		return nil
+	}
+	if r.isDeferring(l.GetShard()) {
+		return fmt.Errorf("%w: no marker follows the last replacement of shard %d", postings.ErrInvariant, l.GetShard())
+	}
+	adjusted, err := listAdjustedStaleHolds(l)
+	if err != nil {
+		return err
+	}
+	replay.staleHolds = append(replay.staleHolds, adjusted...)
+	unexplained, err := computeUnexplainedHeld(l, replay.staleHolds)
+	if err != nil {
+		return err
+	}
+	for _, open := range replay.staleHolds {
+		if err := r.voidStaleHold(l, open); err != nil {
+			return err
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(unexplained)) {
+		for _, amount := range postings.SplitSum(unexplained[key]) {
+			if err := r.postVoid(RepairRelease, l, key, postings.Name{}, &postings.Progress{Released: amount}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// resolveOpenHold returns the hold of open as a write finds it. If a summary hides that, it returns the result of ReadOwnHold.
+func resolveOpenHold(l *ledger.Ledger, open postings.OpenHold) (lookup.Hold, error) {
+	hold, err := l.Index.ReadOwnHold(open.Offset)
+	if err != nil || hold.Kind == postings.KindHold {
+		return hold, err
+	}
+	var original lookup.Hold
+	found, err := l.Index.FindHold(l.Accounts.GetAccountID(hold.Account), l.GetRegion(), hold.GetRelatedName(), &original)
+	if found {
+		return original, err
+	}
+	return hold, err
+}
+
+// listAdjustedStaleHolds returns the open holds that precede the end of a summary, but whose deadline a surviving adjustment has set.
+func listAdjustedStaleHolds(l *ledger.Ledger) (stale []postings.OpenHold, err error) {
+	l.Holds.OpenHolds.Ascend(func(open postings.OpenHold) bool {
+		var hold lookup.Hold
+		hold, err = resolveOpenHold(l, open)
+		isHidden := hold.Kind == postings.KindAdjustment
+		if err == nil && (isHidden || (hold.Offset != open.Offset && hold.Timestamp <= l.History.GetSummaryTimestamp(l.GetRegion()))) {
+			stale = append(stale, open)
+		}
+		return err == nil
+	})
+	return stale, err
+}
+
+// voidStaleHold closes the hold of open, and removes open from the open holds, which a lost adjustment may have done.
+func (r *Rebuilder) voidStaleHold(l *ledger.Ledger, open postings.OpenHold) error {
+	// A void can take the sequence number of a lost follow-up, and so expose later ones.
+	for {
+		hold, err := resolveOpenHold(l, open)
+		last := hold.Last.GetProgress()
+		if err != nil || (last.Remaining == 0 && !l.Holds.OpenHolds.Has(open)) {
+			return err
+		}
+		next := postings.Progress{Sequence: last.Sequence + 1, Hold: open, PayeeKey: last.PayeeKey}
+		if err := r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, &next); err != nil {
+			return err
+		}
+	}
+}
+
+// computeUnexplainedHeld returns this region's held amounts, less what remains of its open holds other than staleHolds.
+func computeUnexplainedHeld(l *ledger.Ledger, staleHolds []postings.OpenHold) (unexplained map[postings.AccountKey]money.Sum, err error) {
+	unexplained = l.Accounts.GetHeldAmounts(l.GetRegion())
+	current := l.Holds.OpenHolds.Clone()
+	for _, open := range staleHolds {
+		current.Delete(open)
+	}
+	current.Ascend(func(open postings.OpenHold) bool {
+		var hold lookup.Hold
+		if hold, err = l.Index.ReadOwnHold(open.Offset); err == nil {
+			unexplained[hold.Account] = unexplained[hold.Account].AddAmount(-hold.Last.GetProgress().Remaining)
+		}
+		return err == nil
+	})
+	return unexplained, err
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
+	for _, message := range envelope.RegionMessages {
+		h.receiveRegionMessage(from, message)
+	}
+	for _, message := range envelope.SegmentUploads {
+		if int(message.Shard) < h.ShardCount && h.shards[message.Shard] != nil && (from.Region() == h.Region || message.Chunk != nil) {
+			h.shards[message.Shard].ReceiveSegmentUpload(from, message)
+		}
+	}
+	if from.Region() != h.Region {
+		return
+	}
+	h.dispatchRaft(from, envelope)
+	h.receiveBlockMessages(from, envelope)
+	h.exchangeNodeReports(from, envelope)
+	h.receiveFingerprints(from, envelope.Fingerprints)
+	for _, notice := range envelope.LeaderNotices {
+		h.observeLeader(from, notice)
+	}
+	h.router.ReceiveReplies(envelope.Replies)
+	h.router.PostponeResends(envelope.RunningCallIds)
+	for _, batch := range envelope.CreditBatches {
+		if leader := h.findShardLeader(batch.ToShard); leader != nil && int(batch.FromShard) < h.ShardCount {
+			leader.ReceiveCredits(batch)
+		}
+	}
+	for _, ack := range envelope.CreditAcks {
+		if leader := h.findShardLeader(ack.FromShard); leader != nil && int(ack.ToShard) < h.ShardCount {
+			leader.ReceiveCreditAck(ack)
+		}
+	}
+	for _, round := range envelope.CreditRounds {
+		if leader := h.findShardLeader(round.FromShard); leader != nil && int(round.ToShard) < h.ShardCount {
+			leader.ReceiveCreditRound(round)
+		}
+	}
+	for _, end := range envelope.CreditEnds {
+		if leader := h.findShardLeader(end.ToShard); leader != nil && int(end.FromShard) < h.ShardCount {
+			leader.ReceiveCreditEnd(end)
+		}
+	}
+	for _, report := range envelope.ShardReports {
+		if h.coordinator != nil && int(report.Shard) < h.ShardCount {
+			h.coordinator.ReceiveReport(report)
+		}
+	}
+	for _, batch := range envelope.CutBatches {
+		if leader := h.findShardLeader(batch.Shard); leader != nil {
+			leader.ReceiveCuts(batch.Cuts)
+		}
+	}
+	for _, grant := range envelope.BackfillGrants {
+		if int(grant.Shard) < h.ShardCount && h.shards[grant.Shard] != nil {
+			h.shards[grant.Shard].ReceiveBackfillGrant(grant)
+		}
+	}
+	for index, received := range envelope.Calls {
+		if index%accounts.PrefetchBatchSize == 0 {
+			h.directory.PrefetchPayees(envelope.Calls[index:])
+		}
+		if int(received.Shard) < h.ShardCount && h.shards[received.Shard] != nil {
+			h.shards[received.Shard].ServeCall(call.Caller{Node: from}, received)
+		} else {
+			h.outbox.SendReply(from, received.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
+		}
+	}
+}
+
+func (h *Host) dispatchRaft(from config.NodeID, envelope *wire.Envelope) {
+	for _, message := range envelope.RaftMessages {
+		if group := h.findGroup(message.Group); group != nil {
+			group.Receive(message)
+		}
+	}
+	for _, request := range envelope.LogRequests {
+		if group := h.findGroup(request.Group); group != nil {
+			group.ServeHistory(from, request)
+		}
+	}
+	for _, chunk := range envelope.LogChunks {
+		if group := h.findGroup(chunk.Group); group != nil {
+			group.ReceiveHistory(chunk)
+		}
+	}
+}
+
+func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
+	if notice.Term == 0 {
+		h.answerNoticeRequest(node, notice.Group)
+		return
+	}
+	if int(notice.Group) >= len(h.Leaders) || notice.Term < h.Leaders[notice.Group].Term {
+		return
+	}
+	previous := h.Leaders[notice.Group]
+	if h.Leaders[notice.Group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); notice.Term > previous.Term {
+		if int(notice.Group) < h.ShardCount {
+			h.LeaderVersion++
+			h.outbox.ObserveNewLeader(int(notice.Group), previous.Node)
+		}
+		h.router.ObserveNewLeader(int(notice.Group))
+		for _, replica := range h.replicas {
+			replica.ObserveNewLeader(int(notice.Group))
+		}
+	}
+}
+
+// GetLeaderVersion returns a number that changes with the leader of any shard.
+func (h *Host) GetLeaderVersion() uint32 { return h.LeaderVersion }
+
+func (h *Host) receiveFingerprints(from config.NodeID, fingerprints []*wire.Fingerprint) {
+	for _, fingerprint := range fingerprints {
+		if int(fingerprint.Shard) < h.ShardCount && h.shards[fingerprint.Shard] != nil {
+			h.shards[fingerprint.Shard].ReceiveFingerprint(from, fingerprint)
+		}
+	}
+}
+
+// receiveRegionMessage passes message to the shard's leader in this region, wherever that is.
+func (h *Host) receiveRegionMessage(from config.NodeID, message *wire.RegionMessage) {
+	if int(message.Shard) >= h.ShardCount || int(max(message.FromRegion, message.ToRegion)) >= h.RegionCount {
+		return
+	}
+	// A message of a fenced disk can also arrive through a node that did not know of the fence.
+	if message.RestoreVersion != h.Cluster.Regions[message.FromRegion].Restore.Version {
+		return
+	}
+	if leader := h.findShardLeader(message.Shard); leader != nil {
+		leader.ReceiveRegionMessage(message)
+		return
+	}
+	h.sendFollowerAck(from, message)
+	if envelope := h.outbox.GetLeaderEnvelope(int(message.Shard)); envelope != nil && from.Region() != h.Region {
+		envelope.RegionMessages = append(envelope.RegionMessages, message)
+	}
+}
+
+// sendFollowerAck answers message if it is a status from another region. This node does not lead the shard.
+func (h *Host) sendFollowerAck(from config.NodeID, message *wire.RegionMessage) {
+	if message.Status != nil && from.Region() != h.Region {
+		envelope := h.outbox.GetEnvelope(from, false)
+		envelope.RegionMessages = append(envelope.RegionMessages, &wire.RegionMessage{
+			Shard: message.Shard, FromRegion: uint32(h.Region), ToRegion: uint32(from.Region()), IsFollowerAck: true,
+		})
+	}
+}

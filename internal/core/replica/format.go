@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/raftgroup"
+	"woodhaven.example/escrowdb/internal/core/witness"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Checkpoint is the initial state of a group, and the description of its files. The zero value is an empty group.
+type Checkpoint struct{ State, Files []byte }
+
+// Format prepares an empty disk as one of a new cluster. It must not be used for a node that has lost its disk.
+func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
+	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return len(region.Groups) > 0 }) {
+		return errors.New("the cluster is not new, since its membership has changed: start the node on an empty data directory instead")
+	}
+	return FormatWithCheckpoints(fs, cluster, node, make([]Checkpoint, cluster.ShardCount+1))
+}
+
+// FormatWithCheckpoints prepares a disk of a new or restored region. checkpoints is indexed by group, and fs must hold
+// the files of the node's groups. Incarnations and Raft terms start above all those from before the restore.
+func FormatWithCheckpoints(fs storage.FS, cluster *config.Cluster, node config.NodeID, checkpoints []Checkpoint) error {
+	scheduler := new(storage.InlineScheduler)
+	// The node grows the log to its configured segment size.
+	options := storage.WALOptions{SegmentSize: 64 << 10, CheckRecords: newFormatCheck(version.Latest)}
+	if _, _, err := storage.OpenWAL(fs, scheduler, options); !errors.Is(err, os.ErrNotExist) {
+		return errors.Join(ErrAlreadyFormatted, err)
+	}
+	if err := storage.FormatWAL(fs, options); err != nil {
+		return err
+	}
+	wal, _, err := storage.OpenWAL(fs, scheduler, options)
+	if err != nil {
+		return err
+	}
+	restore := cluster.Regions[node.Region()].Restore
+	initial := &wire.DiskPosition{Incarnation: witness.GetFirstIncarnation(restore.Count)}
+	record := newNodeRecord(cluster, node)
+	record.Starts, record.ConfigurationVersion = []*wire.DiskPosition{initial}, restore.Version
+
+	placement := cluster.PlaceGroups(node.Region())
+	for index, group := range cluster.GetGroups(node.Region()) {
+		targets, joinVersions := placement[index][:config.ReplicaCount], listJoinVersions(group)
+		if position := slices.Index(targets, node); position >= 0 {
+			record.Replicas = append(record.Replicas, &wire.HostedReplica{Group: uint32(index), JoinVersion: joinVersions[position]})
+			wal.Append(uint32(index), true, raftgroup.Bootstrap{
+				Placement: targets, JoinVersions: joinVersions, Incarnation: initial.Incarnation, Term: restore.Count<<32 + 1,
+				State: checkpoints[index].State, Files: checkpoints[index].Files,
+			}.Encode())
+		}
+	}
+
+	// Only the disks that are formatted along with this one are known to be at their initial position.
+	table, assignment := new(wire.WitnessTable), witness.NewAssignment(cluster, cluster.PlaceAllGroups())
+	for region := range cluster.Regions {
+		other := &cluster.Regions[region]
+		for index := range other.Nodes {
+			peer := config.NewNodeID(region, index)
+			if other.Restore.Version == restore.Version && slices.Contains(assignment.ListWitnesses(peer), node) {
+				position := &wire.DiskPosition{Incarnation: witness.GetFirstIncarnation(other.Restore.Count)}
+				table.Records = append(table.Records, &wire.WitnessRecord{Node: uint32(peer), Position: position})
+			}
+		}
+	}
+	wal.Append(nodeRecordKey, true, wire.Marshal(record))
+	wal.Append(witnessTableKey, true, wire.Marshal(table))
+	wal.Flush()
+	return scheduler.RunAll()
+}

@@ -1,0 +1,330 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/background"
+	"woodhaven.example/escrowdb/internal/core/coordinator"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/pace"
+	"woodhaven.example/escrowdb/internal/core/raftgroup"
+	"woodhaven.example/escrowdb/internal/core/router"
+	"woodhaven.example/escrowdb/internal/core/shard"
+	"woodhaven.example/escrowdb/internal/core/shard/payeetable"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Host is everything that one node does, apart from I/O.
+//
+// A driver calls Receive, Submit and Tick with its inputs, runs the storage scheduler's completions, and then calls
+// Flush. All of it happens on one goroutine. Whatever arrived in one turn shares one Raft entry per group, one sync
+// of the write-ahead log, and one message per peer, so the cost per payment falls as the load rises.
+type Host struct {
+	*turn.Context
+	options           Options
+	supportedVersions version.Range
+
+	disk       *disk
+	startup    startup
+	membership membership
+	repair     repairState
+	idleShare  background.IdleShare
+	activity   postingActivity
+	header     turnHeader
+	load       pace.LoadMeter
+	outbox     *outbox.Outbox
+	fragments  outbox.Assembler
+	router     *router.Router
+	directory  *shard.Directory
+	// archive is nil if the region has none.
+	archive *archive.Cache
+
+	// replicas lists this node's replicas, and shards indexes those of shards by number.
+	replicas    []groupReplica
+	shards      []*shard.Replica
+	coordinator *coordinator.Replica
+	groupNode   *groupNode
+}
+
+// groupReplica is a replica of a shard or of the coordinator.
+type groupReplica interface {
+	// Start joins the Raft group.
+	Start(startGroup raftgroup.StartFunc) error
+	GetGroup() *raftgroup.Group
+	// ObserveNewLeader is called when any group of the region has a new leader.
+	ObserveNewLeader(group int)
+	// Tick runs timers and background work.
+	Tick()
+	// Flush proposes and sends what this turn has gathered.
+	Flush()
+}
+
+// coordinatorReplica passes the membership that the coordinator has committed to the node at every tick.
+type coordinatorReplica struct {
+	*coordinator.Replica
+	adoptMembership func(committed *wire.Membership)
+}
+
+func (c coordinatorReplica) Tick() { c.adoptMembership(c.GetMembership()) }
+
+// NewHost opens a node's disk. The node serves once its witnesses have vouched for the disk.
+func NewHost(options Options) (*Host, error) {
+	h := &Host{
+		Context: turn.NewContext(options.Cluster, options.Node, options.Tuning, options.Random, options.Logger),
+		options: options, shards: make([]*shard.Replica, options.Cluster.ShardCount), fragments: outbox.Assembler{},
+		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
+	}
+	h.Now, h.outbox = options.Clock.Elapsed(), outbox.New(outbox.NewEnvironment(h.Context), options.Network)
+	h.directory = shard.NewDirectory(payeetable.NewEnvironment(h.Context), h.shards)
+	h.Recovery = background.Budget{ReadClock: options.Clock.Elapsed, IsUrgent: true}
+	h.HistoryReads.ReadClock, h.Backfill.ReadClock = options.Clock.Elapsed, options.Clock.Elapsed
+	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
+	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}
+	h.supportedVersions, h.archive = version.GetSupported(), newArchiveCache(h.Context, options.Archive)
+	h.router, h.repair = router.New(router.NewEnvironment(h.Context), h.outbox), h.newRepairState()
+	var records map[uint32][][]byte
+	var err error
+	if h.disk, records, err = openDisk(&options); err != nil {
+		return nil, err
+	}
+	h.ClusterVersion = h.disk.record.FormatVersion
+	h.groupNode = &groupNode{
+		clock: &h.Clock, topology: &h.Topology, diagnostics: &h.Diagnostics, counters: h.Counters,
+		outbox: h.outbox, disk: h.disk, load: &h.load, membership: &h.membership, findGroup: h.findGroup,
+	}
+	return h, h.beginStartup(records)
+}
+
+// findGroup returns this node's running replica of a group, or nil.
+func (h *Host) findGroup(group uint32) *raftgroup.Group {
+	switch {
+	case int(group) < h.ShardCount && h.shards[group] != nil:
+		return h.shards[group].GetGroup()
+	case int(group) == h.GetCoordinatorGroup() && h.coordinator != nil:
+		return h.coordinator.GetGroup()
+	}
+	return nil
+}
+
+// findShardLeader returns the leader of shard if it is on this node, or nil.
+func (h *Host) findShardLeader(shard uint32) *shard.Leader {
+	if int(shard) < h.ShardCount && h.shards[shard] != nil {
+		return h.shards[shard].GetLeader()
+	}
+	return nil
+}
+
+// Receive processes a message from another node.
+func (h *Host) Receive(from config.NodeID, payload []byte) {
+	for _, proxied := range h.receiveEnvelope(from, payload).GetProxiedEnvelopes() {
+		if h.outbox.ReceiveProxied(from, proxied) {
+			h.receiveEnvelope(config.NodeID(proxied.Source), proxied.Payload)
+		}
+	}
+}
+
+// receiveEnvelope processes the messages of from in payload. It returns nil if it rejects the envelope.
+func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelope {
+	if h.Err != nil || h.disk.stalled || h.Cluster.GetNode(from) == nil {
+		return nil
+	}
+	h.Now = h.options.Clock.Elapsed()
+	envelope, err := h.fragments.DecodeEnvelope(from, payload, h.Now, h.Counters)
+	if err != nil {
+		h.RaiseAlarm(fmt.Sprintf("node %s sent a malformed message", h.Cluster.GetNode(from).Name))
+		return nil
+	}
+	if envelope.ClusterVersion > h.ClusterVersion {
+		if err := h.supportedVersions.Check("a peer's cluster version", envelope.ClusterVersion); err != nil {
+			h.RaiseAlarm(err.Error())
+			return nil
+		}
+		h.raiseClusterVersion(envelope.ClusterVersion)
+	}
+	if !h.exchangeConfiguration(from, envelope) {
+		return nil
+	}
+	if h.WallTime.ObserveEnvelope(from, envelope, h.Now) {
+		h.outbox.GetEnvelope(from, false)
+	}
+	h.disk.witnessTable.Observe(from, envelope.Disk)
+	h.receiveWitnessMessages(from, envelope)
+	if from.Region() == h.Region {
+		h.groupNode.observeEligibility(from, envelope.CanLead)
+	}
+	h.outbox.ObserveEnvelope(from, envelope)
+	h.dispatchEnvelope(from, envelope)
+	return envelope
+}
+
+// Tick runs the timers.
+func (h *Host) Tick() {
+	if h.Err != nil {
+		return
+	}
+	h.Now = h.options.Clock.Elapsed()
+	h.router.Tick()
+	h.fragments.DropExpired(h.Now)
+	if h.disk.stalled {
+		h.RaiseAlarm("the disk is stalled")
+		return
+	}
+	h.raiseClusterVersion(h.Cluster.GetClusterVersion())
+	h.tickStartup()
+	if !h.startup.running {
+		return
+	}
+	if h.reconcileReplicas(); h.Err != nil {
+		return
+	}
+	if h.HostedShardCount = len(h.replicas); h.coordinator != nil {
+		h.HostedShardCount--
+	}
+	for _, replica := range h.replicas {
+		replica.GetGroup().Tick(h.Now)
+		replica.Tick()
+	}
+	if h.archive != nil {
+		h.archive.Tick(h.Now)
+	}
+	h.updatePace()
+	h.offerScrubStep()
+	h.runBackgroundSlice()
+	h.tickRepair()
+	h.tickRecreation()
+	for _, key := range h.disk.wal.GetStaleKeys() {
+		switch group := h.findGroup(key); {
+		case group != nil:
+			group.StartCheckpoint()
+		case h.isSuspended(key):
+			h.disk.append(key, true, h.repair.suspended[key].stored.Encode())
+		case key == nodeRecordKey:
+			h.disk.storeNodeRecord()
+		case key == witnessTableKey:
+			h.disk.storeWitnessTable(h.Now)
+		default:
+			h.disk.append(key, true, nil) // The tombstone of a deleted replica.
+		}
+	}
+}
+
+// Flush ends a turn: it proposes, applies, starts a sync and sends. After an error the Host must be closed.
+func (h *Host) Flush() error {
+	h.updateWallTime()
+	h.FlushTime = 0
+	for worked := h.startup.running; h.recoverFromDamage(); worked = false {
+		if local := h.outbox.TakeLocal(); local != nil {
+			h.dispatchEnvelope(h.Node, local)
+			h.outbox.ReleaseLocal(local)
+		}
+		for _, replica := range h.replicas {
+			if h.startup.running && h.Err == nil {
+				replica.Flush()
+				worked = replica.GetGroup().Process() || worked
+			}
+		}
+		if !worked && !h.outbox.HasLocal() && h.Err == nil {
+			h.disk.flush(h.Now)
+			h.updateHeader()
+			h.outbox.Flush(h.fillHeader)
+			h.endGroupTurns()
+			break
+		}
+	}
+	return h.Err
+}
+
+// endGroupTurns asks the driver for another turn at once if a group has left work until after its messages.
+func (h *Host) endGroupTurns() {
+	for _, replica := range h.replicas {
+		if h.startup.running && replica.GetGroup().EndTurn() {
+			h.FlushTime = h.Now + time.Nanosecond
+		}
+	}
+}
+
+// Close answers every pending request. The Host must not be used afterwards.
+func (h *Host) Close() {
+	h.RecordFailure(fmt.Errorf("node %s is closed", h.Cluster.GetNode(h.Node).Name))
+	h.router.FailAll("the node is stopping")
+}
+
+// BeginShutdown makes the node hand over every group that it leads.
+func (h *Host) BeginShutdown() { h.groupNode.isStopping = true }
+
+// IsLeading reports whether the node leads any group.
+func (h *Host) IsLeading() bool {
+	return h.startup.running && slices.ContainsFunc(h.replicas, func(replica groupReplica) bool { return replica.GetGroup().IsRaftLeader() })
+}
+
+func (h *Host) canLead() bool {
+	return h.startup.running && !h.groupNode.isStopping && h.Now >= h.disk.leaderIneligibleUntil &&
+		!slices.ContainsFunc(h.replicas, func(replica groupReplica) bool {
+			hosted, isShard := replica.(*shard.Replica)
+			return isShard && (!hosted.Files.IsCurrent() || !hosted.Index.HasCompleteFilter())
+		})
+}
+
+// GetFlushDelay returns how soon the last Flush needs another, even without input. It returns false if it needs none.
+func (h *Host) GetFlushDelay() (time.Duration, bool) { return h.FlushTime - h.Now, h.FlushTime != 0 }
+
+// Submit starts a client's validated request. It calls done with index and the response by the request's timeout.
+func (h *Host) Submit(request *wire.Request, index int, done func(index int, response *wire.Response)) {
+	h.Now = h.options.Clock.Elapsed()
+	switch {
+	case request.Operation == wire.Operation_STATUS:
+		status := h.getStatus()
+		status.HotAccounts = h.listHotAccounts(int(request.PageSize))
+		done(index, &wire.Response{Status: status})
+	case h.Err != nil || h.disk.stalled:
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, "the node's disk is failing or stalled"))
+	case request.Operation == wire.Operation_UNFREEZE && request.Terms.GetRelatedId() != "" && h.ClusterVersion < version.V4:
+		// A leader of version 3 would ignore freeze_id, and lift every freeze.
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf(
+			"the cluster version is %d, but freeze_id needs %d; run escrowdb cluster upgrade", h.ClusterVersion, version.V4)))
+	case h.ClusterVersion < version.V4 && request.HasPlacement():
+		// A leader of version 3 would ignore the rights regions of an opening, and forget a hint.
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf(
+			"the cluster version is %d, but rights_regions and hints need %d; run escrowdb cluster upgrade", h.ClusterVersion, version.V4)))
+	case h.ClusterVersion < version.V4 && request.HasCardOptions():
+		// A leader of version 3 would ignore the options.
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the cluster version is %d, but adjustments, allow_excess, "+
+			"allow_missing and a capture's payees need %d; run escrowdb cluster upgrade", h.ClusterVersion, version.V4)))
+	default:
+		h.router.Submit(request, index, done)
+	}
+}
+
+// turnHeader holds the fields that all envelopes of a turn share.
+type turnHeader struct {
+	canLead bool
+	// diskPosition is replaced, not modified, since an envelope may outlast its turn.
+	diskPosition *wire.DiskPosition
+}
+
+func (h *Host) updateHeader() {
+	h.header.canLead = h.canLead()
+	// The other fields of the position are fixed once the node runs.
+	if position := h.header.diskPosition; position == nil || position.Sequence != h.disk.wal.GetSequence() {
+		h.header.diskPosition = h.getDiskPosition()
+	}
+}
+
+// fillHeader sets the fields of an outgoing envelope that describe this node.
+func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) {
+	if !bulk {
+		h.WallTime.FillEnvelope(to, envelope, h.Now)
+	}
+	envelope.CanLead = h.header.canLead
+	if !h.startup.check.IsAwaitingAnswer(to) {
+		envelope.Disk = h.header.diskPosition
+	}
+	h.stampVersions(envelope)
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// SalvageShards calls visit with what is intact of each shard on the disk of a stopped node, and returns all that is lost
+// as one error. It also applies entries that are not known to be committed, since the replicas that knew may be lost. It
+// changes no history and stores no checkpoint, so the node could still start. openArchive returns a blocking cache, or nil.
+func SalvageShards(disk storage.FS, cluster *config.Cluster, openArchive func(region int) *archive.Cache, visit func(shard SalvagedShard) error,
+) error {
+	checkFormat := newFormatCheck(version.Latest)
+	_, records, loss := storage.OpenWAL(disk, new(storage.InlineScheduler), storage.WALOptions{CheckRecords: checkFormat})
+	isWALIntact := loss == nil
+	if errors.Is(loss, version.ErrUnsupported) {
+		return loss
+	} else if !isWALIntact {
+		var err error
+		if records, err = storage.SalvageWAL(disk); err == nil {
+			err = checkFormat(records)
+		}
+		if err != nil {
+			return err
+		}
+		loss = fmt.Errorf("the newest writes of all shards may be lost: %w", loss)
+	}
+	record, node, err := decodeSalvagedRecord(records[nodeRecordKey], cluster)
+	if err != nil {
+		return err
+	}
+	fs := storage.SalvageFS{FS: disk, IsLog: isHistoryFile}
+	for index := range cluster.ShardCount {
+		shard, group := SalvagedShard{Region: node.Region(), Shard: index}, uint32(index)
+		var err error
+		if slices.ContainsFunc(record.GetReplicas(), func(hosted *wire.HostedReplica) bool { return hosted.Group == group }) {
+			options := ledger.Options{Region: node.Region(), RegionCount: len(cluster.Regions), Shard: index, ShardCount: cluster.ShardCount, FS: fs}
+			options.Archive = openArchive(node.Region())
+			err = shard.applyRecords(options, records[group])
+		}
+		if shard.IsComplete = isWALIntact && err == nil; !shard.IsComplete {
+			shard.Term = max(shard.Term, 1) // Term 0 would rank as a backup.
+			err = errors.Join(err, shard.openStreamFiles(fs, len(cluster.Regions)))
+		}
+		if shard.replayed != nil || len(shard.streamFiles) > 0 {
+			err = errors.Join(err, visit(shard))
+		}
+		if err != nil {
+			loss = errors.Join(loss, fmt.Errorf("shard %d: %w", index, err))
+		}
+	}
+	return loss
+}
+
+// decodeSalvagedRecord returns the node record in records and its node, or nil if there is none.
+func decodeSalvagedRecord(records [][]byte, cluster *config.Cluster) (*wire.NodeRecord, config.NodeID, error) {
+	if len(records) == 0 {
+		return nil, 0, nil
+	}
+	record := new(wire.NodeRecord)
+	if err := record.UnmarshalVT(records[0]); err != nil {
+		return nil, 0, fmt.Errorf("decode the node record: %w", err)
+	}
+	node, found := cluster.FindNode(record.NodeName)
+	if !found {
+		return nil, 0, fmt.Errorf("%w: it belongs to node %s, which is not in the configuration", ErrWrongDisk, record.NodeName)
+	}
+	return record, node, compareNodeRecords(record, newNodeRecord(cluster, node))
+}
+
+// checkRestore returns an error if the node's region has been restored since its disk was created, or if the configuration
+// lacks the restore that created it, and so would not close the region.
+func (h *Host) checkRestore() error {
+	restore := h.Cluster.Regions[h.Region].Restore
+	if restore.Version < h.disk.record.RestoreVersion {
+		return fmt.Errorf("%w: configuration version %d restored it, and the configuration lacks that restore; install the restored cluster.json",
+			ErrWrongDisk, h.disk.record.RestoreVersion)
+	}
+	if restore.Version > h.disk.record.RestoreVersion {
+		return fmt.Errorf("%w: it is fenced, since configuration version %d restored the region; install the restored data directory",
+			ErrWrongDisk, restore.Version)
+	}
+	return nil
+}

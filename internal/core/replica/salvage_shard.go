@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/raftgroup"
+	"woodhaven.example/escrowdb/internal/storage"
+)
+
+// SalvagedShard is a replica on the disk of a stopped node.
+type SalvagedShard struct {
+	Region, Shard int
+	// Term and Index are those of the last entry. Of a group's replicas, the one with the highest pair has every
+	// committed entry that any of them has.
+	Term, Index uint64
+	// IsComplete means that the whole Raft log is applied. Otherwise a stream continues with the blocks in its file, which
+	// may end inside a record or skip a net change.
+	IsComplete bool
+
+	// replayed is nil if no checkpoint can be opened.
+	replayed *ledger.Ledger
+	// streamFiles is indexed by origin.
+	streamFiles map[int]*storage.Log
+}
+
+// MayLackHistory reports whether the replica has deleted history, or has lost the checkpoint that would tell.
+func (s SalvagedShard) MayLackHistory() bool {
+	return s.replayed == nil || s.replayed.History.GetArchiveProgress().DeletedCount > 0
+}
+
+// GetLocalStart is history.Store.GetLocalStart. It returns false without a checkpoint.
+func (s SalvagedShard) GetLocalStart(origin int) (offset uint64, isKnown bool) {
+	if s.replayed == nil {
+		return 0, false
+	}
+	return s.replayed.History.GetLocalStart(origin), true
+}
+
+// ReadStream is history.Store.ReadStream.
+func (s SalvagedShard) ReadStream(origin int, offset uint64, sizeLimit int) ([]byte, error) {
+	if s.replayed != nil {
+		if data, err := s.replayed.History.ReadStream(origin, offset, sizeLimit); len(data) > 0 || err != nil {
+			return data, err
+		}
+	}
+	if file := s.streamFiles[origin]; file != nil && offset < file.GetLength() {
+		return file.Read(offset, int(min(uint64(sizeLimit), file.GetLength()-offset)))
+	}
+	return nil, nil
+}
+
+// applyRecords opens the checkpoint in records, and applies the entries up to the first that needs damaged history. It
+// rebuilds a damaged index or image.
+func (s *SalvagedShard) applyRecords(options ledger.Options, records [][]byte) error {
+	stored, err := raftgroup.DecodeRecords(records)
+	if err != nil {
+		return err
+	}
+	s.Term, s.Index, _ = stored.VisitEntries(func([]byte) error { return nil })
+	var damaged checkpoint.DamagedFiles
+	var loss error
+	// A failure may leave half of an entry applied, so each attempt starts at the checkpoint.
+	for entryLimit := math.MaxInt; ; {
+		replayed, appliedCount, err := replayEntries(options, stored, damaged, entryLimit)
+		kind := checkpoint.FileHistory
+		if damage := storage.FindDamage(err); damage != nil {
+			_, kind, _ = checkpoint.ParseFileName(damage.Name)
+		}
+		switch {
+		case err == nil:
+			s.replayed = replayed
+			return loss
+		case kind == checkpoint.FileIndex && !damaged.Index:
+			damaged.Index = true
+		case kind == checkpoint.FileImage && !damaged.Image:
+			damaged.Image = true
+		case kind == checkpoint.FileFilter && !damaged.Filter:
+			damaged.Filter = true
+		case appliedCount < entryLimit:
+			entryLimit, loss = appliedCount, fmt.Errorf("its newest writes are lost: %w", err)
+		default:
+			return fmt.Errorf("its checkpoint and its newest writes are lost: %w", err)
+		}
+	}
+}
+
+// replayEntries applies at most entryLimit entries to the checkpoint, and returns how many succeeded.
+func replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged checkpoint.DamagedFiles, entryLimit int) (*ledger.Ledger, int, error) {
+	scheduler, appliedCount := new(storage.InlineScheduler), 0
+	options.Scheduler = scheduler
+	state, files := stored.GetCheckpoint()
+	replayed, err := ledger.OpenWithoutReplay(options, state, files, damaged)
+	if err != nil {
+		return nil, 0, err
+	}
+	_, _, err = stored.VisitEntries(func(entry []byte) error {
+		if appliedCount == entryLimit {
+			return nil
+		}
+		for !replayed.Files.IsCurrent() {
+			if err := errors.Join(replayed.Files.RunBackgroundWork(), scheduler.RunAll()); err != nil {
+				return err
+			}
+		}
+		err := errors.Join(replayed.Apply(entry), scheduler.RunAll())
+		if err == nil {
+			appliedCount++
+		}
+		return err
+	})
+	return replayed, appliedCount, err
+}
+
+func (s *SalvagedShard) openStreamFiles(fs storage.SalvageFS, regionCount int) (err error) {
+	s.streamFiles = map[int]*storage.Log{}
+	for origin := range regionCount {
+		if file, openErr := fs.OpenStoredBlocks(history.GetStreamFileName(s.Shard, origin)); openErr == nil {
+			s.streamFiles[origin] = file
+		} else if !errors.Is(openErr, os.ErrNotExist) {
+			err = errors.Join(err, openErr)
+		}
+	}
+	return err
+}
+
+func isHistoryFile(name string) bool {
+	_, kind, isShardFile := checkpoint.ParseFileName(name)
+	return isShardFile && kind == checkpoint.FileHistory
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/coordinator"
+	"woodhaven.example/escrowdb/internal/core/raftgroup"
+	"woodhaven.example/escrowdb/internal/core/shard"
+	"woodhaven.example/escrowdb/internal/core/witness"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// queryInterval is how often a starting node repeats its questions to silent witnesses.
+	queryInterval = 50 * time.Millisecond
+	// announceInterval is how often a running node tells all its witnesses its disk position.
+	announceInterval = 250 * time.Millisecond
+	// unvouchedAlarmDelay is how long a start may wait for witnesses without an alarm.
+	unvouchedAlarmDelay = 5 * time.Second
+)
+
+// startup is the state of a node's start: its disk is checked against its witnesses, the start is stored, and only
+// then do its replicas run.
+type startup struct {
+	witnesses []config.NodeID
+	check     *witness.Check
+	// firstSequence is the sequence number of the write-ahead log at this start.
+	firstSequence uint64
+	beginTime     time.Duration
+	sendTime      time.Duration
+	// stored holds the records of each hosted group until the replicas start.
+	stored           map[int]*raftgroup.Stored
+	vouched, running bool
+}
+
+func (h *Host) beginStartup(records map[uint32][][]byte) error {
+	h.directory.StartExchange(h.outbox)
+	if err := h.adoptCluster(); err != nil {
+		return err
+	}
+	h.membership.newestVersion, h.startup.stored = h.disk.record.ConfigurationVersion, map[int]*raftgroup.Stored{}
+	for _, hosted := range h.disk.record.Replicas {
+		stored, err := raftgroup.DecodeRecords(records[hosted.Group])
+		if err != nil {
+			return fmt.Errorf("group %d: %w", hosted.Group, err)
+		}
+		h.startup.stored[int(hosted.Group)] = stored
+		if err := h.openStateMachine(int(hosted.Group)); err != nil {
+			return err
+		}
+	}
+	h.Now = h.options.Clock.Elapsed()
+	h.logCorrectedBits()
+	h.startup.beginTime, h.startup.firstSequence = h.Now, h.disk.wal.GetSequence()
+	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts,
+		h.disk.wal.GetSequence(), h.Random, h.Now)
+	return nil
+}
+
+// openStateMachine appends a replica that has not started to h.replicas, unless its files are damaged.
+func (h *Host) openStateMachine(group int) error {
+	if group == h.GetCoordinatorGroup() {
+		h.coordinator = coordinator.NewReplica(coordinator.NewEnvironment(h.Context), h.outbox)
+		h.replicas = append(h.replicas, &coordinatorReplica{h.coordinator, h.adoptCommittedMembership})
+		state, _ := h.startup.stored[group].GetCheckpoint()
+		return h.coordinator.RestoreState(state)
+	}
+	opened, err := h.openShard(group, h.startup.stored[group])
+	if err != nil {
+		return fmt.Errorf("open shard %d: %w", group, err)
+	}
+	if opened == nil {
+		return nil
+	}
+	h.shards[group] = shard.NewReplica(shard.Services{Turn: h.Context, Outbox: h.outbox, Router: h.router, Directory: h.directory}, opened)
+	h.replicas = append(h.replicas, h.shards[group])
+	return nil
+}
+
+func (h *Host) tickStartup() {
+	startup := &h.startup
+	if !startup.vouched && (startup.check.IsVouched(h.Now) || (h.options.SkipWitnessCheck && startup.check.HasIncarnation())) {
+		startup.vouched = true
+		h.disk.record.Starts = startup.check.BeginStart()
+		h.disk.storeNodeRecord()
+		h.disk.wal.AfterSync(func() { h.RecordFailure(h.startReplicas()) })
+	}
+	if h.Now < startup.sendTime {
+		return
+	}
+	startup.check.VisitQueries(func(witness config.NodeID, query *wire.WitnessQuery) {
+		h.outbox.GetEnvelope(witness, false).WitnessQuery = query
+	})
+	if !startup.running {
+		startup.sendTime = h.Now + queryInterval
+		if h.Now-startup.beginTime > unvouchedAlarmDelay {
+			h.RaiseAlarm("no witness has vouched for the disk")
+		}
+		return
+	}
+	startup.sendTime = h.Now + announceInterval
+	for _, witness := range startup.witnesses {
+		h.outbox.GetEnvelope(witness, false)
+	}
+}
+
+func (h *Host) startReplicas() (err error) {
+	// A crash may have interrupted the deletion of a replica.
+	h.removeShardFiles(func(shard int) bool { return h.findHosted(shard) == nil })
+	for _, replica := range h.replicas {
+		if err == nil {
+			err = replica.Start(h.startGroup)
+		}
+	}
+	h.startup.running, h.startup.sendTime = err == nil, 0
+	clear(h.startup.stored)
+	h.requestLeaderNotices()
+	h.Logger.Info("disk is vouched for", "incarnation", h.disk.record.Starts[0].Incarnation)
+	return err
+}
+
+// requestLeaderNotices sends a notice of term 0 to the replicas of each group whose leader is unknown. The leader answers with its
+// own, so that the calls which this node has accepted do not wait for a periodic one.
+func (h *Host) requestLeaderNotices() {
+	for group, placement := range h.Placement[h.Region] {
+		for _, node := range placement {
+			if h.Leaders[group].Term == 0 && node != h.Node {
+				envelope := h.outbox.GetEnvelope(node, false)
+				envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: uint32(group)})
+			}
+		}
+	}
+}
+
+// answerNoticeRequest sends a notice to node if this node leads group.
+func (h *Host) answerNoticeRequest(node config.NodeID, group uint32) {
+	if local := h.findGroup(group); local != nil && local.IsRaftLeader() && h.Leaders[group].Term == local.GetTerm() {
+		envelope := h.outbox.GetEnvelope(node, false)
+		envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: group, Term: local.GetTerm()})
+	}
+}
+
+func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(leading bool)) (*raftgroup.Group, error) {
+	group := h.GetCoordinatorGroup()
+	if hosted, isShard := machine.(*shard.Replica); isShard {
+		group = hosted.GetShard()
+	}
+	placement, joinVersions := h.getTargetPlacement(group)
+	return raftgroup.Start(raftgroup.Options{
+		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
+		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes, SpeedPeriod: h.Tuning.SpeedPeriod,
+		Node: h.groupNode, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
+		OnLeadership: onLeadership,
+	}, h.startup.stored[group], machine, h.Now)
+}
+
+// getDiskPosition returns the position to announce, which is nil until the node runs.
+func (h *Host) getDiskPosition() *wire.DiskPosition {
+	if !h.startup.running {
+		return nil
+	}
+	start := h.disk.record.Starts[len(h.disk.record.Starts)-1]
+	return &wire.DiskPosition{
+		Incarnation: start.Incarnation, StartNumber: start.StartNumber, StartId: start.StartId, Sequence: h.disk.wal.GetSequence(),
+	}
+}
+
+func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelope) {
+	if query := envelope.WitnessQuery; query != nil {
+		table := h.disk.witnessTable
+		table.Observe(from, &wire.DiskPosition{Incarnation: query.NewIncarnation})
+		answer := &wire.WitnessAnswer{Nonce: query.Nonce, Record: table.GetRecord(from)}
+		send := func() { h.outbox.GetEnvelope(from, false).WitnessAnswer = answer }
+		if query.NewIncarnation == 0 {
+			send()
+		} else {
+			h.disk.storeWitnessTable(h.Now)
+			h.disk.wal.AfterSync(send)
+		}
+	}
+	if answer := envelope.WitnessAnswer; answer != nil {
+		if err := h.startup.check.ReceiveAnswer(from, answer); err != nil {
+			h.Counters["stale_disks_detected"]++
+			h.RecordFailure(fmt.Errorf("%w: %w", ErrDiskUnusable, err))
+		}
+	}
+}

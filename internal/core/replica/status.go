@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/link"
+	"woodhaven.example/escrowdb/internal/core/recreation"
+)
+
+// GetCounters returns a copy of the event counts since the Host was created.
+func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
+
+func (h *Host) getStatus() *pb.NodeStatus {
+	status := &pb.NodeStatus{
+		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
+		Ready:    h.startup.running && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping,
+		Counters: h.GetCounters(), ShardCount: uint32(h.ShardCount), Closed: h.Cluster.IsClosed(h.Region),
+		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
+		RevokedCertificates: h.Cluster.RevokedCertificates,
+	}
+	status.Version = &pb.NodeVersion{
+		Release: version.GetRelease(), MinVersion: h.supportedVersions.Min, MaxVersion: h.supportedVersions.Max,
+		ClusterVersion: h.ClusterVersion,
+	}
+	status.Counters["replica_mismatches"] = h.countMismatches()
+	status.Counters["pending_repairs"] = uint64(h.repair.fetcher.CountPending())
+	status.Counters["dead_replicas"] = uint64(h.membership.recreation.missingCount)
+	status.Counters["recreating_groups"] = uint64(recreation.CountRecreatingGroups(h.membership.groups))
+	status.Counters["configuration_digest"] = h.membership.digest >> 32 // A metric is a float64.
+	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
+	for group, placement := range h.Placement[h.Region] {
+		status.Ready = status.Ready && h.HasLeader(group)
+		if group < h.ShardCount {
+			status.ShardLeaders = append(status.ShardLeaders, h.getLeaderName(group))
+		}
+		if slices.Contains(placement, h.Node) {
+			status.Replicas = append(status.Replicas, h.getReplicaStatus(group))
+		}
+	}
+	for index, region := range h.Cluster.Regions {
+		status.Regions = append(status.Regions, region.Name)
+		if peer := h.getPeerStatus(index); peer != nil {
+			status.Peers = append(status.Peers, peer)
+		}
+	}
+	status.Alarms = h.ListAlarms()
+	return status
+}
+
+// getLeaderName returns "" if no leader of the group is known.
+func (h *Host) getLeaderName(group int) string {
+	if !h.HasLeader(group) {
+		return ""
+	}
+	return h.Cluster.GetNode(h.Leaders[group].Node).Name
+}
+
+func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
+	status := &pb.ReplicaStatus{Group: h.Cluster.GetGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
+	running := h.findGroup(uint32(group))
+	if running == nil {
+		return status
+	}
+	raftStatus := running.GetStatus()
+	status.Role, status.Term, status.AppliedIndex = raftStatus.Role, raftStatus.Term, raftStatus.AppliedIndex
+	status.VoterCount, status.Placed = uint32(raftStatus.VoterCount), raftStatus.IsPlaced
+	if group == h.GetCoordinatorGroup() {
+		status.CutNumber = h.coordinator.GetLatest().Number
+	} else {
+		status.CutNumber, status.AccountCount = h.shards[group].History.GetCut().Number, uint64(h.shards[group].Accounts.CountAccounts())
+		status.UnreplayedPaymentCount = h.shards[group].Restores.CountUnreplayedPayments()
+	}
+	return status
+}
+
+// getPeerStatus returns the worst view of another region among the shards that this node leads, or nil.
+func (h *Host) getPeerStatus(region int) *pb.PeerRegionStatus {
+	var status *pb.PeerRegionStatus
+	worst := link.Direct
+	for shard := range h.shards {
+		leader := h.findShardLeader(uint32(shard))
+		if leader == nil || region == h.Region {
+			continue
+		}
+		if status == nil {
+			status = &pb.PeerRegionStatus{Region: h.Cluster.Regions[region].Name}
+		}
+		worst = max(worst, leader.AddPeerStatus(region, h.options.Clock.WallTime(), status))
+		status.Link = worst.String()
+	}
+	return status
+}
+
+func (h *Host) countMismatches() (count uint64) {
+	for _, shard := range h.shards {
+		if shard != nil {
+			count += uint64(shard.CountMismatches())
+		}
+	}
+	return count
+}

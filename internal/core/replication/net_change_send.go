@@ -1,0 +1,180 @@
+package replication
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
+	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// subscriberBufferFactor enlarges the sort buffer while a peer waits, which makes summing over twice as fast (journal/catch-up.md).
+	subscriberBufferFactor = 8
+	// The window of a net change is at least minNetChangeWindowSize, and lets it arrive within netChangeRoundTripCount round trips.
+	// A larger one floods a small receiver, whose Raft messages then wait long enough for an election.
+	minNetChangeWindowSize  = 2 << 20
+	netChangeRoundTripCount = 5
+)
+
+// outgoingNetChange is the net change of one origin for one subscriber.
+type outgoingNetChange struct {
+	summedRange
+	// encoder is nil until the range is final. The other fields belong to it.
+	encoder *netchange.Encoder
+	sender  stream.Sender
+	// tail sends the records that follow the range right behind it, which saves a round trip.
+	tail     stream.Sender
+	tailTime time.Duration
+}
+
+// needsNetChange decides between a net change and plain records, for a subscriber. A stream that has started to
+// flow stays plain however far it lags, unless this shard lacks the records.
+func (r *Replicator) needsNetChange(peer, origin int) bool {
+	outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin)
+	limit, span := r.ledger.History.GetNetChangeLimit(origin), r.ledger.History.GetSpan(origin, cursor.Offset)
+	if encoder := outgoing.netChange.encoder; encoder != nil && cursor.Offset >= encoder.RangeEnd.Offset {
+		outgoing.live, outgoing.netChange, outgoing.isFlowing = outgoing.netChange.tail, outgoingNetChange{}, true
+	}
+	// Replacing a staged net change makes the peer's region discard and refetch those of every origin and shard.
+	tailEnd := limit
+	if encoder := outgoing.netChange.encoder; encoder != nil {
+		tailEnd = encoder.RangeEnd.Offset
+	}
+	if r.getPeerCatchUp(peer, origin).GetTail() != nil && tailEnd <= span.GetEnd().Offset && isShortTail(cursor.Offset, tailEnd) {
+		outgoing.isFlowing = true
+	} else if outgoing.netChange.encoder != nil {
+		return true
+	}
+	if cursor.Offset < limit && span.GetEnd().Offset <= cursor.Offset {
+		outgoing.netChange.isAbandoned = false
+		return true
+	}
+	if !outgoing.isFlowing && !outgoing.netChange.isAbandoned && limit >= cursor.Offset+r.turn.Tuning.NetChangeThreshold &&
+		r.sums.isOld(peer, origin, cursor.Offset) && !r.isIdleBacklog(origin, cursor.Offset, limit) {
+		return true
+	}
+	outgoing.netChange, outgoing.isFlowing = outgoingNetChange{}, true
+	return false
+}
+
+// isIdleBacklog reports whether the records from start to end are only markers, and fit in one window. A net change would
+// not deliver them sooner, and would make the peer refuse reads of its history until the backfill.
+func (r *Replicator) isIdleBacklog(origin int, start, end uint64) bool {
+	return isShortTail(start, end) && r.sums.readTimestamp(origin, start) > r.ledger.History.GetLatest(origin)
+}
+
+// isShortTail reports whether the records from start to end should follow a staged net change, and not replace it.
+func isShortTail(start, end uint64) bool { return end <= start+uint64(replicationLimits.WindowSize) }
+
+// continueNetChanges does one step of summing or encoding the net changes that peers wait for, and sends what their windows allow.
+func (r *Replicator) continueNetChanges() (isSending, hasMore bool) {
+	budget := r.turn.Tuning.NetChangeBatchSize
+	for peer := range r.outgoing {
+		for origin := range r.incoming {
+			if r.isSubscribed(peer, origin) && r.needsNetChange(peer, origin) {
+				isSending = true
+				r.handleStreamError(peer, origin, r.continueNetChange(peer, origin, &budget))
+			}
+		}
+		if netChange := &r.outgoing[peer][r.turn.Region].netChange; !r.links.IsDirect(peer) && !r.isWorthResuming(netChange) {
+			*netChange = outgoingNetChange{}
+		}
+	}
+	return isSending, budget <= 0
+}
+
+// isWorthResuming is false once the tail of this region's interrupted net change would take longer than a new one.
+func (r *Replicator) isWorthResuming(netChange *outgoingNetChange) bool {
+	return netChange.encoder != nil &&
+		r.ledger.History.GetNetChangeLimit(r.turn.Region)-netChange.encoder.RangeEnd.Offset <
+			max(r.turn.Tuning.NetChangeThreshold, netChange.encoder.EstimatedSize)
+}
+
+// chooseNetChangeStart returns the end of the peer's stream, if this shard can sum from there. Otherwise it returns an offset
+// up to which both have all records, and the peer subtracts the overlap.
+func (r *Replicator) chooseNetChangeStart(peer, origin int) (uint64, error) {
+	end := r.getPeerEnd(peer, origin)
+	if span := r.ledger.History.GetSpan(origin, end.Offset); span.GetEnd().Offset < end.Offset {
+		return min(r.ledger.History.GetMissingHistory(origin).Start.Offset, r.getPeerHistoryEnd(peer, origin)), nil
+	}
+	expected, err := r.ledger.History.ReadCursor(origin, end.Offset)
+	if err == nil && expected != end {
+		err = stream.ErrFork
+	}
+	return end.Offset, err
+}
+
+// cloneReadyNetChange returns the sums that were kept ready for peer, or nil if there are none that include start.
+func (r *Replicator) cloneReadyNetChange(peer, origin int, start uint64) *netchange.Builder {
+	ready, counter := r.sums.readyNetChanges[peer][origin], "nets_ready"
+	if origin != r.turn.Region {
+		counter = "relayed_nets_ready"
+	}
+	if !ready.isReusable(start, r.ledger.History.GetNetChangeLimit(origin)) {
+		return nil
+	}
+	r.turn.Counters[counter]++
+	return ready.builder.Clone()
+}
+
+func (r *Replicator) continueNetChange(peer, origin int, budget *int) error {
+	netChange := &r.outgoing[peer][origin].netChange
+	if netChange.encoder == nil {
+		start, err := r.chooseNetChangeStart(peer, origin)
+		if netChange.builder == nil {
+			netChange.builder = r.cloneReadyNetChange(peer, origin, start)
+		}
+		if err == nil {
+			err = r.sums.moveRange(&netChange.summedRange, origin, start, budget)
+		}
+		if netChange.builder != nil && *budget <= 0 {
+			netChange.builder.GrowBuffer(subscriberBufferFactor * r.sums.getNetChangeBufferLength())
+		}
+		if err != nil || *budget <= 0 || netChange.isAbandoned {
+			return err
+		}
+		netChange.encoder = netChange.builder.NewEncoder(r.turn.Random.Uint64() | 1)
+		r.logNetChangePhase("sending", peer, origin, &netChange.encoder.NetChange)
+		if r.turn.Counters["nets_sent"]++; origin != r.turn.Region {
+			r.turn.Counters["nets_relayed"]++
+		} else {
+			r.markerTimestamp, r.needsReport = r.ledger.GetClock(), true
+		}
+	}
+	if !netChange.encoder.IsComplete {
+		if netChange.encoder.RunStep(budget); netChange.encoder.IsComplete {
+			r.logNetChangePhase("encoded", peer, origin, &netChange.encoder.NetChange)
+		}
+	}
+
+	template, cursor := batchTemplate{origin: origin, netChangeID: netChange.encoder.ID}, stream.Cursor{}
+	if status := r.getPeerCatchUp(peer, origin); status.GetNetChangeId() == netChange.encoder.ID {
+		cursor = stream.DecodeCursor(status.NetChangeCursor)
+	}
+	limits := replicationLimits
+	limits.BatchSize = r.turn.Tuning.NetChangeBatchSize
+	limits.WindowSize = max(minNetChangeWindowSize, int(netChange.encoder.EstimatedSize/netChangeRoundTripCount))
+	err := r.sendRecords(peer, &netChange.sender, &netChange.encoder.NetChange, cursor, limits, template)
+	if err != nil || !netChange.encoder.IsComplete || !netChange.sender.HasSentAll(&netChange.encoder.NetChange) ||
+		r.turn.Now < netChange.tailTime {
+		return err
+	}
+	span := r.ledger.History.GetSpan(origin, netChange.encoder.RangeEnd.Offset)
+	netChange.tailTime = r.turn.Now + r.turn.Tuning.CutInterval
+	return r.sendRecords(peer, &netChange.tail, &span, netChange.encoder.RangeEnd, replicationLimits, batchTemplate{origin: origin})
+}
+
+// recordPeerOffset keeps the replicated offset of a peer within the threshold of its status, so that a later leader can
+// keep the net change ready without a message from the peer.
+func (r *Replicator) recordPeerOffset(peer int, status *wire.LinkStatus) {
+	outgoing, cursor := &r.outgoing[peer][r.turn.Region], stream.DecodeCursor(status.Cursors[r.turn.Region])
+	if cursor.Offset < max(outgoing.recordedOffset, r.ledger.History.GetPeerOffset(peer, r.turn.Region))+r.turn.Tuning.NetChangeThreshold {
+		return
+	}
+	if expected, err := r.ledger.History.ReadCursor(r.turn.Region, cursor.Offset); err == nil && expected == cursor {
+		open := r.proposer.OpenCommand()
+		open.Entry, outgoing.recordedOffset = ledger.AppendPeerOffset(open.Entry, peer, cursor.Offset), cursor.Offset
+	}
+}

@@ -1,0 +1,216 @@
+// Package router takes a node's client requests to the shards that serve them.
+package router
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// SweepInterval is how often pending calls are checked for their deadline and for resending.
+	SweepInterval = 20 * time.Millisecond
+	// ResendInterval repeats a call in case it or its reply was lost. Every call is idempotent.
+	ResendInterval = 700 * time.Millisecond
+	// resendsPerStep of the calls that waited for a new leader take it as long as a step is charged. All at once, they would
+	// delay the other shards of its node (journal/failover.md).
+	resendsPerStep = 8
+	slotBits       = 24
+)
+
+// responseHandler receives the response to the request with the given index.
+type responseHandler = func(index int, response *wire.Response)
+
+// pendingCall is a request that awaits the reply of a shard's leader. Its id is 0 while its slot is free.
+type pendingCall struct {
+	id                   uint64
+	request              *wire.Request
+	shard                int
+	startTime            time.Duration
+	deadline, resendTime time.Duration
+	isBlocked            bool
+	// isFromClient means that the timestamp of the response becomes a consistency token.
+	isFromClient bool
+	index        int
+	done         responseHandler
+}
+
+// Router sends calls to the leaders of this region's shards, and repeats them until they are answered or expire.
+// A leader that steps down answers nothing; the notice of its successor makes every router resend.
+type Router struct {
+	turn      Environment
+	outbox    *outbox.Outbox
+	slots     []pendingCall
+	freeSlots []int
+	// A call's ID is a sequence number followed by its slot. The sequence starts at random, so that a reply from
+	// before a restart matches no call.
+	sequence  uint64
+	sweepTime time.Duration
+	admission admission
+	// resendIDs lists the calls that are still to be sent to a new leader.
+	resendIDs []uint64
+}
+
+// New returns a Router without calls.
+func New(environment Environment, messages *outbox.Outbox) *Router {
+	return &Router{turn: environment, outbox: messages, sequence: environment.Random.Uint64(), admission: admission{limit: maxPendingCalls}}
+}
+
+func (r *Router) countPending() int { return len(r.slots) - len(r.freeSlots) }
+
+// callShard sends request to the leader of shard, and calls done with its response, or with a timeout by the deadline.
+// The result is valid until the next call.
+func (r *Router) callShard(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
+	call := r.addCall(shard, request, deadline, index, done)
+	r.sendCall(call)
+	return call
+}
+
+// addCall is callShard without the first attempt.
+func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
+	if len(r.freeSlots) == 0 {
+		r.freeSlots, r.slots = append(r.freeSlots, len(r.slots)), append(r.slots, pendingCall{})
+	}
+	slot := r.freeSlots[len(r.freeSlots)-1]
+	r.freeSlots = r.freeSlots[:len(r.freeSlots)-1]
+	r.sequence++
+	r.slots[slot] = pendingCall{
+		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, index: index, done: done,
+		startTime: r.turn.Now, deadline: deadline,
+	}
+	return &r.slots[slot]
+}
+
+func (r *Router) sendCall(call *pendingCall) {
+	isFirstAttempt, leader := call.resendTime == 0, r.turn.Leaders[call.shard]
+	if call.resendTime = r.turn.Now + ResendInterval; leader.Term == 0 {
+		return
+	}
+	var envelope *wire.Envelope
+	if isFirstAttempt && call.request.IsWrite() {
+		envelope = r.outbox.GetWriteEnvelope(leader.Node)
+	} else {
+		envelope = r.outbox.GetEnvelope(leader.Node, false)
+	}
+	message := r.outbox.NewCall()
+	message.Id, message.Shard, message.Request = call.id, uint32(call.shard), call.request
+	message.TimeoutMs = r.turn.GetRemainingMilliseconds(call.deadline)
+	envelope.Calls = append(envelope.Calls, message)
+}
+
+func getCallSlot(id uint64) int { return int(id & (1<<slotBits - 1)) }
+
+// ReceiveReplies finishes the calls that replies answer.
+func (r *Router) ReceiveReplies(replies []*wire.Reply) {
+	for index, reply := range replies {
+		if index%accounts.PrefetchBatchSize == 0 {
+			r.prefetchCalls(replies[index:])
+		}
+		r.receiveReply(reply)
+	}
+}
+
+func (r *Router) receiveReply(reply *wire.Reply) {
+	slot := getCallSlot(reply.Id)
+	switch {
+	case slot >= len(r.slots) || r.slots[slot].id != reply.Id || reply.Id == 0 || reply.Response == nil:
+	case reply.Response.Code == wire.Code_NOT_LEADER:
+		r.slots[slot].resendTime = r.turn.Now + 5*SweepInterval
+	default:
+		if call, response := &r.slots[slot], reply.Response; call.request.IsWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
+			r.admission.observeWrite(r.turn.Now - call.startTime)
+		}
+		if r.slots[slot].isFromClient {
+			encodeToken(r.turn.Cluster, reply.Response)
+		}
+		r.finishCall(slot, reply.Response)
+	}
+}
+
+func (r *Router) finishCall(slot int, response *wire.Response) {
+	index, done := r.slots[slot].index, r.slots[slot].done
+	if r.slots[slot].isBlocked {
+		r.admission.blockedCount--
+	}
+	r.slots[slot], r.freeSlots = pendingCall{}, append(r.freeSlots, slot)
+	done(index, response)
+}
+
+// Tick repeats and expires calls.
+func (r *Router) Tick() {
+	now := r.turn.Now
+	r.admission.updateLimit(now)
+	if now < r.sweepTime || r.countPending() == 0 {
+		return
+	}
+	r.sweepTime = now + SweepInterval
+	for slot := 0; slot < len(r.slots); slot++ {
+		switch call := &r.slots[slot]; {
+		case call.id == 0:
+		case call.deadline <= r.sweepTime+turn.TickInterval:
+			r.turn.Counters["timeouts"]++
+			r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
+		case call.resendTime <= now:
+			r.sendCall(call)
+		case !call.isBlocked && now-call.startTime >= blockedCallAge:
+			call.isBlocked = true
+			r.admission.blockedCount++
+		}
+	}
+}
+
+// FailAll answers every pending call with a retryable error.
+func (r *Router) FailAll(message string) {
+	for slot := 0; r.countPending() > 0; slot = (slot + 1) % len(r.slots) {
+		if r.slots[slot].id != 0 {
+			r.finishCall(slot, wire.NewFailure(wire.Code_UNAVAILABLE, message))
+		}
+	}
+}
+
+// ObserveNewLeader resends the calls to a group that has a new leader.
+func (r *Router) ObserveNewLeader(group int) {
+	for slot := range r.slots {
+		if call := &r.slots[slot]; call.id != 0 && call.shard == group {
+			r.resendIDs = append(r.resendIDs, call.id)
+		}
+	}
+	// One step needs no budget, since a node that is starting, or whose disk is stalled, has none.
+	for hasMore := r.resendCalls(); hasMore && r.turn.Recovery.HasTime(); {
+		hasMore = r.turn.Recovery.TryStep(r.resendCalls)
+	}
+}
+
+// OfferResends offers the rest of that work to the current tick.
+func (r *Router) OfferResends() {
+	if len(r.resendIDs) > 0 {
+		r.turn.Recovery.OfferStep(r.resendCalls)
+	}
+}
+
+func (r *Router) resendCalls() (hasMore bool) {
+	count := min(len(r.resendIDs), resendsPerStep)
+	for _, id := range r.resendIDs[:count] {
+		if call := &r.slots[getCallSlot(id)]; call.id == id {
+			r.sendCall(call)
+		}
+	}
+	r.resendIDs = r.resendIDs[count:]
+	return len(r.resendIDs) > 0
+}
+
+// prefetchCalls loads the calls that the first replies answer, so that their cache misses overlap.
+func (r *Router) prefetchCalls(replies []*wire.Reply) {
+	var touched uint64
+	for _, reply := range replies[:min(len(replies), accounts.PrefetchBatchSize)] {
+		if slot := getCallSlot(reply.Id); slot < len(r.slots) {
+			touched |= r.slots[slot].id | uint64(r.slots[slot].index)
+		}
+	}
+	runtime.KeepAlive(touched)
+}

@@ -1,0 +1,114 @@
+package router
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Submit starts a client's validated request. It calls done with index and the response by the request's timeout.
+func (r *Router) Submit(request *wire.Request, index int, done func(index int, response *wire.Response)) {
+	deadline := r.turn.Now + time.Duration(request.TimeoutMs)*time.Millisecond
+	request, lostToken := decodeToken(r.turn.Cluster, request)
+	switch {
+	case lostToken != nil:
+		done(index, lostToken)
+	case !hasPriority(request, r.countPending()) && !r.admission.admitRequest(r.countPending()):
+		r.turn.Counters["overload_rejections"]++
+		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
+	case r.turn.ClusterVersion < version.V4 && isReadOfV4(request):
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the cluster version is %d, but this read needs %d; run escrowdb cluster upgrade",
+			r.turn.ClusterVersion, version.V4)))
+	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
+		read := &snapshotRead{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
+		read.start()
+	case request.Operation == wire.Operation_LIST_CHANGES:
+		r.readFeed(request, deadline, func(response *wire.Response) { done(index, response) })
+	case request.Operation == wire.Operation_LIST_REFUNDS:
+		listing := &refundListing{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
+		listing.start()
+	case request.Operation == wire.Operation_READ_STREAM:
+		r.callShard(int(request.Stream.GetShard()), request, deadline, index, done)
+	default:
+		r.callShard(r.turn.GetShard(request.Account), request, deadline, index, done).isFromClient = true
+	}
+}
+
+// isReadOfV4 reports whether request has an operation or a field that a node of an earlier version does not know.
+func isReadOfV4(request *wire.Request) bool {
+	return request.Operation == wire.Operation_LIST_HOLDS || request.Operation == wire.Operation_LIST_REFUNDS ||
+		request.CutOff != nil || request.Position.GetFeedStart() > 0 || (request.Statement != nil && request.NewestFirst)
+}
+
+// CallAll sends requests[i] to shards[i]. It calls succeed with all the responses, or fail with the first failure.
+func (r *Router) CallAll(shards []int, requests []*wire.Request, deadline time.Duration,
+	succeed func(responses []*wire.Response), fail func(response *wire.Response),
+) {
+	collect := newCollector(len(shards), succeed, fail)
+	for index, shard := range shards {
+		r.callShard(shard, requests[index], deadline, index, collect)
+	}
+}
+
+// newCollector returns the handler of CallAll for count requests.
+func newCollector(count int, succeed func(responses []*wire.Response), fail func(response *wire.Response)) responseHandler {
+	responses, remaining := make([]*wire.Response, count), count
+	if remaining == 0 {
+		succeed(nil)
+	}
+	return func(index int, response *wire.Response) {
+		responses[index] = response
+		if remaining--; remaining >= 0 && response.Code != wire.Code_OK {
+			remaining = 0
+			fail(response)
+		} else if remaining == 0 {
+			succeed(responses)
+		}
+	}
+}
+
+// encodeToken replaces the timestamp of response by the component of its consistency token.
+func encodeToken(cluster *config.Cluster, response *wire.Response) {
+	if origin := int(response.Origin); origin < len(cluster.Regions) {
+		if component := cluster.Regions[origin].Restore.EncodeToken(response.Timestamp); component != response.Timestamp {
+			response.WriteTimestamp, response.Timestamp = cmp.Or(response.WriteTimestamp, response.Timestamp), component
+		}
+	}
+}
+
+// decodeToken returns a read with timestamps in place of its token, or the failure for the token of a write that a restore
+// may have lost. It does not modify request, from which the response's token is formatted. Writes ignore tokens.
+func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.Request, failure *wire.Response) {
+	if request.Operation == wire.Operation_OPEN || request.PaymentId != "" {
+		return request, nil
+	}
+	decoded = request
+	var replacement []uint64
+	var regionName string
+	for origin, component := range request.Token[:min(len(request.Token), len(cluster.Regions))] {
+		region := &cluster.Regions[origin]
+		if timestamp, isLost := region.Restore.DecodeToken(component); isLost {
+			if replacement == nil {
+				replacement, regionName = slices.Clone(request.Token), region.Name
+			}
+			replacement[origin] = region.Restore.EncodeToken(timestamp)
+		} else if timestamp != component {
+			if decoded == request {
+				decoded = proto.CloneOf(request)
+			}
+			decoded.Token[origin] = timestamp
+		}
+	}
+	if replacement != nil {
+		return nil, wire.NewFailure(wire.Code_RESTORED, token.FormatLostMessage(regionName, replacement))
+	}
+	return decoded, nil
+}

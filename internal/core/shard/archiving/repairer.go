@@ -1,0 +1,245 @@
+package archiving
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// scrubIntervalFactor relates the reads of the archive's scrub to those of the disk's.
+	scrubIntervalFactor = 5
+	// maxDamagedObjects bounds the queue. The scrub and the readers find the others again.
+	maxDamagedObjects = 256
+	// The wait after a failed repair grows by repairRetryDelay, up to maxRetryDelayFactor times that.
+	repairRetryDelay    = 250 * time.Millisecond
+	maxRetryDelayFactor = 20
+	alarmFailureCount   = 4
+	// No repair starts while the running ones have objects of maxRepairSize, which bounds the burst between regions.
+	maxRepairSize = archive.MaxObjectSize
+	// streamChunkSize is the volume of one request to another region.
+	streamChunkSize = 128 << 10
+	// A chunk is requested chunkRequestCount times, at this interval, before its repair fails.
+	chunkRequestInterval = 400 * time.Millisecond
+	chunkRequestCount    = 4
+)
+
+// repairer repairs the objects that its replica finds damaged, and scrubs them while that leads. It needs no leader in any region, since
+// the only replica that can be elected may be waiting for an object. Concurrent repairs write the same bytes.
+type repairer struct {
+	turn   Environment
+	ledger *ledger.Ledger
+	outbox *outbox.Outbox
+
+	// damaged is in the order of the next attempts.
+	damaged []*damagedObject
+	chunks  []*pendingChunk
+
+	// unscrubbed has the remaining objects of the segment scrubbed.
+	scrubbed      archive.Segment
+	unscrubbed    []archive.ObjectID
+	scrubTime     time.Duration
+	isScrubActive bool
+}
+
+type damagedObject struct {
+	segment      archive.Segment
+	id           archive.ObjectID
+	retryTime    time.Duration
+	failureCount int
+	// repair is nil between two attempts.
+	repair *archive.Repair
+}
+
+// addDamage queues an object, or ends its back-off, since a reader may be waiting for it. A full queue drops the waiting object that
+// has failed most often.
+func (r *repairer) addDamage(id archive.ObjectID) {
+	if id.Number >= uint64(r.ledger.History.GetArchiveProgress().UploadedCount) {
+		return
+	}
+	if index := slices.IndexFunc(r.damaged, func(queued *damagedObject) bool { return queued.id == id }); index >= 0 {
+		r.damaged[index].retryTime = min(r.damaged[index].retryTime, r.turn.Now+repairRetryDelay)
+		return
+	}
+	segment, err := r.ledger.History.DescribeSegment(int(id.Number))
+	if r.turn.RecordFailure(err); !segment.HasObject(id) {
+		return
+	}
+	if r.damaged = append(r.damaged, &damagedObject{segment: segment, id: id}); len(r.damaged) > maxDamagedObjects {
+		waiting := slices.DeleteFunc(slices.Clone(r.damaged), func(queued *damagedObject) bool { return queued.repair != nil })
+		dropped := slices.MaxFunc(waiting, func(a, b *damagedObject) int { return cmp.Compare(a.failureCount, b.failureCount) })
+		r.damaged = slices.DeleteFunc(r.damaged, func(queued *damagedObject) bool { return queued == dropped })
+	}
+}
+
+func (r *repairer) handleTick(isLeader bool) {
+	for _, id := range r.ledger.History.GetArchive().TakeDamage(r.ledger.GetShard()) {
+		r.addDamage(id)
+	}
+	for _, chunk := range slices.Clone(r.chunks) {
+		r.continueChunk(chunk)
+	}
+	runningSize := 0
+	for _, object := range slices.Clone(r.damaged) {
+		if object.repair != nil && r.continueRepair(object) {
+			runningSize += object.segment.GetPayloadSize(object.id)
+		}
+	}
+	for _, object := range r.damaged {
+		if object.repair == nil && runningSize < maxRepairSize && r.turn.Now >= object.retryTime {
+			runningSize += object.segment.GetPayloadSize(object.id)
+			r.startRepair(object)
+		}
+	}
+	if count := r.ledger.History.GetArchiveProgress().UploadedCount; isLeader && count > 0 && !r.isScrubActive && r.turn.Now >= r.scrubTime {
+		r.scrubNextObject(count)
+	}
+}
+
+func (r *repairer) startRepair(object *damagedObject) {
+	object.repair = archive.StartRepair(r.ledger.History.GetArchive().GetStore(), object.segment, object.id,
+		func(offset uint64, length int, done func([]byte, error)) {
+			r.fetchStreams(int(object.id.Number), offset, length, done)
+		})
+}
+
+// continueRepair moves an object whose repair has failed to the end of the queue.
+func (r *repairer) continueRepair(object *damagedObject) (isRunning bool) {
+	repair, name := object.repair, object.id.GetName()
+	isFinished, err := repair.Tick(r.turn.Now)
+	if !isFinished {
+		return true
+	}
+	r.damaged = slices.DeleteFunc(r.damaged, func(other *damagedObject) bool { return other == object })
+	if repair.HasWritten() {
+		r.turn.Logger.Warn("repaired an object of the archive", "object", name, "is_from_peer", repair.IsFromPeer)
+		if r.turn.Counters["archive_repairs"]++; repair.IsFromPeer {
+			r.turn.Counters["archive_repairs_from_peers"]++
+		}
+	}
+	if err == nil {
+		return false
+	}
+	object.failureCount++
+	object.repair, object.retryTime = nil, r.turn.Now+repairRetryDelay*time.Duration(min(object.failureCount, maxRetryDelayFactor))
+	r.damaged = append(r.damaged, object)
+	if r.addDamage(repair.Blocker); object.failureCount >= alarmFailureCount && (repair.Blocker.Section != 0 || repair.IsFromPeer) {
+		r.turn.RaiseAlarm(fmt.Sprintf("object %s of the archive is damaged or missing, and its repair keeps failing", name))
+	}
+	return false
+}
+
+// fetchStreams is the archive.StreamFetcher of a segment. It requests all chunks at once.
+func (r *repairer) fetchStreams(number int, offset uint64, length int, done func(data []byte, err error)) {
+	data, pendingCount := make([]byte, length), 0
+	var firstErr error
+	for remainder := data; len(remainder) > 0; {
+		part, err := r.ledger.History.LocateInStreams(number, offset)
+		if r.turn.RecordFailure(err); err != nil {
+			return
+		}
+		size := min(uint64(len(remainder)), part.Size, streamChunkSize)
+		pendingCount++
+		r.fetchChunk(part.Origin, part.Offset, remainder[:size], func(err error) {
+			if firstErr, pendingCount = cmp.Or(firstErr, err), pendingCount-1; pendingCount == 0 {
+				done(data, firstErr)
+			}
+		})
+		remainder, offset = remainder[size:], offset+size
+	}
+}
+
+// pendingChunk is a part of a stream that the other regions have been asked for.
+type pendingChunk struct {
+	request *wire.StreamChunk
+	buffer  []byte
+	done    func(err error)
+	// replicaIndex selects the replica in each region. It stays the same, since that replica may have to fetch the bytes first.
+	replicaIndex, requestCount int
+	requestTime                time.Duration
+}
+
+// fetchChunk fills buffer with the stream of origin from offset on.
+func (r *repairer) fetchChunk(origin int, offset uint64, buffer []byte, done func(err error)) {
+	chunk := &pendingChunk{
+		request: &wire.StreamChunk{Origin: uint32(origin), Offset: offset, Size: uint32(len(buffer))},
+		buffer:  buffer, done: done, replicaIndex: r.turn.Random.IntN(config.ReplicaCount),
+	}
+	r.chunks = append(r.chunks, chunk)
+	r.continueChunk(chunk)
+}
+
+func (r *repairer) continueChunk(chunk *pendingChunk) {
+	if r.turn.Now < chunk.requestTime {
+		return
+	}
+	if chunk.requestCount == chunkRequestCount {
+		r.chunks = slices.DeleteFunc(r.chunks, func(other *pendingChunk) bool { return other == chunk })
+		chunk.done(errNoPeerAnswer)
+		return
+	}
+	chunk.requestCount, chunk.requestTime = chunk.requestCount+1, r.turn.Now+chunkRequestInterval
+	for region, groups := range r.turn.Placement {
+		if nodes := groups[r.ledger.GetShard()]; region != r.turn.Region {
+			sendMessage(r.outbox, nodes[chunk.replicaIndex%len(nodes)], &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), Chunk: chunk.request})
+		}
+	}
+}
+
+// serveChunk sends nothing if the replica lacks the bytes, or must fetch them from its own archive.
+func (r *repairer) serveChunk(to config.NodeID, request *wire.StreamChunk) {
+	if int(request.Origin) >= r.turn.RegionCount {
+		return
+	}
+	data, err := r.ledger.History.ReadStream(int(request.Origin), request.Offset, int(min(request.Size, streamChunkSize)))
+	if r.turn.RecordFailure(archive.IgnoreMiss(err)); len(data) > 0 {
+		envelope, reply := r.outbox.GetEnvelope(to, true), &wire.StreamChunk{Origin: request.Origin, Offset: request.Offset, Data: slices.Clone(data)}
+		envelope.SegmentUploads = append(envelope.SegmentUploads, &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), IsReply: true, Chunk: reply})
+	}
+}
+
+func (r *repairer) receiveChunk(reply *wire.StreamChunk) {
+	index := slices.IndexFunc(r.chunks, func(chunk *pendingChunk) bool {
+		return chunk.request.Origin == reply.Origin && chunk.request.Offset == reply.Offset
+	})
+	if index < 0 || len(reply.Data) == 0 {
+		return
+	}
+	chunk := r.chunks[index]
+	r.chunks = slices.Delete(r.chunks, index, index+1)
+	if size := copy(chunk.buffer, reply.Data); size < len(chunk.buffer) {
+		r.fetchChunk(int(reply.Origin), reply.Offset+uint64(size), chunk.buffer[size:], chunk.done)
+	} else {
+		chunk.done(nil)
+	}
+}
+
+// scrubNextObject goes through the segments in order, from a random one.
+func (r *repairer) scrubNextObject(segmentCount int) {
+	if len(r.unscrubbed) == 0 {
+		number := int(r.scrubbed.Number+1) % segmentCount
+		if r.scrubTime == 0 {
+			number = r.turn.Random.IntN(segmentCount)
+		}
+		var err error
+		r.scrubbed, err = r.ledger.History.DescribeSegment(number)
+		r.turn.RecordFailure(err)
+		r.unscrubbed = r.scrubbed.ListObjects()
+	}
+	if r.scrubTime = r.turn.Now + scrubIntervalFactor*r.turn.Tuning.ScrubInterval; len(r.unscrubbed) == 0 {
+		return
+	}
+	cache, id := r.ledger.History.GetArchive(), r.unscrubbed[0]
+	r.unscrubbed, r.isScrubActive = r.unscrubbed[1:], true
+	r.scrubbed.ScrubObject(cache.GetStore(), id, r.turn.Random, func(err error) {
+		r.isScrubActive = false
+		cache.ObserveRead(id, err)
+	})
+}

@@ -1,0 +1,100 @@
+package archiving
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/restorepoint"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+)
+
+// intervalsPerLocalHistory makes the interval between the restore points of a shard with few accounts at least two segments.
+const intervalsPerLocalHistory = 4
+
+// restorePointRetryDelay is the wait after an upload has failed. A replica writes no image during an upload.
+const restorePointRetryDelay = 30 * time.Second
+
+// restorePointWriter uploads a replica's restorepoint.Point.
+//
+// The replicas take turns by the size of the shard's history, and the leader skips its turn. So they need no messages, and an interrupted
+// upload leaves the restore point of another replica.
+type restorePointWriter struct {
+	turn   Environment
+	ledger *ledger.Ledger
+	// nextEpoch is the first epoch after the last upload.
+	nextEpoch uint64
+	retryTime time.Duration
+
+	// builder is nil unless upload is that of the body.
+	builder *restorepoint.Builder
+	// upload is nil between two restore points.
+	upload         *archive.Upload
+	header         []byte
+	headerLocation archive.Location
+}
+
+// needsBase reports whether the replica must keep its image and local history.
+func (w *restorePointWriter) needsBase() bool { return w.builder != nil && !w.builder.IsFinished() }
+
+func (w *restorePointWriter) getEpoch() uint64 {
+	return restorepoint.GetEpoch(w.ledger, w.turn.Tuning.LocalHistory/uint64(max(w.turn.HostedShardCount, 1))/intervalsPerLocalHistory)
+}
+
+// handleTick starts no upload unless isEligible is set.
+func (w *restorePointWriter) handleTick(isEligible bool) {
+	switch {
+	case w.upload == nil:
+		if isEligible {
+			w.startDueUpload()
+		}
+	case w.upload.Tick(w.turn.Now) >= failureAlarmDelay:
+		w.builder, w.upload, w.retryTime = nil, nil, w.turn.Now+restorePointRetryDelay
+	case w.upload.HasRoom():
+		w.turn.Background.OfferStep(w.runStep)
+	case w.upload.IsVerified() && w.builder != nil:
+		w.builder, w.upload = nil, archive.NewUpload(w.ledger.History.GetArchive().GetStore(), w.headerLocation)
+		w.upload.Append(w.header)
+		w.upload.Close()
+	case w.upload.IsVerified():
+		w.upload, w.nextEpoch = nil, w.getEpoch()+1
+		w.turn.Counters["archive_restore_points_uploaded"]++
+	}
+}
+
+func (w *restorePointWriter) startDueUpload() {
+	shard, epoch := w.ledger.GetShard(), w.getEpoch()
+	position := slices.Index(w.turn.Placement[w.turn.Region][shard][:config.ReplicaCount], w.turn.Node)
+	// A region that has just been restored has no restore point. An epoch falls when the interval doubles.
+	isDue := int(epoch%config.ReplicaCount) == position && epoch+1 != w.nextEpoch || w.nextEpoch == 0 && w.turn.Cluster.IsClosed(w.turn.Region)
+	if !isDue || position < 0 || w.turn.Now < w.retryTime {
+		return
+	}
+	if w.builder = restorepoint.NewBuilder(w.ledger); w.builder == nil {
+		return
+	}
+	uploadID := w.turn.Random.Uint64()
+	headerLocation, bodyLocation := restorepoint.GetLocations(shard, position, uploadID)
+	w.header, w.headerLocation = w.builder.EncodeHeader(w.turn.Cluster.Regions[w.turn.Region].Restore.GetID(), uploadID), headerLocation
+	w.upload = archive.NewUpload(w.ledger.History.GetArchive().GetStore(), bodyLocation)
+}
+
+func (w *restorePointWriter) runStep() (hasMore bool) {
+	if w.upload == nil || !w.upload.HasRoom() {
+		return false
+	}
+	data, err := w.builder.RunStep()
+	if err != nil {
+		if w.builder, w.upload = nil, nil; !errors.Is(err, restorepoint.ErrBaseReplaced) {
+			w.turn.RecordFailure(err)
+		}
+		return false
+	}
+	w.turn.Counters["archive_restore_point_bytes_uploaded"] += uint64(len(data))
+	if w.upload.Append(data); w.builder.IsFinished() {
+		w.upload.Close()
+	}
+	return w.upload.HasRoom()
+}

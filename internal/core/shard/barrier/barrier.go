@@ -1,0 +1,277 @@
+// Package barrier tells a shard's leader when it has everything that the other regions confirmed before a request.
+package barrier
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/link"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// barrierRepeatInterval is how long a waiting operation goes without a new barrier, in case a message was lost.
+	barrierRepeatInterval = 450 * time.Millisecond
+	// barrierMessageInterval is the least time between two messages to one peer that carry only a nonce or an answer.
+	barrierMessageInterval = 90 * time.Millisecond
+	// A barrier starts barrierInterval after the last, or sooner once it serves barrierTicketCount requests, so that its
+	// bytes and its linearizable reads stay a small part of theirs.
+	barrierInterval    = 80 * time.Millisecond
+	barrierTicketCount = 14
+	// requestMessageInterval is the time between two borrow requests below which a link counts as busy.
+	requestMessageInterval = 100 * time.Millisecond
+	// maxCarrierSize keeps nonces, answers and requests out of the full batches of a backlog.
+	maxCarrierSize = 32 << 10
+)
+
+// PrefetchPriority is the lowest, so a prefetch takes nothing from a waiting debit.
+const PrefetchPriority = math.MaxUint64
+
+// Barrier brings a shard up to everything that was confirmed anywhere before a request arrived, which it needs before
+// it can refuse for lack of funds or deny that an account exists.
+//
+// It sends each peer a nonce. The peer reads linearizably, and echoes the nonce with the timestamp of its newest
+// posting on the shard. The peer is covered once the applied cut reaches that timestamp. Nonces rise, so one answer
+// serves every earlier request too.
+//
+// Under load a replication batch goes to each peer with every cut, so nonces and answers travel in those and cost no
+// message. That delays an answer very little, because it is useless before the peer's next marker. Borrow
+// requests on a busy link travel in the same way.
+type Barrier struct {
+	turn   Environment
+	ledger *ledger.Ledger
+	links  *link.Table
+	reply  call.ReplyFunc
+	// firstNonce is random, so that an answer to an earlier leader matches none of the nonces up to lastNonce.
+	firstNonce, lastNonce uint64
+	isRequested           bool
+	sendTime              time.Duration
+	// ticketCount counts the tickets for the next barrier.
+	ticketCount int
+	peers       []barrierPeer
+	waiters     []ownerWaiter
+}
+
+type barrierPeer struct {
+	coveredNonce uint64
+	// answers are not covered yet.
+	answers []*wire.BarrierAnswer
+	// unsentNonce and unsentAnswer wait for a message to the peer. They get their own at messageTime.
+	unsentNonce  uint64
+	unsentAnswer *wire.BarrierAnswer
+	messageTime  time.Duration
+	// unsentRequests wait likewise, until requestDeadline. They account for the peer's grants up to seenTimestamp.
+	unsentRequests                   []*wire.BorrowRequest
+	seenTimestamp                    cut.Timestamp
+	requestDeadline, lastRequestTime time.Duration
+}
+
+// Ticket stands for the first nonce that was issued after a request arrived.
+type Ticket struct {
+	nonce uint64
+	time  time.Duration
+}
+
+// GetTime returns when the request began to wait.
+func (t Ticket) GetTime() time.Duration { return t.time }
+
+// ContinueWait returns t for a retry, whose wait for unreachable peers began with the earlier ticket.
+func (t Ticket) ContinueWait(earlier Ticket) Ticket {
+	return Ticket{nonce: t.nonce, time: earlier.time}
+}
+
+type peerState int
+
+const (
+	peerPending peerState = iota
+	peerCovered
+	peerUnreachable
+)
+
+type ownerWaiter struct {
+	operation *call.Operation
+	accountID string
+	ticket    Ticket
+	resume    func()
+}
+
+// New returns the Barrier of one term, which adds its fields to the messages of links.
+func New(environment Environment, state *ledger.Ledger, links *link.Table, reply call.ReplyFunc) *Barrier {
+	nonce := environment.Random.Uint64() >> 1
+	b := &Barrier{
+		turn: environment, ledger: state, links: links, reply: reply,
+		firstNonce: nonce + 1, lastNonce: nonce, peers: make([]barrierPeer, environment.RegionCount),
+	}
+	links.BeforeSend = b.attachToMessage
+	return b
+}
+
+// IssueTicket returns the ticket of the next barrier, without starting it.
+func (b *Barrier) IssueTicket() Ticket {
+	b.ticketCount++
+	return Ticket{nonce: b.lastNonce + 1, time: b.turn.Now}
+}
+
+// RequestBarrier asks for a barrier, unless one that serves ticket started recently.
+func (b *Barrier) RequestBarrier(ticket Ticket) {
+	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.turn.Now-max(b.sendTime, ticket.time) >= barrierRepeatInterval
+}
+
+// Flush starts a barrier if one is due, and opens the messages for what cannot wait for a batch.
+func (b *Barrier) Flush() {
+	isStarting := b.isRequested && (b.ticketCount >= barrierTicketCount || b.turn.Now-b.sendTime >= barrierInterval)
+	if isStarting {
+		b.isRequested, b.sendTime, b.ticketCount = false, b.turn.Now, 0
+		b.lastNonce++
+		b.turn.Counters["barriers"]++
+	}
+	for region := range b.peers {
+		peer := &b.peers[region]
+		if isStarting && region != b.turn.Region && b.links.GetState(region) != link.Unreachable {
+			peer.unsentNonce = b.lastNonce
+		}
+		if (peer.unsentNonce != 0 || peer.unsentAnswer != nil) && b.turn.Now >= peer.messageTime {
+			peer.messageTime = b.turn.Now + barrierMessageInterval
+			b.links.GetMessage(region)
+		}
+		if len(peer.unsentRequests) > 0 && b.turn.Now >= peer.requestDeadline {
+			b.links.GetMessage(region)
+		}
+	}
+}
+
+// QueueBorrowRequest sends request in this turn if the link has had none for requestMessageInterval. Otherwise it waits
+// up to a cut interval for a batch or a status to carry it. A prefetch always waits for one.
+func (b *Barrier) QueueBorrowRequest(donor int, request *wire.BorrowRequest) {
+	peer, deadline := &b.peers[donor], b.turn.Now
+	switch {
+	case request.Priority == PrefetchPriority:
+		deadline += link.StatusInterval
+	case b.turn.Now-peer.lastRequestTime < requestMessageInterval:
+		deadline += b.turn.Tuning.CutInterval
+	}
+	if len(peer.unsentRequests) == 0 {
+		peer.requestDeadline, peer.seenTimestamp = deadline, b.ledger.History.GetCut().Vector[donor]
+	}
+	peer.unsentRequests = append(peer.unsentRequests, request)
+	peer.requestDeadline, peer.lastRequestTime = min(peer.requestDeadline, deadline), b.turn.Now
+}
+
+// attachToMessage adds the unsent nonce, answer and requests for its receiver to a message that goes to the region hop.
+func (b *Barrier) attachToMessage(hop int, message *wire.RegionMessage) {
+	if route, _ := b.links.FindRoute(int(message.ToRegion)); int(message.FromRegion) != b.turn.Region || route != hop {
+		return
+	}
+	peer, size := &b.peers[message.ToRegion], message.SizeVT()
+	if size > maxCarrierSize && len(message.Batches) > 0 {
+		return
+	}
+	if len(message.Batches) > 0 {
+		peer.messageTime = max(peer.messageTime, b.turn.Now+2*b.turn.Tuning.CutInterval)
+	}
+	message.BarrierNonce, message.BarrierAnswer, peer.unsentNonce, peer.unsentAnswer = peer.unsentNonce, peer.unsentAnswer, 0, nil
+	if len(peer.unsentRequests) > 0 {
+		message.BorrowRequests, message.SeenTimestamp, peer.unsentRequests = peer.unsentRequests, peer.seenTimestamp, nil
+	}
+	if message.Status == nil && len(message.Batches)+len(message.Calls)+len(message.Replies) == 0 {
+		b.turn.Counters["rights_messages_sent"]++
+		size = 0
+	}
+	b.turn.Counters["rights_bytes_sent"] += uint64(message.SizeVT() - size)
+}
+
+// AnswerPeer must be called once the ledger has every posting that this region confirmed before nonce arrived.
+func (b *Barrier) AnswerPeer(peer int, nonce uint64) {
+	b.peers[peer].unsentAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.History.GetLatest(b.turn.Region)}
+}
+
+// maxUncoveredAnswers bounds the answers kept for a peer whose cuts do not arrive.
+const maxUncoveredAnswers = 1024
+
+// ReceiveAnswer reports whether it has kept answer for the next PollAnswers.
+func (b *Barrier) ReceiveAnswer(peer int, answer *wire.BarrierAnswer) bool {
+	state := &b.peers[peer]
+	if answer.Nonce < b.firstNonce || answer.Nonce > b.lastNonce || len(state.answers) >= maxUncoveredAnswers {
+		return false
+	}
+	state.answers = append(state.answers, answer)
+	return true
+}
+
+// IsCovered reports whether the shard has everything that peer confirmed before ticket was issued.
+func (b *Barrier) IsCovered(ticket Ticket, peer int) bool {
+	return b.getPeerState(ticket, peer) == peerCovered
+}
+
+func (b *Barrier) getPeerState(ticket Ticket, peer int) peerState {
+	switch {
+	case peer == b.turn.Region || b.peers[peer].coveredNonce >= ticket.nonce:
+		return peerCovered
+	case b.links.IsUnreachable(peer, ticket.time):
+		return peerUnreachable
+	default:
+		return peerPending
+	}
+}
+
+// IsPending reports whether a peer that may still answer has not passed the barrier of ticket.
+func (b *Barrier) IsPending(ticket Ticket) bool {
+	for peer := range b.peers {
+		if b.getPeerState(ticket, peer) == peerPending {
+			return true
+		}
+	}
+	return false
+}
+
+// AwaitOwner calls resume once the shard has every opening that the owner of accountID confirmed before now. If the
+// owner is unreachable, it fails the operation.
+func (b *Barrier) AwaitOwner(operation *call.Operation, accountID string, resume func()) {
+	if b.turn.GetOwner(accountID) == b.turn.Region {
+		resume()
+		return
+	}
+	operation.CrossRegion = true
+	ticket := b.IssueTicket()
+	b.RequestBarrier(ticket)
+	b.waiters = append(b.waiters, ownerWaiter{operation, accountID, ticket, resume})
+}
+
+// PollAnswers takes note of covered answers, and resumes the operations that have passed. It calls onCovered first if a
+// peer has passed a barrier.
+func (b *Barrier) PollAnswers(onCovered func()) {
+	for peer := range b.peers {
+		applied := b.ledger.History.GetCut().Vector[peer]
+		b.links.ObserveCut(peer, applied)
+		b.recordCoveredAnswers(&b.peers[peer], applied, onCovered)
+	}
+	waiters := b.waiters
+	b.waiters = nil
+	for _, waiter := range waiters {
+		owner := b.turn.GetOwner(waiter.accountID)
+		switch state := b.getPeerState(waiter.ticket, owner); {
+		case waiter.operation.IsExpired(b.turn.Now):
+		case state == peerCovered:
+			waiter.resume()
+		case state == peerUnreachable || b.links.GetState(owner) == link.Unreachable: // The failure is retryable, so it need not wait.
+			b.reply(waiter.operation, call.NewUnreachableFailure(waiter.accountID))
+		default:
+			b.waiters = append(b.waiters, waiter)
+			b.RequestBarrier(waiter.ticket)
+		}
+	}
+}
+
+func (b *Barrier) recordCoveredAnswers(peer *barrierPeer, applied cut.Timestamp, onCovered func()) {
+	peer.answers = slices.DeleteFunc(peer.answers, func(answer *wire.BarrierAnswer) bool {
+		if answer.Timestamp <= applied && answer.Nonce > peer.coveredNonce {
+			peer.coveredNonce = answer.Nonce
+			onCovered()
+		}
+		return answer.Timestamp <= applied
+	})
+}

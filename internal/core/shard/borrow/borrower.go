@@ -1,0 +1,452 @@
+// Package borrow moves an account's rights between regions: for waiting debits, for other regions' requests, and as the
+// placement policy decides.
+package borrow
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/link"
+	"woodhaven.example/escrowdb/internal/core/proposal"
+	"woodhaven.example/escrowdb/internal/core/rights"
+	"woodhaven.example/escrowdb/internal/core/shard/barrier"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// requestInterval is the least time between two rounds of borrow requests for one account. A request is repeated
+	// unchanged only after requestRepeatInterval, in case a message was lost.
+	requestInterval       = 110 * time.Millisecond
+	requestRepeatInterval = 400 * time.Millisecond
+	// contentionDelay is longer than an uncontended borrow. After it, a debit starts a barrier and asks every region.
+	contentionDelay = 350 * time.Millisecond
+	// Rights in flight serve no debit, and local credits may come sooner. So a region borrows less by the credits that it
+	// expects within creditHorizon, and a debit that they cover yields only to one older than creditWaitTimeout.
+	creditHorizon     = 500 * time.Millisecond
+	creditWaitTimeout = time.Second
+	// reviewInterval is the longest that a queue goes without a review, which timeouts need.
+	reviewInterval = 25 * time.Millisecond
+	// priorityLifetime is how long a debit that timed out keeps its priority and its waiting time for a retry.
+	priorityLifetime = 5 * time.Second
+	// overtakeDivisor: a debit above this fraction of the largest waiting one may use the local share before it.
+	overtakeDivisor = 4
+	// MaxWaitingDebits bounds the debits that wait on one shard.
+	MaxWaitingDebits = 1 << 16
+)
+
+// Options connects a Borrower to the other parts of a shard's leader.
+type Options struct {
+	Turn     Environment
+	Ledger   *ledger.Ledger
+	Links    *link.Table
+	Barrier  *barrier.Barrier
+	Proposer *proposal.Proposer
+	Reply    call.ReplyFunc
+	// ProposeWrite proposes a debit. refusal is the reason to record if the local share less reserve does not cover it.
+	ProposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
+	// WatchAccount is credit.Barrier.WatchAccount.
+	WatchAccount func(key postings.AccountKey, deadline time.Duration, resume func(release func()))
+}
+
+// New returns the parts of one term. The Placer's policy observes the ledger.
+func New(options Options) (*Borrower, *Lender, *Placer) {
+	borrower := &Borrower{
+		turn: options.Turn, ledger: options.Ledger, links: options.Links, barrier: options.Barrier,
+		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount,
+		queuesByID: map[string]*debitQueue{}, queuesByKey: map[postings.AccountKey]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
+	}
+	lender := newLender(borrower, options.Proposer)
+	placer := newPlacer(borrower, lender)
+	borrower.policy = placer.Policy
+	return borrower, lender, placer
+}
+
+// Borrower holds the debits that the local share does not cover, in one queue per account, and gets them rights or
+// refuses them.
+type Borrower struct {
+	turn         Environment
+	ledger       *ledger.Ledger
+	links        *link.Table
+	barrier      *barrier.Barrier
+	policy       rights.Policy
+	reply        call.ReplyFunc
+	proposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
+	watchAccount func(key postings.AccountKey, deadline time.Duration, resume func(release func()))
+
+	// queues is in order of creation, and the maps index it.
+	queues      []*debitQueue
+	queuesByID  map[string]*debitQueue
+	queuesByKey map[postings.AccountKey]*debitQueue
+	due         []*debitQueue
+	debitsByID  map[debitID]*waitingDebit
+	// waitingCount includes the repeats.
+	waitingCount int
+	reviewTime   time.Duration
+}
+
+type debitID struct{ accountID, paymentID string }
+
+type debitQueue struct {
+	accountID string
+	key       postings.AccountKey
+	// debits is in ascending order of priority, so the oldest is first.
+	debits []*waitingDebit
+	// reserve is the sum of the debits that wait for rights, and largestBorrow the largest of them.
+	reserve, largestBorrow int64
+	isDue                  bool
+	requestTime            time.Duration
+	// requests is indexed by donor.
+	requests []sentRequest
+	// expired keeps the priorities of debits that timed out, by payment ID.
+	expired map[string]expiredDebit
+}
+
+// sentRequest is the last borrow request to a donor, whose share was donorShare then.
+type sentRequest struct {
+	amount, donorShare int64
+	priority           cut.Timestamp
+	time               time.Duration
+}
+
+type expiredDebit struct {
+	priority cut.Timestamp
+	ticket   barrier.Ticket
+	time     time.Duration
+}
+
+type waitingDebit struct {
+	operation *call.Operation
+	// amount is that of the operation, less any part that its hold covers or a restore has kept, at its last proposal.
+	amount int64
+	queue  *debitQueue
+	// priority is the shard's clock when the debit first had to wait.
+	priority cut.Timestamp
+	ticket   barrier.Ticket
+	state    debitState
+	// releaseWatch is set once the requested watch on the account is in effect.
+	isWatchRequested bool
+	releaseWatch     func()
+	// repeats are later calls with the same ID. They claim no rights, and are proposed when this one ends.
+	repeats []*call.Operation
+}
+
+type debitState uint8
+
+const (
+	// debitUncovered waits for the barrier, or for older debits to be decided.
+	debitUncovered debitState = iota
+	// debitBorrowing waits for rights that reachable regions hold.
+	debitBorrowing
+	debitExecuting
+	debitRefusing
+	debitEnded
+)
+
+func (b *Borrower) getView(key postings.AccountKey) rights.View {
+	view := rights.View{IsBorrowing: b.isBorrowing(key)}
+	for region := range b.turn.RegionCount {
+		if region == b.turn.Region || b.links.GetState(region) != link.Unreachable {
+			view.Reachable[region], view.Shares[region] = true, b.ledger.Accounts.GetShare(key, region)
+		}
+	}
+	return view
+}
+
+// JoinEarlierAttempt reports whether operation repeats a debit that still waits, and if so defers it until that ends.
+func (b *Borrower) JoinEarlierAttempt(operation *call.Operation) bool {
+	first := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
+	operation.CrossRegion = operation.CrossRegion || first != nil
+	if first == nil || b.waitingCount >= MaxWaitingDebits {
+		return false
+	}
+	first.repeats = append(first.repeats, operation)
+	b.waitingCount++
+	return true
+}
+
+// GetReserve returns the part of the local share that a new debit must leave to the debits that wait.
+func (b *Borrower) GetReserve(operation *call.Operation) int64 {
+	if queue := b.queuesByID[operation.Account]; queue != nil {
+		return queue.getReserve(operation.Amount)
+	}
+	return 0
+}
+
+// getReserve protects a large debit from a stream of small ones. Debits of similar size may overtake each other: in
+// strict order, a thin account's rights sit in fragments that each wait for the rest (journal/borrowing.md).
+func (q *debitQueue) getReserve(amount int64) int64 {
+	if amount > q.largestBorrow/overtakeDivisor {
+		return 0
+	}
+	return q.reserve
+}
+
+// isBorrowing reports whether a debit waits for the account's rights.
+func (b *Borrower) isBorrowing(key postings.AccountKey) bool {
+	queue := b.queuesByKey[key]
+	return queue != nil && queue.reserve > 0
+}
+
+// EnqueueDebit adds a debit to its account's queue, or returns it there after a proposal that did not decide it.
+func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountKey, amount int64) {
+	if operation.IsQueued {
+		debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
+		debit.state, debit.amount = debitUncovered, amount
+		b.markDue(debit.queue)
+		return
+	}
+	if b.JoinEarlierAttempt(operation) {
+		return
+	}
+	if b.waitingCount >= MaxWaitingDebits {
+		b.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d debits waiting for rights", b.ledger.GetShard(), MaxWaitingDebits)
+		return
+	}
+	queue := b.queuesByKey[key]
+	if queue == nil {
+		queue = &debitQueue{accountID: strings.Clone(operation.Account), key: key, requestTime: b.turn.Now - requestInterval}
+		b.queues, b.queuesByID[queue.accountID], b.queuesByKey[key] = append(b.queues, queue), queue, queue
+	}
+	debit := &waitingDebit{operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket()}
+	if earlier, found := queue.expired[operation.PaymentId]; found {
+		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
+	}
+	index, _ := slices.BinarySearchFunc(queue.debits, debit.priority+1, func(queued *waitingDebit, priority cut.Timestamp) int {
+		return cmp.Compare(queued.priority, priority)
+	})
+	queue.debits = slices.Insert(queue.debits, index, debit)
+	operation.IsQueued, operation.CrossRegion = true, true
+	b.waitingCount++
+	b.debitsByID[debitID{operation.Account, operation.PaymentId}] = debit
+	b.turn.Counters["debits_queued"]++
+	b.markDue(queue)
+}
+
+// DequeueDebit removes a decided or expired operation from its queue, if it is in one.
+func (b *Borrower) DequeueDebit(operation *call.Operation) {
+	if !operation.IsQueued {
+		return
+	}
+	debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
+	if debit.state, operation.IsQueued = debitEnded, false; debit.releaseWatch != nil {
+		debit.releaseWatch()
+	}
+	delete(b.debitsByID, debitID{operation.Account, operation.PaymentId})
+	b.waitingCount -= 1 + len(debit.repeats)
+	b.markDue(debit.queue)
+	for _, repeat := range debit.repeats {
+		if !repeat.IsExpired(b.turn.Now) {
+			b.proposeWrite(repeat, pb.Reason_none, debit.queue.getReserve(repeat.Amount))
+		}
+	}
+}
+
+func (b *Borrower) markDue(queue *debitQueue) {
+	if !queue.isDue {
+		queue.isDue, b.due = true, append(b.due, queue)
+	}
+}
+
+// MarkAllDue makes the next Flush review every queue.
+func (b *Borrower) MarkAllDue(isCatchingUp bool) {
+	// Thousands of debits wait for a net change, which needs the CPU more than their review does.
+	if isCatchingUp && b.turn.Now < b.reviewTime+8*reviewInterval {
+		return
+	}
+	b.reviewTime = b.turn.Now + reviewInterval
+	b.queues = slices.DeleteFunc(b.queues, func(queue *debitQueue) bool {
+		maps.DeleteFunc(queue.expired, func(_ string, debit expiredDebit) bool { return b.turn.Now-debit.time > priorityLifetime })
+		if len(queue.debits) > 0 {
+			b.markDue(queue)
+		} else if len(queue.expired) == 0 && b.turn.Now-queue.requestTime >= requestInterval {
+			delete(b.queuesByID, queue.accountID)
+			delete(b.queuesByKey, queue.key)
+			return true
+		}
+		return false
+	})
+}
+
+// Tick schedules the periodic review.
+func (b *Borrower) Tick(isCatchingUp bool) {
+	if b.turn.Now >= b.reviewTime {
+		b.MarkAllDue(isCatchingUp)
+	}
+}
+
+// Flush reviews the queues that are due.
+func (b *Borrower) Flush() {
+	for _, queue := range b.due {
+		b.reviewQueue(queue)
+		queue.isDue = false
+	}
+	clear(b.due)
+	b.due = b.due[:0]
+}
+
+// reviewQueue assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
+// covers, refuses those that nothing covers, and asks for the rights that the rest need.
+func (b *Borrower) reviewQueue(queue *debitQueue) {
+	b.dropEnded(queue)
+	view := b.getView(queue.key)
+	local, obtainable := view.Shares[b.turn.Region], int64(0)
+	for _, share := range view.Shares[:b.turn.RegionCount] {
+		obtainable = money.AddSaturating(obtainable, share)
+	}
+	var oldestBorrower *waitingDebit
+	queue.reserve, queue.largestBorrow = 0, 0
+	for _, debit := range queue.debits {
+		if debit.state == debitRefusing {
+			continue
+		}
+		if debit.state == debitExecuting || debit.amount <= local-queue.getReserve(debit.amount) {
+			if debit.state != debitExecuting {
+				debit.state = debitExecuting
+				b.proposeWrite(debit.operation, pb.Reason_none, 0)
+			}
+			local, obtainable = max(0, local-debit.amount), max(0, obtainable-debit.amount)
+			continue
+		}
+		isPending := b.barrier.IsPending(debit.ticket)
+		if !isPending {
+			if refusal := b.findRefusal(debit, &view); refusal != pb.Reason_none && b.requireWatch(debit) {
+				debit.state = debitRefusing
+				b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.amount))
+				continue
+			}
+		}
+		debit.state = debitUncovered
+		if debit.amount <= obtainable-queue.reserve {
+			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.amount
+			oldestBorrower, queue.largestBorrow = cmp.Or(oldestBorrower, debit), max(queue.largestBorrow, debit.amount)
+		} else {
+			b.requireWatch(debit) // Its round fetches the credit that may fund the debit.
+		}
+		if isPending && (debit.state == debitUncovered || b.turn.Now-debit.ticket.GetTime() >= contentionDelay) {
+			b.barrier.RequestBarrier(debit.ticket)
+		}
+	}
+	if oldestBorrower != nil && b.turn.Now-queue.requestTime >= requestInterval {
+		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
+	}
+}
+
+// requireWatch reports whether the account has every credit that this region has confirmed, and will until debit ends.
+// Otherwise the queue is reviewed again once that holds.
+func (b *Borrower) requireWatch(debit *waitingDebit) bool {
+	if !debit.isWatchRequested {
+		debit.isWatchRequested = true
+		b.watchAccount(debit.queue.key, debit.operation.Deadline, func(release func()) {
+			if debit.state == debitEnded {
+				release()
+				return
+			}
+			debit.releaseWatch = release
+			b.markDue(debit.queue)
+		})
+	}
+	return debit.releaseWatch != nil
+}
+
+func (b *Borrower) dropEnded(queue *debitQueue) {
+	queue.debits = slices.DeleteFunc(queue.debits, func(debit *waitingDebit) bool {
+		if debit.state < debitExecuting && debit.operation.IsExpired(b.turn.Now) {
+			queue.recordExpiry(debit, b.turn.Now)
+			b.DequeueDebit(debit.operation)
+		}
+		return debit.state == debitEnded
+	})
+}
+
+func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
+	if q.expired == nil {
+		q.expired = map[string]expiredDebit{}
+	}
+	q.expired[strings.Clone(debit.operation.PaymentId)] = expiredDebit{debit.priority, debit.ticket, now}
+}
+
+// findRefusal returns the reason to refuse a debit that has passed its barrier and that the local share does not
+// cover, or none to keep it waiting.
+func (b *Borrower) findRefusal(debit *waitingDebit, view *rights.View) pb.Reason {
+	var balance, reachable int64
+	allCovered := true
+	for region := range b.turn.RegionCount {
+		balance = money.AddSaturating(balance, b.ledger.Accounts.GetShare(debit.queue.key, region))
+		if b.barrier.IsCovered(debit.ticket, region) {
+			reachable = money.AddSaturating(reachable, view.Shares[region])
+		} else {
+			allCovered = false
+		}
+	}
+	switch {
+	case allCovered && balance < debit.amount:
+		return pb.Reason_insufficient_funds
+	case reachable < debit.amount:
+		return pb.Reason_rights_unavailable
+	default:
+		return pb.Reason_none
+	}
+}
+
+// getExpectedCredits returns the volume that this region is expected to credit to an account within creditHorizon.
+func (b *Borrower) getExpectedCredits(key postings.AccountKey) int64 {
+	return int64(min(b.policy.GetCreditRate(key)*creditHorizon.Seconds(), math.MaxInt64/2))
+}
+
+// sendRequests asks for shortfall. It leaves out the donors for which nothing has changed since the last request.
+func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall int64, oldestBorrower *waitingDebit) {
+	if queue.requests == nil {
+		queue.requests = make([]sentRequest, b.turn.RegionCount)
+	}
+	if expected := b.getExpectedCredits(queue.key); expected >= oldestBorrower.amount {
+		shortfall = max(min(shortfall, oldestBorrower.amount), shortfall-expected)
+	}
+	amounts := b.policy.PlanBorrow(queue.key, view, shortfall)
+	for donor := range queue.requests {
+		if donor != b.turn.Region && view.Reachable[donor] && b.turn.Now-oldestBorrower.ticket.GetTime() >= contentionDelay {
+			// The shares change faster than this region sees them, so any region may be the one that has the rights.
+			amounts[donor] = max(amounts[donor], min(shortfall, oldestBorrower.amount))
+		}
+		last, next := &queue.requests[donor], sentRequest{amounts[donor], view.Shares[donor], oldestBorrower.priority, b.turn.Now}
+		isChanged := next.amount > last.amount || next.donorShare != last.donorShare || next.priority != last.priority
+		if next.amount > 0 && (isChanged || next.time-last.time >= requestRepeatInterval) {
+			*last, queue.requestTime = next, b.turn.Now
+			b.sendRequest(queue.key, donor, next.amount, next.priority)
+		}
+	}
+}
+
+func (b *Borrower) sendRequest(key postings.AccountKey, donor int, amount int64, priority cut.Timestamp) {
+	b.barrier.QueueBorrowRequest(donor, &wire.BorrowRequest{Account: uint32(key), Amount: amount, Priority: priority})
+	b.turn.Counters["borrow_requests"]++
+}
+
+// getReserveAgainst returns the rights that this region keeps from a peer's debit with the given priority: those of
+// its own older debits, and at first of those that expect a credit. The oldest debit of all therefore collects the rights.
+func (b *Borrower) getReserveAgainst(key postings.AccountKey, peer int, priority cut.Timestamp) (reserve int64) {
+	queue := b.queuesByKey[key]
+	if queue == nil {
+		return 0
+	}
+	var expected int64
+	if time.Duration(b.ledger.GetClock()-priority) < creditWaitTimeout {
+		expected = b.getExpectedCredits(key)
+	}
+	for _, debit := range queue.debits {
+		isOlder := cmp.Or(cmp.Compare(debit.priority, priority), cmp.Compare(b.turn.Region, peer)) < 0
+		if debit.state == debitBorrowing && (isOlder || debit.amount <= expected) {
+			reserve = money.AddSaturating(reserve, debit.amount)
+		}
+	}
+	return reserve
+}

@@ -1,0 +1,82 @@
+package borrow
+
+import (
+	"cmp"
+
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/rights"
+	"woodhaven.example/escrowdb/internal/core/shard/barrier"
+)
+
+// Placer connects a shard's leader to its rights.Policy. It implements rights.Shard.
+type Placer struct {
+	Policy rights.Policy
+
+	turn     Environment
+	ledger   *ledger.Ledger
+	borrower *Borrower
+	lender   *Lender
+	scan     accounts.PlacementScan
+}
+
+func newPlacer(borrower *Borrower, lender *Lender) *Placer {
+	p := &Placer{turn: borrower.turn, ledger: borrower.ledger, borrower: borrower, lender: lender}
+	name := cmp.Or(p.turn.Tuning.RightsPolicy, p.turn.Cluster.RightsPolicy)
+	p.Policy = rights.New(name, rights.Options{Shard: p, Region: p.turn.Region, RegionCount: p.turn.RegionCount})
+	p.Tick()
+	p.ledger.SetObserver(p.Policy)
+	return p
+}
+
+// GetView implements rights.Shard.
+func (p *Placer) GetView(key postings.AccountKey) rights.View { return p.borrower.getView(key) }
+
+// IsFolding implements rights.Shard.
+func (p *Placer) IsFolding() bool { return p.ledger.Accounts.IsFolding() }
+
+// PreloadViews implements rights.Shard.
+func (p *Placer) PreloadViews(keys []postings.AccountKey) { p.ledger.Accounts.PrefetchRows(keys) }
+
+// GetCurrency implements rights.Shard.
+func (p *Placer) GetCurrency(key postings.AccountKey) money.Currency {
+	return p.ledger.Accounts.GetCurrency(key)
+}
+
+// GetPlacement implements rights.Shard.
+func (p *Placer) GetPlacement(key postings.AccountKey) accounts.Placement {
+	return p.ledger.Accounts.GetPlacement(key, p.ledger.GetClock())
+}
+
+// ScanPlacements implements rights.Shard.
+func (p *Placer) ScanPlacements(rowCount int, visit func(key postings.AccountKey)) bool {
+	return p.ledger.Accounts.ScanPlacements(&p.scan, rowCount, visit)
+}
+
+// GetProgress implements rights.Shard.
+func (p *Placer) GetProgress(origin int) cut.Timestamp {
+	if origin == p.turn.Region {
+		return p.ledger.GetClock()
+	}
+	return p.ledger.History.GetCut().Vector[origin]
+}
+
+// Grant implements rights.Shard. A closed region keeps its rights for replays.
+func (p *Placer) Grant(key postings.AccountKey, amounts *rights.Amounts, reserve int64) {
+	if p.turn.Cluster.IsClosed(p.turn.Region) {
+		return
+	}
+	p.turn.Counters["pushes"]++
+	p.lender.proposeGrant(key, amounts, reserve)
+}
+
+// Prefetch implements rights.Shard.
+func (p *Placer) Prefetch(key postings.AccountKey, donor int, amount int64) {
+	p.borrower.sendRequest(key, donor, amount, barrier.PrefetchPriority)
+}
+
+// Tick runs the policy.
+func (p *Placer) Tick() { p.Policy.Rebalance(p.turn.Now) }

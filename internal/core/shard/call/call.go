@@ -1,0 +1,70 @@
+// Package call holds the state of one request at a shard's leader.
+package call
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Caller is a node of this region, or the shard's leader in another region.
+type Caller struct {
+	IsRegion bool
+	Node     config.NodeID
+	Region   int
+}
+
+// Operation is a call that a shard's leader is serving. Once its deadline has passed it is dropped without a reply,
+// since the caller's router has reported the timeout.
+type Operation struct {
+	*wire.Request
+	Caller   Caller
+	CallID   uint64
+	Deadline time.Duration
+	// CrossRegion means that the operation has waited for another region.
+	CrossRegion bool
+
+	// ResolvedPayees is set for a transfer whose payees all exist. It uses PayeeStorage if it fits.
+	ResolvedPayees []ledger.Payee
+	PayeeStorage   [1]ledger.Payee
+	// OriginalAmount is what the payment that a refund follows gave the account.
+	OriginalAmount int64
+	// Response is withheld while UncommittedCredits is positive.
+	Response           *wire.Response
+	UncommittedCredits int
+	// IsQueued means that the operation is a debit in an account's queue for rights.
+	IsQueued bool
+	// ReleaseWatch is set while the refusal of a local_only debit is proposed.
+	ReleaseWatch func()
+}
+
+// GetWriteID returns the ID whose owner decides the operation: the payment's, or for an opening the account's.
+func (o *Operation) GetWriteID() string { return cmp.Or(o.PaymentId, o.Account) }
+
+// GetRelatedName returns the name in the ID of the hold or original payment that the operation refers to.
+func (o *Operation) GetRelatedName() string {
+	_, name := ids.Split(o.Terms.GetRelatedId())
+	return name
+}
+
+// IsExpired reports whether the caller has stopped waiting.
+func (o *Operation) IsExpired(now time.Duration) bool { return now >= o.Deadline }
+
+// ReplyFunc sends the response to an operation's caller.
+type ReplyFunc func(operation *Operation, response *wire.Response)
+
+// SendFailure replies with an error.
+func (reply ReplyFunc) SendFailure(operation *Operation, code wire.Code, format string, arguments ...any) {
+	reply(operation, wire.NewFailure(code, fmt.Sprintf(format, arguments...)))
+}
+
+// NewUnreachableFailure returns the response to an operation that needs the unreachable owner of id.
+func NewUnreachableFailure(id string) *wire.Response {
+	owner, _ := ids.Split(id)
+	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("region %s, which owns %q, is unreachable", owner, id))
+}

@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// comparisonInterval is the time between two fingerprints, in the timestamps of the region's cuts.
+	comparisonInterval = time.Second
+	// maxFingerprints bounds how far apart two replicas may be and still compare.
+	maxFingerprints = 32
+	maxMismatches   = 64
+)
+
+// comparison detects replicas of a shard that differ although they have applied the same entries.
+//
+// The entry whose cut crosses a multiple of comparisonInterval is the same on every replica, so no message is needed to
+// agree on it. Each replica takes a fingerprint right after that entry and sends it to the others. A replica that
+// both others outvote is rebuilt. Any other mismatch is reported until the same window of accounts matches again.
+type comparison struct {
+	// fingerprints holds this replica's and the others', oldest first.
+	fingerprints []nodeFingerprint
+	mismatches   []mismatch
+	// agreedIndex is the last applied index before any known mismatch.
+	agreedIndex uint64
+	isOutvoted  bool
+}
+
+type nodeFingerprint struct {
+	*wire.Fingerprint
+	node config.NodeID
+}
+
+type mismatch struct {
+	node   config.NodeID
+	window uint32
+}
+
+func (s *Replica) getComparisonRound() uint64 {
+	return s.History.GetCut().Vector[s.turn.Region] / uint64(comparisonInterval)
+}
+
+// publishFingerprint must be called right after the entry that began a round.
+func (s *Replica) publishFingerprint() {
+	status := s.group.GetStatus()
+	fingerprint := &wire.Fingerprint{Shard: uint32(s.shard), AppliedIndex: status.AppliedIndex, SnapshotIndex: status.SnapshotIndex}
+	s.comparison.agreedIndex = cmp.Or(s.comparison.agreedIndex, status.AppliedIndex)
+	fingerprint.Window, fingerprint.Hash = s.ComputeFingerprint(s.getComparisonRound())
+	s.compareFingerprint(nodeFingerprint{fingerprint, s.turn.Node})
+	for _, node := range s.group.Placement {
+		if node != s.turn.Node {
+			envelope := s.services.Outbox.GetEnvelope(node, false)
+			envelope.Fingerprints = append(envelope.Fingerprints, fingerprint)
+		}
+	}
+}
+
+// compareFingerprint compares added with the earlier fingerprints of its index, where one of the two is this replica's.
+func (s *Replica) compareFingerprint(added nodeFingerprint) {
+	c, self := &s.comparison, s.turn.Node
+	for _, earlier := range c.fingerprints {
+		own, other := earlier, added
+		if added.node == self {
+			own, other = added, earlier
+		}
+		if own.node != self || other.node == self || own.AppliedIndex != other.AppliedIndex {
+			continue
+		}
+		s.turn.Counters["replica_comparisons"]++
+		compared := mismatch{other.node, own.Window}
+		c.mismatches = slices.DeleteFunc(c.mismatches, func(known mismatch) bool { return known == compared })
+		if own.Hash != other.Hash && len(c.mismatches) < maxMismatches {
+			c.mismatches = append(c.mismatches, compared)
+			s.turn.Counters["replica_differences"]++
+		}
+		if len(c.mismatches) == 0 {
+			c.agreedIndex = max(c.agreedIndex, own.AppliedIndex)
+		}
+	}
+	if len(c.fingerprints) == maxFingerprints {
+		c.fingerprints = slices.Delete(c.fingerprints, 0, 1)
+	}
+	c.fingerprints = append(c.fingerprints, added)
+	placement := s.turn.Placement[s.turn.Region][s.shard][:config.ReplicaCount]
+	c.isOutvoted = c.isOutvoted || c.isOutvotedAt(added.AppliedIndex, self, placement)
+
+	c.mismatches = slices.DeleteFunc(c.mismatches, func(known mismatch) bool { return !slices.Contains(placement, known.node) })
+	for _, known := range c.mismatches {
+		s.turn.RaiseAlarm(fmt.Sprintf("shard %d: this replica differs from the one on node %s", s.shard,
+			s.turn.Cluster.GetNode(known.node).Name))
+	}
+}
+
+// isOutvotedAt reports whether two other nodes of placement agree on a fingerprint at index that differs from that of self.
+//
+// A replica that has installed a snapshot since agreedIndex has no vote: it may be a copy of the replica that diverged.
+func (c *comparison) isOutvotedAt(index uint64, self config.NodeID, placement []config.NodeID) bool {
+	hashes := map[config.NodeID]uint64{}
+	for _, known := range c.fingerprints {
+		hasVote := known.SnapshotIndex <= c.agreedIndex && slices.Contains(placement, known.node)
+		if known.AppliedIndex == index && (hasVote || known.node == self) {
+			hashes[known.node] = known.Hash
+		}
+	}
+	ownHash, hasOwnHash := hashes[self]
+	voteCounts := map[uint64]int{}
+	for _, hash := range hashes {
+		if voteCounts[hash]++; hasOwnHash && hash != ownHash && voteCounts[hash] > config.ReplicaCount/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// ReceiveFingerprint compares another replica's fingerprint with this one's.
+func (s *Replica) ReceiveFingerprint(from config.NodeID, fingerprint *wire.Fingerprint) {
+	s.compareFingerprint(nodeFingerprint{fingerprint, from})
+}
+
+// CountMismatches returns the number of known differences from other replicas.
+func (s *Replica) CountMismatches() int { return len(s.comparison.mismatches) }
+
+// IsOutvoted reports whether the other replicas agree on a state that differs from this one's.
+func (s *Replica) IsOutvoted() bool { return s.comparison.isOutvoted }

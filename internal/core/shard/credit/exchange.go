@@ -1,0 +1,304 @@
+// Package credit delivers the credits of a shard's transfers to the other shards of its region, and tells those when they
+// have all that are confirmed.
+package credit
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/proposal"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+var creditLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 1 << 20, ResendTimeout: time.Second}
+
+// maxCreditBacklog is the volume of uncommitted credits to one shard at which transfers to it are turned away.
+const maxCreditBacklog = 2 << 20
+
+// Exchange runs a shard's credit streams to and from the other shards of the region.
+type Exchange struct {
+	turn     Environment
+	outbox   *outbox.Outbox
+	shard    int
+	ledger   *ledger.Ledger
+	proposer *proposal.Proposer
+	log      Log
+	reply    call.ReplyFunc
+	peers    []creditPeer
+	// sending lists the shards whose backlog is not empty, and receiving those that are owed an acknowledgement.
+	sending, receiving []int
+}
+
+type creditPeer struct {
+	sender    stream.Sender
+	isSending bool
+	// trimmed is the offset in the last proposed trim command.
+	trimmed uint64
+	// waiters are confirmations that wait for this peer, in nearly ascending timestamp order.
+	waiters []*call.Operation
+	watches watchList
+
+	// proposed is the cursor of the incoming stream after all proposed batches, and acknowledged the last offset sent.
+	proposed     stream.Cursor
+	acknowledged uint64
+	isReceiving  bool
+	// awaitedOffset is the end of the last batch for whose acknowledgement the peer withholds a confirmation.
+	awaitedOffset uint64
+}
+
+// NewExchange returns the Exchange of one term.
+func NewExchange(environment Environment, messages *outbox.Outbox, state *ledger.Ledger, proposer *proposal.Proposer, log Log,
+	reply call.ReplyFunc,
+) *Exchange {
+	exchange := &Exchange{
+		turn: environment, outbox: messages, shard: state.GetShard(), ledger: state, proposer: proposer, log: log, reply: reply,
+		peers: make([]creditPeer, environment.ShardCount),
+	}
+	for shard := range exchange.peers {
+		backlog := state.GetCreditBacklog(shard)
+		start := backlog.GetStart().Offset
+		exchange.peers[shard] = creditPeer{sender: stream.NewSender(start), trimmed: start, proposed: state.GetCreditCursor(shard)}
+		if len(backlog.Records) > 0 {
+			exchange.markSending(shard)
+		}
+	}
+	return exchange
+}
+
+func (e *Exchange) markSending(shard int) {
+	if peer := &e.peers[shard]; !peer.isSending {
+		peer.isSending, e.sending = true, append(e.sending, shard)
+	}
+}
+
+func (e *Exchange) getUncommitted(shard int) []byte {
+	return e.ledger.GetCreditBacklog(shard).GetRecordsFrom(e.peers[shard].sender.GetAcknowledged())
+}
+
+// HasBackloggedPeer reports whether IsBacklogged holds for any shard.
+func (e *Exchange) HasBackloggedPeer() bool { return slices.ContainsFunc(e.sending, e.IsBacklogged) }
+
+// IsBacklogged reports whether transfers to shard must be turned away.
+func (e *Exchange) IsBacklogged(shard int) bool {
+	return len(e.getUncommitted(shard)) > maxCreditBacklog
+}
+
+// getCommittedThrough returns the highest timestamp at or below which shard has committed all credits from here.
+func (e *Exchange) getCommittedThrough(shard int) cut.Timestamp {
+	if payload, size := stream.SplitRecord(e.getUncommitted(shard)); size > 0 {
+		return postings.GetTimestamp(payload) - 1
+	}
+	return math.MaxUint64
+}
+
+// GetClosedTimestamp returns the highest timestamp at or below which this shard will post nothing more, and all its
+// credits are committed.
+func (e *Exchange) GetClosedTimestamp() cut.Timestamp {
+	closed := e.ledger.GetClock()
+	for _, shard := range e.sending {
+		closed = min(closed, e.getCommittedThrough(shard))
+	}
+	return closed
+}
+
+// ReplyAfterCredits sends the outcome of a write of this region once its credits to watched accounts are committed.
+func (e *Exchange) ReplyAfterCredits(operation *call.Operation, response *wire.Response) {
+	for _, payee := range operation.ResolvedPayees {
+		if response.Reason == pb.Reason_none && e.getCommittedThrough(payee.Shard) < response.Timestamp {
+			if peer := &e.peers[payee.Shard]; peer.watches.isWatched(payee.Key) {
+				e.turn.Counters["credit_waits"]++
+				operation.UncommittedCredits++
+				peer.waiters = append(peer.waiters, operation)
+			}
+			e.markSending(payee.Shard)
+		}
+	}
+	if operation.Response = response; operation.UncommittedCredits == 0 {
+		e.reply(operation, response)
+	}
+}
+
+func (e *Exchange) releaseWaiters(shard int) {
+	peer, committed := &e.peers[shard], e.getCommittedThrough(shard)
+	count := 0
+	for _, operation := range peer.waiters {
+		if operation.Response.Timestamp <= committed {
+			if operation.UncommittedCredits--; operation.UncommittedCredits == 0 {
+				e.reply(operation, operation.Response)
+			}
+		} else if !operation.IsExpired(e.turn.Now) {
+			break
+		}
+		count++
+	}
+	peer.waiters = slices.Delete(peer.waiters, 0, count)
+}
+
+// releaseUnwatched stops waiting for the credits to shard that ReplyAfterCredits would not wait for now.
+func (e *Exchange) releaseUnwatched(shard int) {
+	peer := &e.peers[shard]
+	isWatched := func(payee ledger.Payee) bool { return payee.Shard == shard && peer.watches.isWatched(payee.Key) }
+	peer.waiters = slices.DeleteFunc(peer.waiters, func(operation *call.Operation) bool {
+		if slices.ContainsFunc(operation.ResolvedPayees, isWatched) {
+			return false
+		}
+		if operation.UncommittedCredits--; operation.UncommittedCredits == 0 {
+			e.reply(operation, operation.Response)
+		}
+		return true
+	})
+}
+
+func (e *Exchange) sendBatches(shard int) {
+	for {
+		batch, isDue, err := e.peers[shard].sender.NextBatch(e.ledger.GetCreditBacklog(shard), creditLimits, e.turn.Now)
+		if e.turn.RecordFailure(err); !isDue {
+			return
+		}
+		isBackground := len(e.peers[shard].waiters) == 0
+		if envelope := e.getEnvelope(shard, isBackground); envelope != nil {
+			envelope.CreditBatches = append(envelope.CreditBatches, &wire.CreditBatch{
+				FromShard: uint32(e.shard), ToShard: uint32(shard), Start: batch.Start.Encode(), Records: batch.Records,
+				Pass: e.peers[shard].sender.GetPass(), IsBackground: isBackground,
+			})
+		}
+	}
+}
+
+func (e *Exchange) getEnvelope(shard int, isBackground bool) *wire.Envelope {
+	if isBackground {
+		return e.outbox.GetBackgroundEnvelope(shard)
+	}
+	return e.outbox.GetLeaderEnvelope(shard)
+}
+
+// ReceiveRound answers a round of another shard's Barrier. Its ToShard must be in range. own is this leader's Barrier.
+func (e *Exchange) ReceiveRound(round *wire.CreditRound, own *Barrier) {
+	shard := int(round.ToShard)
+	watchedAll := e.peers[shard].watches.adopted == nil
+	if !e.peers[shard].watches.adoptRound(round, e.log.GetTerm()) {
+		return
+	}
+	if watchedAll {
+		e.releaseUnwatched(shard)
+	}
+	e.log.Read(func() {
+		if envelope := e.getEnvelope(shard, own.CanCarryAnswer(shard)); envelope != nil {
+			envelope.CreditEnds = append(envelope.CreditEnds, &wire.CreditEnd{
+				FromShard: uint32(e.shard), ToShard: round.ToShard, Term: round.Term, Round: round.Round,
+				Offset: e.ledger.GetCreditBacklog(shard).GetEnd().Offset,
+			})
+		}
+	})
+}
+
+// ResendCredits repeats what is in flight to shard, which has a new leader.
+func (e *Exchange) ResendCredits(shard int) {
+	e.peers[shard].sender.Rewind()
+	e.sendBatches(shard)
+	if e.peers[shard].proposed.Offset > 0 {
+		e.sendAck(shard, 0)
+	}
+}
+
+// ReceiveAck takes an acknowledgement, whose ToShard must be in range.
+func (e *Exchange) ReceiveAck(ack *wire.CreditAck) {
+	shard := int(ack.ToShard)
+	if e.peers[shard].sender.Acknowledge(e.ledger.GetCreditBacklog(shard), stream.DecodeCursor(ack.Cursor), e.turn.Now) != nil {
+		e.raiseForkAlarm(e.shard, shard)
+		return
+	}
+	e.peers[shard].sender.ReportGap(ack.GapPass)
+	e.releaseWaiters(shard)
+	e.sendBatches(shard)
+}
+
+func (e *Exchange) raiseForkAlarm(from, to int) {
+	e.turn.RaiseAlarm(fmt.Sprintf("the credit stream from shard %d to shard %d has forked, and is stopped", from, to))
+}
+
+// ReceiveBatch takes a batch, whose FromShard must be in range.
+func (e *Exchange) ReceiveBatch(encoded *wire.CreditBatch) {
+	shard := int(encoded.FromShard)
+	peer := &e.peers[shard]
+	records, err := peer.proposed.Accept(stream.Batch{Start: stream.DecodeCursor(encoded.Start), Records: encoded.Records})
+	records = e.turn.DropUndecodable(records, e.turn.RegionCount)
+	if err != nil && !errors.Is(err, stream.ErrGap) {
+		e.raiseForkAlarm(shard, e.shard)
+		return
+	}
+	if len(records) == 0 {
+		e.turn.Counters["credit_batches_dropped"]++
+		if err != nil {
+			e.sendAck(shard, encoded.Pass)
+		} else {
+			e.sendAck(shard, 0)
+		}
+		return
+	}
+	open := e.proposer.OpenCommand()
+	open.Entry = ledger.AppendCredits(open.Entry, shard, stream.Batch{Start: peer.proposed, Records: records})
+	if peer.proposed = peer.proposed.Advance(records); !peer.isReceiving {
+		peer.isReceiving, e.receiving = true, append(e.receiving, shard)
+	}
+	if !encoded.IsBackground {
+		peer.awaitedOffset = peer.proposed.Offset
+	}
+}
+
+func (e *Exchange) sendAck(shard int, gapPass uint32) {
+	peer, cursor := &e.peers[shard], e.ledger.GetCreditCursor(shard)
+	// An acknowledgement without progress answers a resend, or goes to a new leader.
+	isBackground := peer.awaitedOffset <= peer.acknowledged && peer.acknowledged < cursor.Offset && gapPass == 0
+	peer.acknowledged = cursor.Offset
+	if envelope := e.getEnvelope(shard, isBackground); envelope != nil {
+		envelope.CreditAcks = append(envelope.CreditAcks,
+			&wire.CreditAck{FromShard: uint32(shard), ToShard: uint32(e.shard), Cursor: cursor.Encode(), GapPass: gapPass})
+	}
+}
+
+// ObserveApplied sends the credits and the acknowledgements that the last entry has produced.
+func (e *Exchange) ObserveApplied() {
+	for _, shard := range e.sending {
+		e.sendBatches(shard)
+	}
+	e.receiving = slices.DeleteFunc(e.receiving, func(shard int) bool {
+		peer := &e.peers[shard]
+		if e.ledger.GetCreditCursor(shard).Offset > peer.acknowledged {
+			e.sendAck(shard, 0)
+		}
+		peer.isReceiving = peer.acknowledged < peer.proposed.Offset
+		return !peer.isReceiving
+	})
+}
+
+// Tick drops expired confirmations, and probes silent shards.
+func (e *Exchange) Tick() {
+	for _, shard := range e.sending {
+		e.releaseWaiters(shard)
+		e.sendBatches(shard)
+	}
+}
+
+// ProposeTrims drops acknowledged credits from the replicated backlogs.
+func (e *Exchange) ProposeTrims() {
+	e.sending = slices.DeleteFunc(e.sending, func(shard int) bool {
+		peer := &e.peers[shard]
+		if acknowledged := peer.sender.GetAcknowledged(); acknowledged > peer.trimmed {
+			open := e.proposer.OpenCommand()
+			open.Entry, peer.trimmed = ledger.AppendTrimCredits(open.Entry, shard, acknowledged), acknowledged
+		}
+		peer.isSending = len(e.getUncommitted(shard)) > 0
+		return !peer.isSending
+	})
+}

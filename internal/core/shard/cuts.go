@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/proposal"
+	"woodhaven.example/escrowdb/internal/core/replication"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/credit"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// idleReportInterval is how often a shard repeats an unchanged report.
+const idleReportInterval = 150 * time.Millisecond
+
+// promptReportCount is the number of reports per cut at the full rate. Further ones slow down, because they would only
+// add to the queue of a coordinator that is behind (journal/overload.md).
+const promptReportCount = 4
+
+// cutTracker is a shard's side of the cut protocol: it reports to the coordinator, proposes the coordinator's cuts,
+// and holds the operations that wait for one.
+type cutTracker struct {
+	clock       *turn.Clock
+	topology    *turn.Topology
+	tuning      *turn.Tuning
+	outbox      *outbox.Outbox
+	ledger      *ledger.Ledger
+	proposer    *proposal.Proposer
+	credits     *credit.Exchange
+	replication *replication.Replicator
+
+	proposedNumber, appliedNumber uint64
+	// isDirty means that the next report may differ from the last.
+	isDirty    bool
+	reportTime time.Duration
+	// dirtyReportCount is the number of reports sent for isDirty since the last cut was applied.
+	dirtyReportCount int
+	waiters          []cutWaiter
+	expiryTime       time.Duration
+}
+
+type cutWaiter struct {
+	operation *call.Operation
+	required  cut.Vector
+	number    uint64
+	resume    func()
+}
+
+func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
+	for _, encoded := range cuts {
+		if encoded.Number == t.proposedNumber+1 {
+			next, open := cut.Decode(encoded), t.proposer.OpenCommand()
+			open.Entry, t.proposedNumber = ledger.AppendCut(open.Entry, &next, t.topology.RegionCount), next.Number
+			t.credits.ProposeTrims()
+		}
+	}
+}
+
+// observeApplied reports whether the entry held a new cut.
+func (t *cutTracker) observeApplied() bool {
+	t.isDirty = true
+	if t.ledger.History.GetCut().Number == t.appliedNumber {
+		return false
+	}
+	t.appliedNumber, t.dirtyReportCount = t.ledger.History.GetCut().Number, 0
+	t.pollWaiters()
+	return true
+}
+
+// waitForCut calls resume once the applied cut covers required and has at least the given number.
+func (t *cutTracker) waitForCut(operation *call.Operation, required cut.Vector, number uint64, resume func()) {
+	waiter := cutWaiter{operation, required, number, resume}
+	if applied := t.ledger.History.GetCut(); applied.Number >= number && applied.Vector.Covers(&required) {
+		resume()
+	} else if !operation.IsExpired(t.clock.Now) {
+		t.waiters = append(t.waiters, waiter)
+	}
+}
+
+func (t *cutTracker) pollWaiters() {
+	waiters := t.waiters
+	t.waiters = nil
+	for _, waiter := range waiters {
+		t.waitForCut(waiter.operation, waiter.required, waiter.number, waiter.resume)
+	}
+}
+
+// handleTick drops expired waiters even while no cut arrives.
+func (t *cutTracker) handleTick() {
+	if t.clock.Now >= t.expiryTime {
+		t.expiryTime = t.clock.Now + time.Second
+		t.pollWaiters()
+	}
+}
+
+func (t *cutTracker) flush() {
+	if elapsed := t.clock.Now - t.reportTime; elapsed >= max(idleReportInterval, t.tuning.CutInterval) ||
+		(t.isDirty && elapsed >= t.tuning.CutInterval/3*time.Duration(max(1, 2+t.dirtyReportCount-promptReportCount))) {
+		if t.isDirty {
+			t.dirtyReportCount++
+		}
+		t.sendReport()
+	}
+}
+
+func (t *cutTracker) sendReport() {
+	t.isDirty, t.reportTime = false, t.clock.Now
+	envelope := t.outbox.GetLeaderEnvelope(t.topology.GetCoordinatorGroup())
+	if envelope == nil {
+		return
+	}
+	report := &wire.ShardReport{
+		Shard: uint32(t.ledger.GetShard()), Closed: t.credits.GetClosedTimestamp(), Clock: t.ledger.GetClock(),
+		AppliedCutNumber: t.ledger.History.GetCut().Number,
+	}
+	for origin := range t.topology.RegionCount {
+		report.Latest = append(report.Latest, t.ledger.History.GetLatest(origin))
+		report.SummaryTimestamps = append(report.SummaryTimestamps, t.ledger.History.GetSummaryTimestamp(origin))
+		report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.topology.RegionCount))
+	}
+	t.replication.FillReport(report)
+	envelope.ShardReports = append(envelope.ShardReports, report)
+}

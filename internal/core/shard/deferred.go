@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/shard/borrow"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+)
+
+// deferredLifetime is the longest timeout of a request.
+const deferredLifetime = time.Minute
+
+// deferredWrites holds the hashes of the recent writes that the ledger could not decide without another region. Every
+// replica applies those attempts, so the next leader can report cross_region although its own attempt did not wait.
+//
+// The set is volatile. A generation ends after deferredLifetime, or at borrow.MaxWaitingDebits hashes.
+type deferredWrites struct {
+	recent, older map[uint64]struct{}
+	rotationTime  time.Duration
+}
+
+func (d *deferredWrites) recordResults(results []ledger.Result, now time.Duration) {
+	if now >= d.rotationTime || len(d.recent) >= borrow.MaxWaitingDebits {
+		d.recent, d.older, d.rotationTime = map[uint64]struct{}{}, d.recent, now+deferredLifetime
+	}
+	for index := range results {
+		if result := &results[index]; result.Outcome.IsDeferred() {
+			d.recent[result.IDHash] = struct{}{}
+		}
+	}
+}
+
+func (d *deferredWrites) containsWrite(operation *call.Operation) bool {
+	if len(d.recent)+len(d.older) == 0 {
+		return false
+	}
+	_, paymentName := ids.Split(operation.PaymentId)
+	hash := ledger.HashWriteID(operation.Account, paymentName)
+	_, isRecent := d.recent[hash]
+	_, isOlder := d.older[hash]
+	return isRecent || isOlder
+}

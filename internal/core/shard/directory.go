@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"strings"
+
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/shard/payeetable"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// payeeCacheGeneration is the number of payees in each of the cache's two generations.
+const payeeCacheGeneration = 1 << 15
+
+// payeeCache keeps the recently used payees that the payee table lacks. Its entries stay valid for the same reason as the table's.
+type payeeCache struct{ recent, older map[string]ledger.Payee }
+
+func (c *payeeCache) find(accountID string) (ledger.Payee, bool) {
+	payee, found := c.recent[accountID]
+	if !found {
+		if payee, found = c.older[accountID]; found {
+			c.add(accountID, payee)
+		}
+	}
+	return payee, found
+}
+
+func (c *payeeCache) add(accountID string, payee ledger.Payee) {
+	if c.recent == nil || len(c.recent) >= payeeCacheGeneration {
+		c.recent, c.older = map[string]ledger.Payee{}, c.recent
+	}
+	// accountID points into a whole message, which the cache must not keep alive.
+	c.recent[strings.Clone(accountID)] = payee
+}
+
+// Directory resolves payees for the leaders of one node.
+type Directory struct {
+	*payeetable.Exchange
+	turn payeetable.Environment
+	// replicas is indexed by shard, and nil for those that the node lacks.
+	replicas []*Replica
+	cache    payeeCache
+}
+
+// NewDirectory returns a Directory that reads replicas, whose elements may change.
+func NewDirectory(environment payeetable.Environment, replicas []*Replica) *Directory {
+	return &Directory{turn: environment, replicas: replicas}
+}
+
+// StartExchange creates the payee table. It must precede every other call.
+func (d *Directory) StartExchange(messages *outbox.Outbox) {
+	d.Exchange = payeetable.NewExchange(d.turn, messages, func(shard int) *ledger.Ledger {
+		if d.replicas[shard] == nil {
+			return nil
+		}
+		return d.replicas[shard].Ledger
+	})
+}
+
+// findPayee resolves a payee without a message. Existence, key and currency never change, so any replica will do.
+//
+// It raises observedClock past the payee's opening, so that no cut holds the credit without the opening.
+func (d *Directory) findPayee(accountID string) (ledger.Payee, bool) {
+	shard := d.turn.GetShard(accountID)
+	if replica := d.replicas[shard]; replica != nil && replica.Files.IsCurrent() {
+		if key, found := replica.Accounts.FindAccount([]byte(accountID)); found {
+			d.turn.ObservedClock = max(d.turn.ObservedClock, replica.GetClock())
+			return ledger.Payee{Shard: shard, Key: key, Currency: replica.Accounts.GetCurrency(key)}, true
+		}
+	}
+	if key, currency, found := d.GetTable().FindAccount(accountID); found {
+		return ledger.Payee{Shard: shard, Key: key, Currency: currency}, true
+	}
+	return d.cache.find(accountID)
+}
+
+// PrefetchPayees loads the payees of the first accounts.PrefetchBatchSize calls, so that their cache misses overlap.
+func (d *Directory) PrefetchPayees(calls []*wire.Call) {
+	if len(calls) == 1 {
+		return
+	}
+	var prefetcher accounts.Prefetcher
+	copiedIDs := make([]string, 0, accounts.PrefetchBatchSize)
+	for _, call := range calls[:min(len(calls), accounts.PrefetchBatchSize)] {
+		for _, payee := range call.Request.GetPayees() {
+			if replica := d.replicas[d.turn.GetShard(payee.GetTo())]; replica != nil {
+				prefetcher.Add(&replica.Accounts, []byte(payee.GetTo()))
+			} else if len(copiedIDs) < cap(copiedIDs) {
+				copiedIDs = append(copiedIDs, payee.GetTo())
+			}
+		}
+	}
+	prefetcher.Load()
+	d.GetTable().PrefetchAccounts(copiedIDs)
+}

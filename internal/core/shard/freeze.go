@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/link"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// freezeReplyMargin is the part of a request's timeout that is kept for sending the reply.
+const freezeReplyMargin = 100 * time.Millisecond
+
+// proposeUnfreeze answers a retry from the history, which works at any cluster version and in a partition. A new unfreeze
+// first waits for the owner of a freeze_id that is unknown here, since a refusal is final.
+func (l *Leader) proposeUnfreeze(operation *call.Operation) {
+	freezeID := operation.Terms.GetRelatedId()
+	if l.replyFromHistory(operation) {
+		return
+	}
+	isKnown, err := true, error(nil)
+	if freezeID != "" {
+		isKnown, err = l.findPayment(operation.Account, freezeID, new(postings.Record))
+	}
+	if isKnown {
+		l.proposeFirstAttempt(operation)
+	} else if !l.handleReadError(operation, err) {
+		l.barrier.AwaitOwner(operation, freezeID, func() { l.proposeFirstAttempt(operation) })
+	}
+}
+
+// findPayment reads into record the posting of a write from this replica's history.
+func (l *Leader) findPayment(accountID, paymentID string, record *postings.Record) (bool, error) {
+	_, name := ids.Split(paymentID)
+	return l.ledger.Index.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(name), record)
+}
+
+func confirmsFreezeChange(operation *call.Operation, response *wire.Response) bool {
+	return (operation.Operation == wire.Operation_FREEZE || operation.Operation == wire.Operation_UNFREEZE) &&
+		response.Code == wire.Code_OK && response.Reason == pb.Reason_none
+}
+
+// addLiftedFreezes lists, in the confirmation of a freeze or unfreeze, the freezes that it lifted.
+func (l *Leader) addLiftedFreezes(operation *call.Operation, response *wire.Response) error {
+	if !confirmsFreezeChange(operation, response) {
+		return nil
+	}
+	var record postings.Record
+	found, err := l.findPayment(operation.Account, operation.PaymentId, &record)
+	if found {
+		response.LiftedFreezeIds = l.reader.DescribePayment(&record).LiftedFreezeIds
+	}
+	return err
+}
+
+// freezeTracker withholds the confirmation of a freeze or unfreeze until every reachable region has applied it, and
+// lists those that have. It needs no message: a region's marker on this shard shows which cut it has applied.
+type freezeTracker struct {
+	clock    *turn.Clock
+	topology *turn.Topology
+	ledger   *ledger.Ledger
+	links    *link.Table
+	reply    call.ReplyFunc
+	waiters  []freezeWaiter
+}
+
+type freezeWaiter struct {
+	operation *call.Operation
+	response  *wire.Response
+	replyTime time.Duration
+}
+
+// withholdReply takes over response if it confirms a freeze or unfreeze to a client and lists no regions yet.
+func (t *freezeTracker) withholdReply(operation *call.Operation, response *wire.Response) bool {
+	if !confirmsFreezeChange(operation, response) || response.Regions != nil || operation.Caller.IsRegion {
+		return false
+	}
+	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.clock.Now+link.UnreachableTimeout, operation.Deadline-freezeReplyMargin)})
+	return true
+}
+
+func (t *freezeTracker) handleTick() {
+	t.waiters = slices.DeleteFunc(t.waiters, func(waiter freezeWaiter) bool {
+		origin := int(waiter.response.Origin)
+		hasApplied := func(region int) bool {
+			return region == origin || t.ledger.History.GetMarker(region).Vector[origin] >= waiter.response.Timestamp
+		}
+		for region := range t.topology.RegionCount {
+			if !hasApplied(region) && t.clock.Now < waiter.replyTime && t.links.GetState(region) != link.Unreachable {
+				return false
+			}
+		}
+		regions := new(pb.RegionProgress)
+		for region := range t.topology.RegionCount {
+			if name := t.topology.Cluster.Regions[region].Name; hasApplied(region) {
+				regions.Applied = append(regions.Applied, name)
+			} else {
+				regions.Pending = append(regions.Pending, name)
+			}
+		}
+		waiter.response.Regions, waiter.operation.CrossRegion = regions, t.topology.RegionCount > 1
+		t.reply(waiter.operation, waiter.response)
+		return true
+	})
+}

@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/proposal"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/query"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// maxExpiriesPerEntry bounds how long the expiries of one entry delay the payments in it.
+const maxExpiriesPerEntry = 512
+
+// expiryRetryInterval is the wait after a batch of expiries that needs the archive.
+const expiryRetryInterval = 50 * time.Millisecond
+
+// holdExpiry proposes the expiry of this region's holds, one bounded batch at a time.
+type holdExpiry struct {
+	clock       *turn.Clock
+	diagnostics *turn.Diagnostics
+	ledger      *ledger.Ledger
+	proposer    *proposal.Proposer
+	// pendingEntries is the number of entries still to be applied, up to the one with the last batch.
+	pendingEntries int
+	// retryTime is when to look again at the holds that wait for the archive.
+	retryTime time.Duration
+}
+
+func (e *holdExpiry) handleTick(horizon int) {
+	if e.pendingEntries > 0 || e.clock.Now < e.retryTime || e.ledger.Holds.CountOpenHolds() == 0 {
+		return
+	}
+	now := e.ledger.PredictExpiryTime(e.proposer.ReadClock(false))
+	if !e.ledger.HasDueHold(now) {
+		return
+	}
+	commands, err := e.ledger.AppendDueExpiries(nil, now, maxExpiriesPerEntry, horizon)
+	if e.diagnostics.RecordFailure(archive.IgnoreMiss(err)); err != nil {
+		e.retryTime = e.clock.Now + expiryRetryInterval
+	}
+	if len(commands) > 0 {
+		open := e.proposer.OpenCommand()
+		open.Entry, e.pendingEntries = append(open.Entry, commands...), e.proposer.CountEntries()
+	}
+}
+
+func (e *holdExpiry) observeApplied() { e.pendingEntries = max(0, e.pendingEntries-1) }
+
+func (l *Leader) findHold(operation *call.Operation, hold *lookup.Hold) (bool, error) {
+	origin := l.turn.GetOwner(operation.Terms.GetRelatedId())
+	return l.ledger.Index.FindHold([]byte(operation.Account), origin, []byte(operation.GetRelatedName()), hold)
+}
+
+// replyWithHold answers from this region's copy, and says "not found" only on the owner's word.
+func (l *Leader) replyWithHold(operation *call.Operation) {
+	var hold lookup.Hold
+	holdID := operation.Terms.GetRelatedId()
+	tryReply := func() bool {
+		if l.turn.GetOwner(holdID) != l.turn.Region && !l.reader.RequireHistory(operation) {
+			return true
+		}
+		found, err := l.findHold(operation, &hold)
+		if l.handleReadError(operation, err) {
+			return true
+		}
+		if found {
+			l.reply(operation, &wire.Response{Hold: l.reader.DescribeHold(&hold)})
+		}
+		return found
+	}
+	if tryReply() {
+		return
+	}
+	l.barrier.AwaitOwner(operation, holdID, func() {
+		if !tryReply() {
+			l.reply(operation, query.NewNotFoundFailure(l.ledger, l.turn.GetOwner(holdID), holdID,
+				fmt.Sprintf("account %q has no confirmed hold %q", operation.Account, holdID)))
+		}
+	})
+}
+
+func getHoldOptions(terms *wire.Terms) (options postings.HoldOptions) {
+	if terms.GetKeepOpen() {
+		options |= postings.KeepOpen
+	}
+	if terms.GetAllowExcess() {
+		options |= postings.AllowExcess
+	}
+	if terms.GetAllowMissing() {
+		options |= postings.AllowMissing
+	}
+	return options
+}
+
+// proposeCapture proposes a capture without payees. The ledger finds the payee, so the hold is read here only if a credit stream
+// is backlogged and the capture may have to be turned away.
+func (l *Leader) proposeCapture(operation *call.Operation) {
+	var hold lookup.Hold
+	if l.credits.HasBackloggedPeer() {
+		found, err := l.findHold(operation, &hold)
+		if l.handleReadError(operation, err) {
+			return
+		}
+		if found {
+			l.setPayeeShards(operation, hold.GetPayees())
+		}
+	}
+	l.proposeFirstAttempt(operation)
+}
+
+// setCapturePayee records the payee of a confirmed capture, whose credit this region and a forwarding one wait for.
+func (l *Leader) setCapturePayee(operation *call.Operation, payeeID []byte, response *wire.Response) {
+	payees := []*pb.Payee{{To: string(payeeID)}}
+	l.setPayeeShards(operation, payees)
+	if payee, found := l.directory.findPayee(payees[0].To); found {
+		operation.ResolvedPayees[0] = payee
+	}
+	if operation.Caller.IsRegion {
+		response.Payment = &pb.Payment{Payees: payees}
+	}
+}

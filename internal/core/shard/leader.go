@@ -1,0 +1,234 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/link"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/proposal"
+	"woodhaven.example/escrowdb/internal/core/replication"
+	"woodhaven.example/escrowdb/internal/core/router"
+	"woodhaven.example/escrowdb/internal/core/shard/archiving"
+	"woodhaven.example/escrowdb/internal/core/shard/barrier"
+	"woodhaven.example/escrowdb/internal/core/shard/borrow"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/credit"
+	"woodhaven.example/escrowdb/internal/core/shard/forward"
+	"woodhaven.example/escrowdb/internal/core/shard/query"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/core/walltime"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// A commit is late if its first command waited lateCommitMargin longer than the round interval.
+const lateCommitMargin = 10 * time.Millisecond
+
+// leaderGroup is what a Leader uses of its raftgroup.Group, so that a test can step it without Raft.
+type leaderGroup interface {
+	proposal.Log
+	credit.Log
+	replication.FollowerLister
+	ObserveCommit(isLate bool)
+	PostponeHandback()
+}
+
+// Leader is the volatile state of a shard's leader for one term. Nothing in it must survive: callers repeat their calls
+// to the next leader, and streams resume from committed cursors. It passes each input to its parts, and each part's
+// results to the others.
+type Leader struct {
+	turn      *turn.Context
+	outbox    *outbox.Outbox
+	router    *router.Router
+	directory *Directory
+	shard     int
+	ledger    *ledger.Ledger
+	group     leaderGroup
+	deferred  *deferredWrites
+	reply     call.ReplyFunc
+
+	proposer      *proposal.Proposer
+	credits       *credit.Exchange
+	creditBarrier *credit.Barrier
+	cuts          cutTracker
+	links         *link.Table
+	replication   *replication.Replicator
+	barrier       *barrier.Barrier
+	borrower      *borrow.Borrower
+	lender        *borrow.Lender
+	placer        *borrow.Placer
+	forwarder     *forward.Forwarder
+	reader        *query.Reader
+	archiving     *archiving.Planner
+	expiry        holdExpiry
+	freezes       freezeTracker
+
+	// proposed lists the writes that are not applied yet.
+	proposed   []*call.Operation
+	noticeTime time.Duration
+	hasEnded   bool
+
+	// Buffers that are reused between writes.
+	write        ledger.Write
+	detailBuffer []byte
+	nameBuffer   []byte
+}
+
+func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock *walltime.ShardClock,
+	sums *replication.ReadySums, backfill *replication.BackfillSender, deferred *deferredWrites,
+) *Leader {
+	context := services.Turn
+	l := &Leader{
+		turn: context, outbox: services.Outbox, router: services.Router, directory: services.Directory,
+		shard: state.GetShard(), ledger: state, group: group, deferred: deferred,
+	}
+	l.reply = l.replyToCaller
+	l.proposer = proposal.New(proposal.NewEnvironment(context), state, group, clock)
+	l.credits = credit.NewExchange(credit.NewEnvironment(context), l.outbox, state, l.proposer, group, l.reply)
+	l.creditBarrier = credit.NewBarrier(credit.NewEnvironment(context), l.outbox, state, group)
+	l.links = link.NewTable(link.NewEnvironment(context), l.outbox, l.shard, group.GetTerm())
+	l.replication = replication.New(sums, backfill, group, l.links, l.proposer)
+	l.barrier = barrier.New(barrier.NewEnvironment(context), state, l.links, l.reply)
+	l.borrower, l.lender, l.placer = borrow.New(borrow.Options{
+		Turn: borrow.NewEnvironment(context), Ledger: state, Links: l.links, Barrier: l.barrier, Proposer: l.proposer,
+		Reply: l.reply, ProposeWrite: l.proposeWrite, WatchAccount: l.creditBarrier.WatchAccount,
+	})
+	l.forwarder = forward.New(forward.NewEnvironment(context), l.links, l.reply)
+	l.reader = query.NewReader(query.NewEnvironment(context), state, l.replyToRead)
+	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
+	l.expiry = holdExpiry{clock: &context.Clock, diagnostics: &context.Diagnostics, ledger: state, proposer: l.proposer}
+	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
+	l.cuts = cutTracker{
+		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
+		outbox: l.outbox, ledger: state, proposer: l.proposer, credits: l.credits, replication: l.replication,
+		proposedNumber: state.History.GetCut().Number, appliedNumber: state.History.GetCut().Number, isDirty: true,
+	}
+	return l
+}
+
+// observeApplied reacts to the entry that the ledger has just applied, which is the oldest proposal in flight.
+func (l *Leader) observeApplied() {
+	commitLatency := l.proposer.FinishEntry()
+	l.turn.Counters["stage_commit_microseconds"] += uint64(commitLatency.Microseconds())
+	l.turn.Counters["stage_commit_count"]++
+	l.group.ObserveCommit(commitLatency > l.turn.GetRoundInterval()+lateCommitMargin)
+	writeResults, grantResults := l.ledger.GetResults()
+	for index := range writeResults {
+		if index%accounts.PrefetchBatchSize == 0 {
+			prefetchOperations(l.proposed[index:len(writeResults)])
+		}
+		l.finishWrite(l.proposed[index], &writeResults[index])
+	}
+	l.proposed = slices.Delete(l.proposed, 0, len(writeResults))
+	l.lender.FinishGrants(grantResults)
+	l.expiry.observeApplied()
+	l.credits.ObserveApplied()
+	l.creditBarrier.ObserveApplied()
+	l.replication.ObserveApplied()
+	if l.cuts.observeApplied() {
+		l.pollBarrier()
+		l.reviewDebits()
+		l.replication.SendBatches()
+	}
+}
+
+func (l *Leader) pollBarrier() {
+	if l.replication.IsCatchingUp() {
+		l.links.ObserveCatchUp()
+	}
+	l.barrier.PollAnswers(l.reviewDebits)
+}
+
+func (l *Leader) reviewDebits() { l.borrower.MarkAllDue(l.replication.IsCatchingUp()) }
+
+func (l *Leader) handleTick() {
+	l.credits.Tick()
+	l.creditBarrier.Tick()
+	l.cuts.handleTick()
+	l.links.Tick(l.replication.FillStatus)
+	replicated := l.replication.Tick()
+	if l.cuts.isDirty = l.cuts.isDirty || replicated.NeedsReport; replicated.IsTransferring {
+		l.group.PostponeHandback()
+	}
+	l.pollBarrier()
+	l.borrower.Tick(l.replication.IsCatchingUp())
+	l.lender.Tick()
+	l.placer.Tick()
+	l.forwarder.Tick()
+	l.archiving.Tick(l.replication.GetReplicatedOffset())
+	l.expiry.handleTick(l.archiving.GetHorizon())
+	l.freezes.handleTick()
+	l.reader.Tick()
+}
+
+func (l *Leader) flush() {
+	l.outbox.AnnounceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
+	l.borrower.Flush()
+	l.barrier.Flush()
+	l.creditBarrier.Flush()
+	l.links.Flush()
+	l.cuts.flush()
+	l.proposer.Flush(l.outbox.GetSpacing())
+}
+
+// ReceiveCredits takes a batch of a credit stream, whose FromShard must be in range.
+func (l *Leader) ReceiveCredits(batch *wire.CreditBatch) { l.credits.ReceiveBatch(batch) }
+
+// ReceiveCreditAck takes an acknowledgement, whose ToShard must be in range.
+func (l *Leader) ReceiveCreditAck(ack *wire.CreditAck) {
+	l.credits.ReceiveAck(ack)
+	l.cuts.isDirty = true
+}
+
+// ReceiveCreditRound takes a round of another shard's credit barrier, whose ToShard must be in range.
+func (l *Leader) ReceiveCreditRound(round *wire.CreditRound) {
+	l.credits.ReceiveRound(round, l.creditBarrier)
+}
+
+// ReceiveCreditEnd takes the answer to a round, whose FromShard must be in range.
+func (l *Leader) ReceiveCreditEnd(end *wire.CreditEnd) { l.creditBarrier.ReceiveEnd(end) }
+
+// ReceiveCuts takes cuts from the coordinator.
+func (l *Leader) ReceiveCuts(cuts []*wire.Cut) { l.cuts.receiveCuts(cuts) }
+
+// ReceiveRegionMessage takes a message from the same shard in another region. Both its regions must be in range.
+func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
+	peer := int(message.FromRegion)
+	if peer == l.turn.Region {
+		return
+	}
+	if int(message.ToRegion) != l.turn.Region {
+		l.turn.Counters["messages_relayed"]++
+		l.links.SendDirect(int(message.ToRegion), message, false)
+		return
+	}
+	if message.Status != nil {
+		if update, isNew := l.links.ReceiveStatus(peer, message.Status); isNew {
+			l.replication.ReceiveStatus(peer, update)
+		}
+	}
+	if message.IsFollowerAck {
+		l.links.ReceiveFollowerAck(peer)
+	}
+	for _, batch := range message.Batches {
+		l.replication.ReceiveBatch(peer, batch)
+	}
+	if nonce := message.BarrierNonce; nonce != 0 {
+		l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, func() { l.barrier.AnswerPeer(peer, nonce) })
+	}
+	if message.BarrierAnswer != nil && l.barrier.ReceiveAnswer(peer, message.BarrierAnswer) {
+		l.pollBarrier()
+	}
+	for _, request := range message.BorrowRequests {
+		l.lender.ReceiveRequest(peer, request, message.SeenTimestamp)
+	}
+	for _, received := range message.Calls {
+		l.ServeCall(call.Caller{IsRegion: true, Region: peer}, received)
+	}
+	for _, reply := range message.Replies {
+		l.receiveOwnerReply(reply)
+		l.archiving.ReceivePeerReply(reply)
+	}
+}

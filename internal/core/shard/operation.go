@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// ServeCall starts to serve a request.
+func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
+	if received.Request == nil {
+		return
+	}
+	if !from.IsRegion && from.Node == l.turn.Node {
+		l.proposer.ObserveClientRequest()
+	}
+	l.serveOperation(&call.Operation{
+		Request: received.Request, Caller: from, CallID: received.Id,
+		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond,
+	})
+}
+
+// handleReadError reports whether err has ended this attempt of operation. After a miss in the archive's cache, it starts over.
+func (l *Leader) handleReadError(operation *call.Operation, err error) bool {
+	return err != nil && l.reader.HandleError(operation, err, l.serveOperation)
+}
+
+func (l *Leader) serveOperation(operation *call.Operation) {
+	switch operation.Operation {
+	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER,
+		wire.Operation_HOLD, wire.Operation_ADJUST_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND,
+		wire.Operation_FREEZE, wire.Operation_UNFREEZE, wire.Operation_SET_RIGHTS_REGIONS:
+		l.serveWrite(operation)
+	case wire.Operation_GET_PAYMENT:
+		l.servePaymentLookup(operation)
+	case wire.Operation_GET_ACCOUNT:
+		l.serveAccountRead(operation, l.replyWithAccount)
+	case wire.Operation_LIST_ENTRIES:
+		l.serveAccountRead(operation, l.reader.ReplyWithEntries)
+	case wire.Operation_GET_HOLD:
+		l.serveRead(operation, l.replyWithHold)
+	case wire.Operation_LIST_HOLDS:
+		l.serveRead(operation, l.reader.ReplyWithHolds)
+	case wire.Operation_READ_REFUNDS:
+		l.serveRead(operation, l.reader.ReplyWithRefunds)
+	case wire.Operation_GET_STATEMENT:
+		l.serveAccountRead(operation, l.reader.StartStatement)
+	case wire.Operation_READ_ARRIVALS:
+		l.serveShardRead(operation, l.reader.ReplyWithArrivals)
+	case wire.Operation_GET_POSITION:
+		l.serveShardRead(operation, l.reader.ReplyWithPosition)
+	case wire.Operation_SET_HINT:
+		l.serveRead(operation, l.serveWrite)
+	case wire.Operation_READ_STREAM:
+		l.serveStreamRead(operation)
+	case wire.Operation_FIND_POSTINGS:
+		l.handleReadError(operation, l.reader.ReplyWithPostings(operation))
+	case wire.Operation_RESOLVE_PAYEE:
+		l.servePayeeLookup(operation)
+	case wire.Operation_WAIT_FOR_CUT:
+		l.serveAfterCut(operation, operation.Token, l.reader.ReplyWithPosition)
+	case wire.Operation_READ_AT_CUT:
+		l.serveAfterCut(operation, nil, l.reader.ReplyWithSnapshot)
+	case wire.Operation_AUDIT_AT_CUT:
+		l.serveAfterCut(operation, nil, l.reader.StartAudit)
+	default:
+		l.reply.SendFailure(operation, wire.Code_INVALID, "operation %v is not served by a shard", operation.Operation)
+	}
+}
+
+func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Response) {
+	if err := l.addLiftedFreezes(operation, response); err != nil {
+		l.reader.HandleError(operation, err, func(operation *call.Operation) { l.replyToCaller(operation, response) })
+		return
+	}
+	if l.freezes.withholdReply(operation, response) {
+		return
+	}
+	response.CrossRegion = response.CrossRegion || operation.CrossRegion
+	switch {
+	case operation.Caller.IsRegion:
+		message := l.links.GetMessage(operation.Caller.Region)
+		message.Replies = append(message.Replies, &wire.Reply{Id: operation.CallID, Response: response})
+	case operation.IsWrite() && !response.CrossRegion:
+		envelope := l.outbox.GetWriteEnvelope(operation.Caller.Node)
+		envelope.Replies = append(envelope.Replies, l.outbox.NewReply(operation.CallID, response))
+	default:
+		l.outbox.SendReply(operation.Caller.Node, operation.CallID, response)
+	}
+}

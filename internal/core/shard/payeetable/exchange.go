@@ -1,0 +1,150 @@
+package payeetable
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// The table takes at most 1/memoryDivisor of the node's memory. It also leaves a quarter free beside the node's own
+	// accounts.
+	memoryDivisor = 6
+
+	// For firstFillPeriod, a node inserts one page per tick outside the background budget. Under load, its share of the budget
+	// alone would take seven minutes for 30 million accounts, during which a leader looks up most payees.
+	firstFillPeriod = 150 * time.Second
+
+	// During an import, a node may copy importRateFactor times as many accounts as the other shards open, outside the background
+	// budget. Each tick spends 1/importSmoothingFactor of that allowance.
+	importRateFactor      = 3
+	importSmoothingFactor = 16
+	maxImportStepCount    = 16
+)
+
+// FindLedgerFunc returns the node's replica of a shard, or nil.
+type FindLedgerFunc func(shard int) *ledger.Ledger
+
+// Exchange fills a node's Table, and serves the pages that fill those of the other nodes of its region.
+//
+// A region never changes or removes the key or currency of an account that one of its replicas has applied, so any current
+// replica is a valid source, and an entry needs no invalidation. Only a restore of the region itself can, and that ends every
+// Host of the region and fences its messages. A restore of another region only appends to the streams that this one has.
+type Exchange struct {
+	turn    Environment
+	source  source
+	fetcher fetcher
+	// accountCounts has, by shard, the number of accounts of the node's current replica at the last tick, or -1.
+	accountCounts []int
+	// importAllowance is the number of accounts that may be copied outside the background budget.
+	importAllowance int
+	// firstFillEnd is 0 until the node first requests pages.
+	firstFillEnd time.Duration
+}
+
+// NewExchange returns an Exchange with an empty Table.
+func NewExchange(environment Environment, messages *outbox.Outbox, findLedger FindLedgerFunc) *Exchange {
+	e := &Exchange{
+		turn: environment, source: source{outbox: messages, findLedger: findLedger},
+		fetcher: fetcher{turn: environment, outbox: messages, findLedger: findLedger},
+	}
+	for range environment.ShardCount {
+		e.accountCounts = append(e.accountCounts, -1)
+	}
+	e.fetcher.replaceTable()
+	return e
+}
+
+// GetTable returns the Table, which is valid until the next Tick.
+func (e *Exchange) GetTable() *Table { return e.fetcher.table }
+
+// IsFilling reports whether the Table has room for a shard that it has not yet copied once.
+func (e *Exchange) IsFilling() bool {
+	for shard, progress := range e.fetcher.cursors {
+		if !progress.hasCaughtUp && e.source.findLedger(shard) == nil {
+			return e.turn.ClusterVersion >= version.V4 && !e.fetcher.isFull()
+		}
+	}
+	return false
+}
+
+// ReceiveMessages takes the requests and pages in an envelope from a node of this region.
+func (e *Exchange) ReceiveMessages(from config.NodeID, envelope *wire.Envelope) {
+	for _, request := range envelope.PayeeRequests {
+		if int(request.Shard) < e.turn.ShardCount {
+			e.source.receiveRequest(from, request)
+		}
+	}
+	for _, page := range envelope.PayeePages {
+		e.fetcher.receivePage(page)
+	}
+}
+
+// Tick sends requests, and offers the pending work to the background budget.
+func (e *Exchange) Tick() {
+	if e.turn.ClusterVersion < version.V4 {
+		return
+	}
+	replicaCount, accountCount, openedCount := e.observeReplicas()
+	if replicaCount == 0 {
+		return // The node cannot lead.
+	}
+	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
+	memorySize := e.turn.Tuning.MemorySize
+	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*accounts.AccountMemorySize))
+	// The last page exceeds sizeLimit by far less than this margin. Only the growth of the node's own accounts does more.
+	if e.GetTable().GetSize() > e.fetcher.sizeLimit+memorySize/16 {
+		e.fetcher.replaceTable()
+	}
+	if e.firstFillEnd == 0 {
+		e.firstFillEnd = e.turn.Now + firstFillPeriod
+	}
+	if e.turn.Now < e.firstFillEnd {
+		e.fetcher.runStep()
+	}
+	if !e.fetcher.isFull() {
+		e.fetcher.sendRequests()
+	}
+	if len(e.fetcher.pages) > 0 {
+		e.turn.Background.OfferStep(e.fetcher.runStep)
+	}
+	if len(e.source.answers) > 0 {
+		e.turn.Background.OfferStep(e.source.runStep)
+	}
+	e.turn.Counters["payee_table_entries"] = uint64(e.GetTable().CountEntries())
+	e.turn.Counters["payee_table_bytes"] = uint64(e.GetTable().GetSize())
+}
+
+// observeReplicas counts the node's replicas, their accounts, and those that were opened since the last tick.
+func (e *Exchange) observeReplicas() (replicaCount, accountCount, openedCount int) {
+	for shard, previousCount := range e.accountCounts {
+		e.accountCounts[shard] = -1
+		state := e.source.findLedger(shard)
+		if state == nil {
+			continue
+		}
+		if replicaCount, accountCount = replicaCount+1, accountCount+state.Accounts.CountAccounts(); state.Files.IsCurrent() {
+			if e.accountCounts[shard] = state.Accounts.CountAccounts(); previousCount >= 0 {
+				openedCount += max(0, state.Accounts.CountAccounts()-previousCount)
+			}
+		}
+	}
+	return replicaCount, accountCount, openedCount
+}
+
+// keepUpWithImport runs steps in proportion to openedCount, the estimated openings of the other shards since the last tick.
+// An import saturates a node, whose background budget then falls far behind it. Fewer than a page per tick runs no step.
+func (e *Exchange) keepUpWithImport(openedCount int) {
+	e.importAllowance = min(e.importAllowance+importRateFactor*openedCount, maxImportStepCount*pageAccountCount*importSmoothingFactor)
+	share := e.importAllowance / importSmoothingFactor
+	e.importAllowance -= share
+	for range share / pageAccountCount {
+		e.fetcher.runStep()
+		e.source.runStep()
+	}
+}

@@ -1,0 +1,171 @@
+package payeetable
+
+import (
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// pollInterval is the time between two requests of a node whose table is complete, whatever the number of shards.
+	pollInterval = 100 * time.Millisecond
+	// Accounts are hashed to shards, so a page with importAccountCount accounts implies as many in every other shard. The
+	// next poll then follows after importPollInterval.
+	importAccountCount, importPollInterval = 32, 10 * time.Millisecond
+	// pageTimeout is the wait for a page, after which another replica is asked.
+	pageTimeout = time.Second
+	// maxRequestCount is the number of shards that have a request in flight.
+	maxRequestCount = 4
+	// An answer with backlogAccountCount accounts is followed by the next request at once.
+	backlogAccountCount = pageAccountCount
+)
+
+// fetcher requests pages from the followers of other shards, and inserts them.
+type fetcher struct {
+	turn       Environment
+	outbox     *outbox.Outbox
+	findLedger FindLedgerFunc
+	table      *Table
+	// sizeLimit is the size of table, in bytes, from which no page is requested or inserted.
+	sizeLimit int
+	// cursors is indexed by shard.
+	cursors []cursor
+	// dueShards wait for a request, and requestedShards for the end of an answer. No shard is listed twice.
+	dueShards, requestedShards []int
+	// pages have arrived and are not inserted.
+	pages       []*wire.PayeePage
+	polledShard int
+	pollTime    time.Duration
+}
+
+// cursor is the progress of the copy of one shard.
+type cursor struct {
+	// startKeys has the first missing key of each owner.
+	startKeys []uint32
+	// sourceIndex selects one of the shard's followers.
+	sourceIndex int
+	// deadline and insertedCount belong to the request in flight.
+	deadline      time.Duration
+	insertedCount int
+	// hasCaughtUp means that an answer has once reached the end of the shard's accounts.
+	hasCaughtUp bool
+}
+
+// replaceTable starts again with an empty table.
+func (f *fetcher) replaceTable() {
+	shardCount := f.turn.ShardCount
+	f.table, f.cursors, f.dueShards, f.requestedShards, f.pages = NewTable(f.turn.Random), make([]cursor, shardCount), nil, nil, nil
+	// Nodes start at different shards and followers, which spreads their requests.
+	f.polledShard = f.turn.Node.Index() % shardCount
+	for shard := range f.cursors {
+		f.cursors[shard].sourceIndex = f.turn.Node.Index()
+		for owner := range f.turn.RegionCount {
+			f.cursors[shard].startKeys = append(f.cursors[shard].startKeys, uint32(owner))
+		}
+		f.dueShards = append(f.dueShards, (f.polledShard+shard)%shardCount)
+	}
+}
+
+func (f *fetcher) isFull() bool {
+	return f.table.GetSize() >= f.sizeLimit || f.table.CountEntries() == maxEntryCount
+}
+
+func (f *fetcher) sendRequests() {
+	// A queued page may be the one that a request waits for.
+	if len(f.pages) == 0 {
+		f.requestedShards = slices.DeleteFunc(f.requestedShards, f.expireRequest)
+	}
+	if f.turn.Now >= f.pollTime {
+		f.pollTime = f.turn.Now + pollInterval
+		f.pollNextShard()
+	}
+	for ; len(f.dueShards) > 0 && len(f.requestedShards) < maxRequestCount; f.dueShards = f.dueShards[1:] {
+		if shard := f.dueShards[0]; f.findLedger(shard) == nil {
+			f.sendRequest(shard)
+		}
+	}
+}
+
+// expireRequest reports whether the request for shard has timed out. The next one then goes to another follower.
+func (f *fetcher) expireRequest(shard int) bool {
+	if f.turn.Now < f.cursors[shard].deadline {
+		return false
+	}
+	f.cursors[shard].sourceIndex++
+	return true
+}
+
+func (f *fetcher) pollNextShard() {
+	for range f.cursors {
+		f.polledShard = (f.polledShard + 1) % len(f.cursors)
+		if shard := f.polledShard; f.findLedger(shard) == nil {
+			if !slices.Contains(f.requestedShards, shard) && !slices.Contains(f.dueShards, shard) {
+				f.dueShards = append(f.dueShards, shard)
+			}
+			return
+		}
+	}
+}
+
+func (f *fetcher) sendRequest(shard int) {
+	leader := f.turn.Leaders[shard]
+	followers := slices.DeleteFunc(slices.Clone(f.turn.Placement[f.turn.Region][shard]), func(node config.NodeID) bool {
+		return node == f.turn.Node || leader.Term != 0 && node == leader.Node
+	})
+	if len(followers) == 0 {
+		return
+	}
+	progress := &f.cursors[shard]
+	progress.deadline, progress.insertedCount, f.requestedShards = f.turn.Now+pageTimeout, 0, append(f.requestedShards, shard)
+	envelope := f.outbox.GetEnvelope(followers[progress.sourceIndex%len(followers)], false)
+	envelope.PayeeRequests = append(envelope.PayeeRequests, &wire.PayeeRequest{Shard: uint32(shard), StartKeys: slices.Clone(progress.startKeys)})
+}
+
+func (f *fetcher) receivePage(page *wire.PayeePage) {
+	if !slices.Contains(f.requestedShards, int(page.Shard)) || len(f.pages) == maxRequestCount*maxAnswerPageCount {
+		return
+	}
+	f.cursors[page.Shard].deadline = f.turn.Now + pageTimeout
+	if len(page.Accounts) == 0 && len(f.pages) == 0 {
+		f.insertPage(page)
+	} else {
+		f.pages = append(f.pages, page)
+	}
+}
+
+// runStep is a background.Step.
+func (f *fetcher) runStep() (hasMore bool) {
+	for size := 0; size < pageSize/4 && len(f.pages) > 0; f.pages = slices.Delete(f.pages, 0, 1) {
+		size += len(f.pages[0].Accounts)
+		f.insertPage(f.pages[0])
+	}
+	return len(f.pages) > 0
+}
+
+// insertPage ignores the accounts of a page that does not start at the cursor, so loss, duplication and reordering are harmless.
+func (f *fetcher) insertPage(page *wire.PayeePage) {
+	shard, start := int(page.Shard), postings.AccountKey(page.StartKey)
+	progress := &f.cursors[shard]
+	owner := start.GetOwner()
+	isNext := len(page.Accounts) > 0 && owner < len(progress.startKeys) && page.StartKey == progress.startKeys[owner]
+	if isNext && !f.isFull() {
+		// No cut may hold a credit without its payee's opening.
+		f.turn.ObservedClock = max(f.turn.ObservedClock, page.Clock)
+		count, end := f.table.insertAccounts(page.Accounts, start)
+		progress.startKeys[owner], progress.insertedCount = uint32(end), progress.insertedCount+count
+		if count >= importAccountCount {
+			f.pollTime = min(f.pollTime, f.turn.Now+importPollInterval)
+		}
+	}
+	if index := slices.Index(f.requestedShards, shard); index >= 0 && page.IsLast {
+		if f.requestedShards = slices.Delete(f.requestedShards, index, index+1); progress.insertedCount >= backlogAccountCount {
+			f.dueShards = append(f.dueShards, shard)
+		} else if isNext || len(page.Accounts) == 0 {
+			progress.hasCaughtUp = true
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package payeetable
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// testRegion has three nodes per shard, whose replicas share one ledger. The first replica of shard 1, the requester, is the only
+// one that fills its table.
+type testRegion struct {
+	*shardtest.Scenario
+	ledgers   []*ledger.Ledger
+	nodes     []*testNode
+	requester *testNode
+	inFlight  []sentEnvelope
+	// heldPages are withheld from the requester.
+	heldPages  []*wire.PayeePage
+	holdsPages bool
+}
+
+type testNode struct {
+	*Exchange
+	region *testRegion
+	name   string
+	outbox *outbox.Outbox
+	// staleLedger replaces the shard's ledger while the replica is not current.
+	staleLedger *ledger.Ledger
+	share       float64
+}
+
+type sentEnvelope struct {
+	from, to *testNode
+	isBulk   bool
+	payload  []byte
+}
+
+func (r *testRegion) startNodes(shardCount int) {
+	cluster := configtest.NewCluster(shardCount, shardCount*config.ReplicaCount, config.ReplicaCount, shardtest.RegionNames...)
+	r.nodes, r.ledgers = make([]*testNode, shardCount*config.ReplicaCount), []*ledger.Ledger{r.Ledger}
+	for len(r.ledgers) < shardCount {
+		r.ledgers = append(r.ledgers, r.OpenLedger(0, 1))
+	}
+	for shard, replicas := range cluster.PlaceAllGroups()[0][:shardCount] {
+		for index, id := range replicas {
+			node := &testNode{region: r, name: fmt.Sprintf("s%d%c", shard, 'a'+index), share: 0.2}
+			context := turn.NewContext(cluster, id, turn.Tuning{}, r.Turn.Random, r.Turn.Logger)
+			for group := range context.Leaders {
+				context.Leaders[group] = turn.Leader{Node: context.Placement[0][group][0], Term: 1}
+			}
+			node.outbox = outbox.New(outbox.NewEnvironment(context), node)
+			node.Exchange = NewExchange(NewEnvironment(context), node.outbox, func(requested int) *ledger.Ledger {
+				if requested != shard {
+					return nil
+				} else if node.staleLedger != nil {
+					return node.staleLedger
+				}
+				return r.ledgers[shard]
+			})
+			r.nodes[id.Index()] = node
+		}
+	}
+	r.requester = r.findNode("s1a")
+}
+
+func (r *testRegion) findNode(name string) *testNode {
+	return r.nodes[slices.IndexFunc(r.nodes, func(node *testNode) bool { return node.name == name })]
+}
+
+// Send implements outbox.Network.
+func (n *testNode) Send(to config.NodeID, bulk bool, payload []byte) {
+	n.region.inFlight = append(n.region.inFlight, sentEnvelope{n, n.region.nodes[to.Index()], bulk, payload})
+}
+
+func (r *testRegion) tickNodes() {
+	for _, node := range r.nodes {
+		node.turn.Now = r.Turn.Now
+		node.Tick()
+		node.turn.Background.RunSlice(r.Turn.Now, node.share)
+		node.outbox.Flush(func(config.NodeID, bool, *wire.Envelope) {})
+	}
+	for _, sent := range r.inFlight {
+		envelope := new(wire.Envelope)
+		require.NoError(r.T, envelope.UnmarshalVT(sent.payload))
+		if sent.from != r.requester {
+			envelope.PayeeRequests = nil
+		}
+		if r.logEnvelope(sent, envelope); r.holdsPages {
+			r.heldPages, envelope.PayeePages = append(r.heldPages, envelope.PayeePages...), nil
+		}
+		sent.to.ReceiveMessages(sent.from.turn.Node, envelope)
+	}
+	r.inFlight = nil
+}
+
+func (r *testRegion) logEnvelope(sent sentEnvelope, envelope *wire.Envelope) {
+	if r.Command.HasArg("quiet") {
+		return
+	}
+	for _, request := range envelope.PayeeRequests {
+		var counters []uint32
+		for _, key := range request.StartKeys {
+			counters = append(counters, key>>4)
+		}
+		r.LogEventf("to %s: request counters=%v", sent.to.name, counters)
+	}
+	for _, page := range envelope.PayeePages {
+		r.LogEventf("from %s: page owner=%s counter=%d bytes=%d last=%t bulk=%t", sent.from.name,
+			shardtest.RegionNames[postings.AccountKey(page.StartKey).GetOwner()], page.StartKey>>4, len(page.Accounts), page.IsLast, sent.isBulk)
+	}
+}
+
+func (r *testRegion) openAccounts() {
+	state := r.ledgers[r.GetInteger("shard")]
+	for range r.GetInteger("count") {
+		r.OpenAccount(state, fmt.Sprintf("us.s%d-%d", r.GetInteger("shard"), state.Accounts.CountAccounts()), []int64{0, 0, 0})
+	}
+}
+
+// findAccount requires that a match has the key and currency in the ledger of shard 0.
+func (r *testRegion) findAccount() {
+	accountID := r.GetString("account")
+	key, currency, found := r.requester.GetTable().FindAccount(accountID)
+	if !found {
+		r.LogEventf("%s is missing", accountID)
+		return
+	}
+	require.Equal(r.T, r.GetAccountKey(r.Ledger, accountID), key)
+	require.Equal(r.T, r.Ledger.Accounts.GetCurrency(key), currency)
+	r.LogEventf("%s is found", accountID)
+}
+
+func (r *testRegion) logStatus() {
+	observed := "0"
+	if clock := r.requester.turn.ObservedClock; clock > 0 {
+		observed = fmt.Sprintf("the clock of shard 0 plus %v", time.Duration(clock-r.Ledger.GetClock()))
+	}
+	r.LogEventf("%d entries; the observed clock is %s", r.requester.turn.Counters["payee_table_entries"], observed)
+}
+
+// openStaleLedger returns a ledger that has not replayed its one opening.
+func (r *testRegion) openStaleLedger() *ledger.Ledger {
+	scheduler := new(memfs.Scheduler)
+	options := ledger.Options{RegionCount: r.Turn.RegionCount, ShardCount: r.Turn.ShardCount, FS: memfs.New(), Scheduler: scheduler}
+	state, err := ledger.Open(options, nil, nil)
+	require.NoError(r.T, err)
+	r.OpenAccount(state, "us.alice", []int64{0, 0, 0})
+	var files []byte
+	state.Files.SyncFiles(func(synced []byte, _ func()) { files = synced })
+	require.NoError(r.T, scheduler.RunAll())
+	stale, err := ledger.OpenWithoutReplay(options, state.EncodeState(), files, checkpoint.DamagedFiles{})
+	require.NoError(r.T, err)
+	require.False(r.T, stale.Files.IsCurrent())
+	return stale
+}
+
+func (r *testRegion) configureNode() {
+	node := r.findNode(r.GetString("name"))
+	if node.staleLedger = nil; r.Command.HasArg("replaying") {
+		node.staleLedger = r.openStaleLedger()
+	}
+	if r.Command.HasArg("share") {
+		node.share = float64(r.GetInteger("share")) / 100
+		node.turn.Background.RunSlice(r.Turn.Now, 0) // This drops the accrued time.
+	}
+	if r.Command.HasArg("version") {
+		node.turn.ClusterVersion = version.Number(r.GetInteger("version"))
+	}
+	if r.Command.HasArg("memory") {
+		node.turn.Tuning.MemorySize = int(r.GetInteger("memory"))
+	}
+}
+
+func (r *testRegion) deliverPages() {
+	for _, index := range r.GetIntegers("indexes") {
+		r.requester.ReceiveMessages(0, &wire.Envelope{PayeePages: r.heldPages[index : index+1]})
+	}
+	r.holdsPages = false
+}
+
+// The node s0a leads shard 0, s0b and s0c follow it, and so on. `run quiet` omits the messages. Commands:
+//
+//	start shards=N                 replaces the nodes; a file starts with 2 shards
+//	open-many shard=N count=N      opens us.sSHARD-0, us.sSHARD-1, ...
+//	node name=NAME [replaying] [share=PERCENT] [version=N] [memory=BYTES]
+//	hold-pages                     withholds pages from the requester
+//	deliver-pages indexes=(N,...)  delivers those of the withheld pages, and ends hold-pages
+//	find account=ID                looks up an account of shard 0 in the requester's table
+//	status
+//	is-filling
+func TestScenarios(t *testing.T) {
+	shardtest.RunScenarios(t, 2, func(s *shardtest.Scenario) shardtest.Component {
+		r := &testRegion{Scenario: s}
+		r.startNodes(2)
+		return shardtest.Component{Tick: r.tickNodes, Commands: map[string]func(){
+			"start":         func() { r.startNodes(int(s.GetInteger("shards"))) },
+			"open-many":     r.openAccounts,
+			"node":          r.configureNode,
+			"hold-pages":    func() { r.holdsPages = true },
+			"deliver-pages": r.deliverPages,
+			"find":          r.findAccount,
+			"is-filling":    func() { r.LogEventf("%t", r.requester.IsFilling()) },
+			"status":        r.logStatus,
+		}}
+	})
+}

@@ -1,0 +1,33 @@
+package shard
+
+import (
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// proposeHint proposes a hint for an account that exists here. It has no ID, so the region that receives it posts it.
+func (l *Leader) proposeHint(operation *call.Operation) {
+	if key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account)); !l.ledger.Accounts.HasRoomForHint(key) {
+		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has hints for %d accounts", l.shard, accounts.MaxHintedAccounts)
+		return
+	}
+	l.turn.Counters["hints"]++
+	l.proposeWrite(operation, pb.Reason_none, 0)
+}
+
+// buildAuthor returns the postings.Posting.Author of a write. Cluster version 3 cannot store one.
+func (l *Leader) buildAuthor(operation *call.Operation) []byte {
+	tokenName := operation.Terms.GetTokenName()
+	switch {
+	case tokenName == "" || l.turn.ClusterVersion < version.V4:
+		return nil
+	case operation.Replay != nil:
+		return postings.AppendAuthor(nil, operation.Replay.TokenName, tokenName)
+	default:
+		return postings.AppendAuthor(nil, tokenName, "")
+	}
+}

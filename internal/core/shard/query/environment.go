@@ -1,0 +1,23 @@
+package query
+
+import (
+	"woodhaven.example/escrowdb/internal/core/background"
+	"woodhaven.example/escrowdb/internal/core/turn"
+)
+
+// Environment is what this package uses of its node.
+type Environment struct {
+	*turn.Clock
+	*turn.Topology
+	*turn.Diagnostics
+	Counters                 turn.Counters
+	Background, HistoryReads *background.Budget
+}
+
+// NewEnvironment returns an Environment that refers to parts of context.
+func NewEnvironment(context *turn.Context) Environment {
+	return Environment{
+		Clock: &context.Clock, Topology: &context.Topology, Diagnostics: &context.Diagnostics,
+		Counters: context.Counters, Background: &context.Background, HistoryReads: &context.HistoryReads,
+	}
+}

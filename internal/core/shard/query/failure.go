@@ -1,0 +1,59 @@
+package query
+
+import (
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// NewSummarizedFailure returns the failure of a request whose ID a restore may have summarized.
+func NewSummarizedFailure(id string) *wire.Response {
+	return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q is from before a restore that kept some payments only as summaries, "+
+		"and not all of those were replayed: if it was confirmed, replay it", id))
+}
+
+// NewNotFoundFailure returns the failure of a lookup of an ID of origin that shard lacks.
+func NewNotFoundFailure(shard *ledger.Ledger, origin int, id, message string) *wire.Response {
+	if _, name := ids.Split(id); shard.Restores.MayBeSummarized(origin, new(postings.NewName([]byte(name)))) {
+		return NewSummarizedFailure(id)
+	}
+	return wire.NewFailure(wire.Code_NOT_FOUND, message)
+}
+
+// HandleError reports whether err, the result of a read of the history, has ended this attempt of operation. After a miss in
+// the archive's cache it later calls repeat, or fails the operation if the store does.
+func (r *Reader) HandleError(operation *call.Operation, err error, repeat func(operation *call.Operation)) bool {
+	if err == nil {
+		return false
+	}
+	r.AwaitArchive(err, func(err error) {
+		switch {
+		case operation.IsExpired(r.turn.Now):
+		case err != nil:
+			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the request needs archived history of shard %d, which cannot be read now", r.shard)
+		default:
+			repeat(operation)
+		}
+	})
+	r.turn.RecordFailure(archive.IgnoreMiss(err))
+	return true
+}
+
+// AwaitArchive is archive.Miss.Await if err is a miss. It does not call done after Close.
+func (r *Reader) AwaitArchive(err error, done func(err error)) {
+	if miss := archive.FindMiss(err); miss != nil {
+		miss.Await(func(err error) {
+			if !r.isClosed {
+				done(err)
+			}
+		})
+	}
+}
+
+// Close drops the operations that wait for the archive.
+func (r *Reader) Close() { r.isClosed = true }

@@ -1,0 +1,115 @@
+package query
+
+import (
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// maxArrivalsPerFeedStep bounds one step to about a millisecond.
+	maxArrivalsPerFeedStep = 1024
+	// Each page waits for a round of the credit barrier, so it must be able to hold many rounds' arrivals.
+	maxArrivalsPerFeedPage = 16 * maxArrivalsPerFeedStep
+)
+
+// feedScan is a page of the feed under construction.
+type feedScan struct {
+	page *wire.FeedPage
+	// position is that of the next arrival, and endIndex the index at which the scan stops.
+	position       feedPosition
+	endIndex       uint64
+	remainingBytes int
+}
+
+// feedPosition is an index into a shard's arrival log, above a checksum of the arrival before it. The checksum
+// exposes a cursor from before the region was restored or rebuilt, which would otherwise skip or repeat payments.
+type feedPosition = uint64
+
+const feedChecksumBits = 20
+
+func newFeedPosition(index uint64, previous *postings.Record) feedPosition {
+	key := previous.GetSortKey()
+	return index<<feedChecksumBits | (key.Timestamp+key.Offset)*0x9e3779b97f4a7c15>>(64-feedChecksumBits)
+}
+
+// getFeedPosition returns the position of an index that is at most the arrival count.
+func (r *Reader) getFeedPosition(index uint64) (_ feedPosition, err error) {
+	var previous postings.Record
+	if index > 0 {
+		err = r.ledger.History.ReadPostingAt(index-1, &previous)
+	}
+	return newFeedPosition(index, &previous), err
+}
+
+// ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
+func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
+	var scan *feedScan
+	r.scheduleRead(operation, func() (hasMore bool, err error) {
+		if scan == nil {
+			if scan, err = r.startFeedScan(operation); scan == nil {
+				return false, err
+			}
+		}
+		return r.continueFeedScan(operation, scan)
+	})
+}
+
+// startFeedScan returns nil after an error, or if it has rejected operation.
+func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
+	index, arrivalCount := operation.PageStart>>feedChecksumBits, r.ledger.History.GetArrivalCount()
+	startTimestamp := operation.Position.GetFeedStart()
+	skipsToStart := operation.PageStart == 0 && startTimestamp > 0
+	if skipsToStart {
+		index = r.ledger.History.FindTimeFloor(startTimestamp - 1)
+	}
+	if operation.PageSize == 0 || index > arrivalCount {
+		index = arrivalCount
+	}
+	position, err := r.getFeedPosition(index)
+	if err != nil {
+		return nil, err
+	}
+	if operation.PageSize > 0 && !skipsToStart && position != operation.PageStart {
+		r.reply.SendFailure(operation, wire.Code_RESTORED, "the history of shard %d has been replaced since cursor was issued; "+
+			"discard what the feed gave, and rebuild it from the empty cursor", r.shard)
+		return nil, nil
+	}
+	// A token promises that the client's payments are listed, which netted ones are not yet.
+	for origin, timestamp := range operation.Token[:min(len(operation.Token), r.turn.RegionCount)] {
+		if missing := r.ledger.History.GetMissingHistory(origin); missing.Size > 0 && timestamp > missing.Timestamp && !r.RequireHistory(operation) {
+			return nil, nil
+		}
+	}
+	_, isIncomplete := r.ledger.History.FindIncompleteOrigin()
+	endIndex := min(arrivalCount, index+maxArrivalsPerFeedPage)
+	return &feedScan{
+		page: &wire.FeedPage{HasMore: endIndex < arrivalCount || isIncomplete}, position: position, endIndex: endIndex,
+		remainingBytes: wire.MaxPageBytes / r.turn.ShardCount,
+	}, nil
+}
+
+func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (hasMore bool, err error) {
+	page, index := scan.page, scan.position>>feedChecksumBits
+	var record postings.Record
+	for stepEnd := index + maxArrivalsPerFeedStep; index < scan.endIndex && len(page.Payments) < int(operation.PageSize) &&
+		scan.remainingBytes > 0; {
+		if index == stepEnd {
+			return true, nil
+		}
+		if err := r.ledger.History.ReadPostingAt(index, &record); err != nil {
+			return false, err
+		}
+		if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
+			(record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) && record.Timestamp >= operation.Position.GetFeedStart() {
+			payment := r.DescribePayment(&record)
+			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, scan.position)
+			scan.remainingBytes -= payment.SizeVT()
+		}
+		index++
+		scan.position = newFeedPosition(index, &record)
+	}
+	page.Positions, page.HasMore = append(page.Positions, scan.position), page.HasMore || index < scan.endIndex
+	r.reply(operation, &wire.Response{Feed: page})
+	return false, nil
+}

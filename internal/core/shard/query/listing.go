@@ -1,0 +1,74 @@
+package query
+
+import (
+	"woodhaven.example/escrowdb/internal/core/ledger/listing"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// refundsPerStep bounds one step to about half a millisecond of index lookups.
+const refundsPerStep = 128
+
+// ReplyWithHolds serves LIST_HOLDS.
+func (r *Reader) ReplyWithHolds(operation *call.Operation) {
+	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
+	scan := r.ledger.Listings.StartHoldScan(key)
+	if position := operation.Listing; position != nil {
+		scan = listing.HoldScan{ArrivalCount: position.ArrivalCount, Ordinal: min(position.Ordinal, scan.Ordinal), UnlistedAmount: position.UnlistedAmount}
+	} else if !scan.IsDone() && !r.RequireHistory(operation) {
+		return
+	}
+	page, firstOrdinal := new(wire.ListingPage), scan.Ordinal
+	hasRoom := func() bool { return len(page.Holds) < int(operation.PageSize) }
+	r.scheduleRead(operation, func() (bool, error) {
+		err := r.ledger.Listings.ContinueHoldScan(key, &scan, func(hold *lookup.Hold) bool {
+			page.Holds = append(page.Holds, r.DescribeHold(hold))
+			return hasRoom()
+		})
+		if err != nil {
+			return false, err
+		}
+		if !scan.IsDone() {
+			if hasRoom() && firstOrdinal-scan.Ordinal < maxPostingsPerPage {
+				return true, nil
+			}
+			page.Next = &wire.ListingPosition{ArrivalCount: scan.ArrivalCount, Ordinal: scan.Ordinal, UnlistedAmount: scan.UnlistedAmount}
+		}
+		r.reply(operation, &wire.Response{Listing: page})
+		return false, nil
+	})
+}
+
+// ReplyWithRefunds serves READ_REFUNDS.
+func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
+	origin := r.turn.GetOwner(operation.Terms.GetRelatedId())
+	if len(operation.Payees) != 1 {
+		r.reply.SendFailure(operation, wire.Code_INVALID, "READ_REFUNDS has %d payers, expected 1", len(operation.Payees))
+		return
+	}
+	if origin != r.turn.Region && !r.RequireHistory(operation) {
+		return
+	}
+	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
+	page := new(wire.ListingPage)
+	r.scheduleRead(operation, func() (bool, error) {
+		for range refundsPerStep {
+			var record postings.Record
+			sequence := operation.PageStart + uint64(len(page.Refunds)) + 1
+			found, err := r.ledger.Index.FindRefund(key, origin, operation.Payees[0].To, operation.GetRelatedName(), sequence, &record)
+			if err != nil {
+				return false, err
+			}
+			if found {
+				page.Refunds = append(page.Refunds, r.DescribePayment(&record))
+			}
+			if !found || len(page.Refunds) >= int(operation.PageSize) {
+				r.reply(operation, &wire.Response{Listing: page})
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+}

@@ -1,0 +1,58 @@
+package query
+
+import (
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/core/background"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const maxQueuedReads = 256
+
+// historyRead is a page of entries, of a statement or of the feed that waits for Environment.HistoryReads.
+type historyRead struct {
+	operation *call.Operation
+	runStep   background.Step
+}
+
+// scheduleRead calls tryStep until it has no more work or the operation expires. The first call is immediate if the budget allows.
+// A step that misses the archive's cache is repeated.
+func (r *Reader) scheduleRead(operation *call.Operation, tryStep func() (hasMore bool, err error)) {
+	isRepeat := func(other *call.Operation) bool { return other.CallID == operation.CallID }
+	runStep := func() bool {
+		hasMore, err := tryStep()
+		if err != nil {
+			r.waitingReads = append(r.waitingReads, operation)
+			r.AwaitArchive(err, func(error) { r.waitingReads = slices.DeleteFunc(r.waitingReads, isRepeat) })
+			r.HandleError(operation, err, func(*call.Operation) { r.scheduleRead(operation, tryStep) })
+		}
+		return hasMore && err == nil
+	}
+	switch {
+	case slices.ContainsFunc(r.reads, func(read historyRead) bool { return isRepeat(read.operation) }), slices.ContainsFunc(r.waitingReads, isRepeat):
+	case len(r.reads)+len(r.waitingReads) >= maxQueuedReads:
+		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d history reads queued", r.shard, maxQueuedReads)
+	case len(r.reads) > 0 || r.turn.HistoryReads.TryStep(runStep):
+		r.turn.Counters["history_reads_queued"]++
+		r.reads = append(r.reads, historyRead{operation, runStep})
+	}
+}
+
+// Tick offers the steps of history reads and audits to their budgets.
+func (r *Reader) Tick() {
+	r.auditor.Tick()
+	r.reads = slices.DeleteFunc(r.reads, func(read historyRead) bool { return read.operation.IsExpired(r.turn.Now) })
+	if len(r.reads) > 0 {
+		r.turn.HistoryReads.OfferStep(r.continueReads)
+	}
+}
+
+// continueReads is a background.Step that serves the reads in round-robin order.
+func (r *Reader) continueReads() bool {
+	next := r.reads[0]
+	if r.reads = slices.Delete(r.reads, 0, 1); next.runStep() {
+		r.reads = append(r.reads, next)
+	}
+	return len(r.reads) > 0
+}

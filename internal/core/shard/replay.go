@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// serveReplay resolves what a replay of one of this region's IDs names, and proposes it.
+func (l *Leader) serveReplay(operation *call.Operation) {
+	var hold lookup.Hold
+	switch {
+	case operation.Replay.Reason != pb.Reason_none:
+		l.proposeFirstAttempt(operation)
+	case operation.Operation == wire.Operation_REFUND:
+		l.resolveOriginal(operation)
+	case operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0:
+		found, err := l.findHold(operation, &hold)
+		if l.handleReadError(operation, err) {
+			return
+		}
+		var payees []*pb.Payee
+		if found {
+			payees = hold.GetPayees()
+		}
+		l.resolvePayeeList(operation, payees)
+	default:
+		l.resolvePayees(operation)
+	}
+}
+
+// buildAnswer returns the ledger's form of request.Replay, or nil for an ordinary write.
+func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
+	replay := request.Replay
+	if replay == nil {
+		return nil
+	}
+	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline}
+	answer.ReconcilesHold, answer.HoldRemaining = replay.HoldRemaining != nil, replay.GetHoldRemaining()
+	adjusted := replay.AdjustedHold
+	answer.HoldAmount, answer.HoldStart = cmp.Or(adjusted.GetAmount(), request.Amount), cmp.Or(adjusted.GetTimestamp(), replay.Timestamp)
+	answer.HoldTimeout = uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout()))
+	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods
+	if replay.IsUpperBound {
+		answer.Bound = ledger.BoundUpper
+	} else if slices.ContainsFunc(periods[:max(0, len(periods)-1)], func(period config.LostPeriod) bool {
+		return period.After < replay.Timestamp && replay.Timestamp <= period.Until
+	}) {
+		answer.Bound = ledger.BoundLower
+	}
+	for _, freezeID := range replay.LiftedFreezeIds {
+		_, name := ids.Split(freezeID)
+		answer.LiftedFreezes = append(answer.LiftedFreezes, postings.Freeze{Origin: l.turn.GetOwner(freezeID), Name: name})
+	}
+	return answer
+}
+
+// newReplayFailure returns the response to a replay that left no record.
+func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Response {
+	cause := fmt.Sprintf("it fails with %v", result.Refusal)
+	switch {
+	case result.Replay == pb.ReplayOutcome_invalid:
+		cause = "its region does not have it, and has had no restore at cluster version 4 or later"
+	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Operation == wire.Operation_UNFREEZE:
+		cause = "its answer has no timestamp, and so does not list the freezes that it lifted; send a new unfreeze"
+	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Replay.HoldRemaining != nil:
+		cause = "the hold stays released, since an unreplayed payment of a summarized period may be one of its captures"
+	case result.Replay == pb.ReplayOutcome_ambiguous:
+		cause = "its answer does not tell whether a summary includes it; check the account's entries"
+	}
+	response := wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q was not replayed: %s", operation.GetWriteID(), cause))
+	response.ReplayOutcome = result.Replay
+	return response
+}

@@ -1,0 +1,266 @@
+package shard
+
+import (
+	"runtime"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/credit"
+	"woodhaven.example/escrowdb/internal/core/shard/query"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// serveWrite takes a write through its steps: forward it to the owner of its ID or resolve its payees, propose it,
+// borrow or pass a barrier if the ledger cannot execute it yet, and wait for its credits to watched accounts.
+func (l *Leader) serveWrite(operation *call.Operation) {
+	switch {
+	case l.turn.Cluster.IsClosed(l.turn.Region) && operation.Replay == nil:
+		l.turn.Counters["closed_rejections"]++
+		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "region %s is closed after a restore; retry once an operator has run "+
+			"`escrowdb replay` and `escrowdb open %[1]s`", l.turn.Cluster.Regions[l.turn.Region].Name)
+	case l.proposer.IsOverloaded():
+		l.turn.Counters["overload_rejections"]++
+		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.CountWrites())
+	case operation.Operation == wire.Operation_SET_HINT:
+		l.proposeHint(operation)
+	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
+		l.serveForeignID(operation)
+	case operation.Replay != nil:
+		l.serveReplay(operation)
+	case operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0:
+		l.proposeCapture(operation)
+	case operation.Operation == wire.Operation_REFUND:
+		l.resolveOriginal(operation)
+	case operation.Operation == wire.Operation_UNFREEZE:
+		l.proposeUnfreeze(operation)
+	default:
+		l.resolvePayees(operation)
+	}
+}
+
+// buildWrite returns the ledger's form of a write. It is valid until the next call.
+func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
+	_, paymentName := ids.Split(operation.PaymentId)
+	write := &l.write
+	l.nameBuffer = append(l.nameBuffer[:0], paymentName...)
+	*write = ledger.Write{Payees: operation.ResolvedPayees, OriginalAmount: operation.OriginalAmount, Posting: postings.Posting{
+		Amount: operation.Amount, LocalOnly: operation.LocalOnly, Annotation: operation.Terms.GetAnnotation(),
+		AccountID:   append(write.AccountID[:0], operation.Account...),
+		PaymentName: postings.NewName(l.nameBuffer), Author: l.buildAuthor(operation),
+	}}
+	l.detailBuffer = l.detailBuffer[:0]
+	switch operation.Operation {
+	case wire.Operation_OPEN:
+		currency, regions := money.PackCurrency(operation.Currency), operation.Terms.GetRightsRegions()
+		shares := l.placer.Policy.SplitOpening(currency, operation.Amount, postings.NewRegionList(regions))
+		write.Kind, write.OpensFrozen = postings.KindOpening, operation.Frozen
+		l.detailBuffer = postings.AppendOpeningDetail(l.detailBuffer, currency, shares[:], regions...)
+	case wire.Operation_SET_RIGHTS_REGIONS:
+		write.Kind, l.detailBuffer = postings.KindRightsChange, append(l.detailBuffer, operation.Terms.GetRightsRegions()...)
+	case wire.Operation_SET_HINT:
+		write.Kind, write.Amount = postings.KindHint, operation.Hint.GetAmount()
+		l.detailBuffer = postings.AppendHintDetail(l.detailBuffer, int(operation.Hint.GetRegion()), operation.Hint.GetDurationSeconds())
+	case wire.Operation_DEPOSIT:
+		write.Kind = postings.KindDeposit
+	case wire.Operation_WITHDRAW:
+		write.Kind = postings.KindWithdrawal
+	case wire.Operation_HOLD:
+		timeout := time.Duration(operation.Terms.GetHoldTimeout())
+		write.Kind, l.detailBuffer = postings.KindHold, postings.AppendHoldDetail(l.detailBuffer, timeout, operation.Payees)
+	case wire.Operation_CAPTURE:
+		options := getHoldOptions(operation.Terms)
+		write.Kind, l.detailBuffer = postings.KindCapture, postings.AppendCaptureDetail(l.detailBuffer, operation.GetRelatedName(), options, operation.Payees)
+	case wire.Operation_ADJUST_HOLD:
+		timeout := time.Duration(operation.Terms.GetHoldTimeout())
+		write.Kind, l.detailBuffer = postings.KindAdjustment, postings.AppendAdjustmentDetail(l.detailBuffer, operation.GetRelatedName(), timeout)
+	case wire.Operation_VOID:
+		write.Kind, l.detailBuffer = postings.KindVoid, postings.AppendVoidDetail(l.detailBuffer, operation.GetRelatedName(), getHoldOptions(operation.Terms))
+	case wire.Operation_REFUND:
+		write.Kind, l.detailBuffer = postings.KindRefund, postings.AppendRefundDetail(l.detailBuffer, operation.GetRelatedName(),
+			operation.Payees)
+	case wire.Operation_FREEZE:
+		if write.Kind = postings.KindFreeze; l.turn.ClusterVersion >= version.V4 {
+			write.RefuseAtFreezeLimit()
+		}
+	case wire.Operation_UNFREEZE:
+		write.Kind = postings.KindUnfreeze
+		if freezeID := operation.Terms.GetRelatedId(); freezeID != "" {
+			l.detailBuffer = postings.AppendUnfreezeDetail(l.detailBuffer, l.turn.GetOwner(freezeID), operation.GetRelatedName())
+		}
+	default:
+		write.Kind, l.detailBuffer = postings.KindDebit, postings.AppendPayeeList(l.detailBuffer, operation.Payees)
+	}
+	write.Detail = l.detailBuffer
+	return write
+}
+
+// proposeWrite proposes a write whose payees have been resolved. refusal is the reason to record if it cannot be
+// executed, and reserve the part of the local share that it must not spend.
+func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, reserve int64) {
+	write := l.buildWrite(operation)
+	write.Refusal, write.Reserve, write.Answer = refusal, reserve, l.buildAnswer(operation.Request)
+	if err := l.ledger.CollectEvidence(write, l.archiving.GetHorizon()); err != nil {
+		// The write starts over in a later turn, since the borrower may be the caller.
+		l.reader.AwaitArchive(err, func(error) {
+			releaseWatch(operation)
+			l.borrower.DequeueDebit(operation)
+		})
+		l.handleReadError(operation, err)
+		return
+	}
+	if err := l.proposer.AddWrite(write); err != nil {
+		l.reply(operation, wire.NewFailure(wire.Code_UNAVAILABLE, err.Error()))
+		return
+	}
+	l.proposed = append(l.proposed, operation)
+}
+
+// proposeFirstAttempt proposes a write optimistically. Most are decided by this one commit.
+func (l *Leader) proposeFirstAttempt(operation *call.Operation) {
+	if l.borrower.JoinEarlierAttempt(operation) {
+		return
+	}
+	for _, payee := range operation.ResolvedPayees {
+		if l.credits.IsBacklogged(payee.Shard) {
+			l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d, which holds a payee, is not taking credits", payee.Shard)
+			return
+		}
+	}
+	refusal := pb.Reason_none
+	if l.turn.GetOwner(operation.Account) == l.turn.Region {
+		refusal = pb.Reason_account_not_found
+	}
+	l.proposeWrite(operation, refusal, l.borrower.GetReserve(operation))
+}
+
+func releaseWatch(operation *call.Operation) {
+	if release := operation.ReleaseWatch; release != nil {
+		operation.ReleaseWatch = nil
+		release()
+	}
+}
+
+func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
+	releaseWatch(operation)
+	if result.Outcome == ledger.ShareTooSmall && operation.LocalOnly && operation.Replay == nil {
+		l.creditBarrier.WatchAccount(result.Account, operation.Deadline, func(release func()) {
+			operation.ReleaseWatch = release
+			l.proposeWrite(operation, pb.Reason_rights_unavailable, l.borrower.GetReserve(operation))
+		})
+		return
+	}
+	if result.Outcome == ledger.ShareTooSmall {
+		l.borrower.EnqueueDebit(operation, result.Account, operation.Amount-result.PaidAmount)
+		return
+	}
+	l.borrower.DequeueDebit(operation)
+	if result.Outcome != ledger.Decided && result.Replay != pb.ReplayOutcome_outcome_unspecified {
+		l.reply(operation, newReplayFailure(operation, result))
+		return
+	}
+	switch result.Outcome {
+	case ledger.Decided:
+		operation.CrossRegion = operation.CrossRegion || !operation.LocalOnly && l.deferred.containsWrite(operation)
+		response := &wire.Response{Reason: result.Refusal, Origin: uint32(l.turn.Region), Timestamp: result.Timestamp, ReplayOutcome: result.Replay}
+		if len(result.Author) > 0 {
+			response.TokenName, _ = postings.DecodeAuthor(result.Author)
+		}
+		if len(result.PayeeID) > 0 {
+			l.setCapturePayee(operation, result.PayeeID, response)
+		} else if operation.Operation == wire.Operation_HOLD || operation.Operation == wire.Operation_ADJUST_HOLD {
+			// A hold credits nobody.
+			operation.ResolvedPayees, response.HoldDeadline = nil, result.HoldDeadline
+		}
+		l.credits.ReplyAfterCredits(operation, response)
+	case ledger.Conflict:
+		l.replyConflict(operation)
+	case ledger.Summarized:
+		l.reply(operation, query.NewSummarizedFailure(operation.PaymentId))
+	case ledger.RemainderRefused:
+		l.reply.SendFailure(operation, wire.Code_RESTORED, "id %q: a restore kept %d of its amount, and the other %d fail with %v; "+
+			"retry it once that is fixed", operation.PaymentId, result.PaidAmount, operation.Amount-result.PaidAmount, result.Refusal)
+	case ledger.AccountUnknown:
+		l.barrier.AwaitOwner(operation, operation.Account, func() {
+			l.proposeWrite(operation, pb.Reason_account_not_found, l.borrower.GetReserve(operation))
+		})
+	default:
+		l.reply.SendFailure(operation, wire.Code_INVALID, "id %q: this region has opened the limit of %d accounts on shard %d",
+			operation.Account, postings.MaxAccountsPerOwner, l.shard)
+	}
+}
+
+func (l *Leader) replyConflict(operation *call.Operation) {
+	l.reply.SendFailure(operation, wire.Code_CONFLICT, "id %q was already used with another body", operation.GetWriteID())
+}
+
+// replyFromHistory reports whether it has taken over operation, which it does unless findOutcome is sure to find no answer.
+func (l *Leader) replyFromHistory(operation *call.Operation) bool {
+	outcome, err := l.findOutcome(operation)
+	if outcome != nil {
+		l.replyWithOutcome(operation, outcome)
+	}
+	return outcome != nil || l.handleReadError(operation, err)
+}
+
+// findOutcome returns the answer to a write or a payment lookup from this replica's history, or nil if that does not
+// have the ID, or has only a part of the write. For a confirmed transfer it sets the shards of operation.ResolvedPayees.
+func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) {
+	var record postings.Record
+	_, paymentName := ids.Split(operation.PaymentId)
+	found, err := l.ledger.Index.FindPayment([]byte(operation.Account), l.turn.GetOwner(operation.GetWriteID()), []byte(paymentName), &record)
+	if !found || record.IsTombstone() {
+		return nil, err
+	}
+	if record.IsPartial() && operation.Operation != wire.Operation_GET_PAYMENT {
+		if record.Kind != postings.KindRefund || operation.Replay != nil {
+			return nil, nil
+		}
+		record.LocalOnly = operation.LocalOnly // A partial refund lacks nothing else.
+	}
+	response := &wire.Response{Reason: record.Refusal, Origin: uint32(record.Origin), Timestamp: record.Timestamp, HoldDeadline: record.GetAgreedDeadline()}
+	if response.TokenName, _ = postings.DecodeAuthor(record.Author); operation.Operation == wire.Operation_GET_PAYMENT {
+		response.Payment = l.reader.DescribePayment(&record)
+	} else if !record.HasSameBody(&l.buildWrite(operation).Posting) ||
+		(operation.Replay != nil && record.IsRefused() != (operation.Replay.Reason != pb.Reason_none)) {
+		return wire.NewFailure(wire.Code_CONFLICT, ""), nil
+	}
+	l.setPayeeShards(operation, record.GetPayees())
+	return response, nil
+}
+
+func (l *Leader) setPayeeShards(operation *call.Operation, payees []*pb.Payee) {
+	operation.ResolvedPayees = nil
+	for _, payee := range payees {
+		operation.ResolvedPayees = append(operation.ResolvedPayees, ledger.Payee{Shard: l.turn.GetShard(payee.To), Key: credit.UnknownKey})
+	}
+}
+
+// replyWithOutcome sends a decided outcome once this region's reads will show its effects.
+func (l *Leader) replyWithOutcome(operation *call.Operation, response *wire.Response) {
+	switch {
+	case response.Code == wire.Code_CONFLICT:
+		l.replyConflict(operation)
+	case response.Code != wire.Code_OK:
+		l.reply(operation, response)
+	case int(response.Origin) == l.turn.Region:
+		l.credits.ReplyAfterCredits(operation, response)
+	default:
+		l.replyAfterCut(operation, response)
+	}
+}
+
+// prefetchOperations loads the first operations, which leave the cache while they wait for their commit.
+func prefetchOperations(operations []*call.Operation) {
+	touched := 0
+	for _, operation := range operations[:min(len(operations), accounts.PrefetchBatchSize)] {
+		touched |= int(operation.Operation) | len(operation.ResolvedPayees) | operation.UncommittedCredits
+	}
+	runtime.KeepAlive(touched)
+}

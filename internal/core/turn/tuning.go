@@ -1,0 +1,118 @@
+package turn
+
+import (
+	"cmp"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+)
+
+// TickInterval is how often a driver should call Host.Tick.
+const TickInterval = 5 * time.Millisecond
+
+// Tuning holds sizes and intervals. A zero field means the default.
+type Tuning struct {
+	// CutInterval is the least time between two cuts.
+	CutInterval time.Duration
+	// RoundInterval is the least time between two Raft rounds of a shard.
+	RoundInterval time.Duration
+	// LoadedRoundInterval, if set, is what RoundInterval grows to with the load. The node then also paces its clients. It is
+	// off by default because each payment waits longer. Set it where packets saturate a node (journal/client-pace.md).
+	LoadedRoundInterval time.Duration
+	// CreditRoundInterval is the least time between two rounds of a shard's credit barrier. credit.Barrier halves a long one.
+	CreditRoundInterval time.Duration
+	// SpacingPerPeer, times the number of nodes in the region that a node is busy with, is the least time between two
+	// of its messages to one of them.
+	SpacingPerPeer time.Duration
+	// BackgroundSpacing is the least time between two messages to a node of the region if no request waits for them.
+	BackgroundSpacing time.Duration
+	// MinCutInterval and MinBackgroundSpacing are lower bounds of those two defaults, which grow with the shard count.
+	MinCutInterval, MinBackgroundSpacing time.Duration
+	// RemoteSpacing is the least time between two messages to a node of another region.
+	RemoteSpacing time.Duration
+	// UsesProxies makes a busy shard leader exchange its messages with other nodes through its followers, which takes most
+	// packets off its machine. It is off by default because each such message takes about a round longer. Turn it on where
+	// packets saturate a leader, as on one core (journal/proxies.md).
+	UsesProxies bool
+	// BusyRoundInterval is the mean time between rounds at or below which a leader is busy. It also limits how long a
+	// request's message waits for a Raft message to share, and scales the timeouts of proxies.
+	BusyRoundInterval time.Duration
+	// SpeedPeriod is the unit of time in which a shard's leader compares its speed with its followers'.
+	SpeedPeriod time.Duration
+	// EnvelopeSize is the size above which an envelope is split. Each part adds less than 128 bytes to it.
+	EnvelopeSize int
+	// NetChangeThreshold is the lag, in bytes of one origin's stream on one shard, from which a returning peer is sent a net
+	// change before the records.
+	NetChangeThreshold uint64
+	// NetChangeAge is the age that the oldest record of such a lag must have too.
+	NetChangeAge time.Duration
+	// NetChangeBatchSize is the volume that one step sums, sends or stages of a net change. It is also
+	// the most postings that one carries verbatim.
+	NetChangeBatchSize int
+	// CheckpointBytes is the volume of a group's entries between two checkpoints.
+	CheckpointBytes int
+	// ImageArrivals is the least number of a shard's postings between two account images.
+	ImageArrivals uint64
+	// MemtableEntries is the size of the idempotency index's memtable.
+	MemtableEntries int
+	// SegmentSize is the size of a write-ahead log file.
+	SegmentSize int64
+	// LocalHistory is the size of the history logs that a node with an archive keeps. With 0 it keeps all.
+	LocalHistory uint64
+	// ScrubInterval is the least time between two reads of the scrub, which have at most 256 KiB.
+	ScrubInterval time.Duration
+	// BackgroundShare is the fraction of its time that a node under load gives to background work.
+	BackgroundShare float64
+	// MemorySize is the number of bytes that the node may use. It limits the payee table.
+	MemorySize int
+	// RightsPolicy overrides the policy of the cluster file.
+	RightsPolicy config.RightsPolicy
+}
+
+// NewSingleCoreTuning returns the pacing for a machine with one core, on which the kernel's work for each message
+// competes with the node (journal/small-machines.md).
+func NewSingleCoreTuning() Tuning {
+	return Tuning{
+		RoundInterval: 3 * time.Millisecond, LoadedRoundInterval: 6 * time.Millisecond, BusyRoundInterval: 12 * time.Millisecond,
+		SpacingPerPeer: 600 * time.Microsecond, MinBackgroundSpacing: 30 * time.Millisecond, RemoteSpacing: 30 * time.Millisecond,
+		MinCutInterval: 50 * time.Millisecond, BackgroundShare: 0.05, UsesProxies: true,
+	}
+}
+
+// ApplyDefaults returns t with its zero fields set.
+func (t Tuning) ApplyDefaults(shardCount int) Tuning {
+	t.RoundInterval = cmp.Or(t.RoundInterval, time.Millisecond)
+	t.SpacingPerPeer = cmp.Or(t.SpacingPerPeer, 300*time.Microsecond)
+	// The coordinator exchanges about four messages with each shard per cut.
+	t.CutInterval = cmp.Or(t.CutInterval, max(cmp.Or(t.MinCutInterval, 20*time.Millisecond), time.Duration(4*shardCount)*t.SpacingPerPeer))
+	// A shard sends its credits in about 400 messages per second on one core, whatever the number of shards. While its barrier
+	// runs, they share the envelopes of its rounds.
+	t.BackgroundSpacing = cmp.Or(t.BackgroundSpacing, max(t.MinBackgroundSpacing, time.Duration(5*shardCount)*t.SpacingPerPeer))
+	t.RemoteSpacing = cmp.Or(t.RemoteSpacing, 5*time.Millisecond)
+	t.BusyRoundInterval = cmp.Or(t.BusyRoundInterval, 7*time.Millisecond)
+	// A round takes a message to and from every other shard, so this bounds their rate whatever the number of shards.
+	t.CreditRoundInterval = cmp.Or(t.CreditRoundInterval, time.Duration(5*shardCount)*t.SpacingPerPeer)
+	t.SpeedPeriod = cmp.Or(t.SpeedPeriod, time.Second)
+	t.EnvelopeSize = cmp.Or(t.EnvelopeSize, 4<<20)
+	t.NetChangeThreshold = cmp.Or(t.NetChangeThreshold, 512<<10)
+	t.NetChangeAge = cmp.Or(t.NetChangeAge, 3*time.Second)
+	t.NetChangeBatchSize = cmp.Or(t.NetChangeBatchSize, 64<<10)
+	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
+	t.ImageArrivals = cmp.Or(t.ImageArrivals, 4<<20)
+	t.ScrubInterval = cmp.Or(t.ScrubInterval, 100*time.Millisecond)
+	t.MemorySize = cmp.Or(t.MemorySize, 4<<30)
+	t.BackgroundShare = cmp.Or(t.BackgroundShare, 0.2)
+	return t
+}
+
+// Pacing is the node's Tuning, and the load to which its intervals adapt.
+type Pacing struct {
+	Tuning Tuning
+	// Load is from 0, for an idle node, to 1, for one that must save packets. It stays 0 without Tuning.LoadedRoundInterval.
+	Load float64
+}
+
+// GetRoundInterval returns the least time between two Raft rounds of a shard at the current Load.
+func (p *Pacing) GetRoundInterval() time.Duration {
+	return p.Tuning.RoundInterval + time.Duration(p.Load*float64(p.Tuning.LoadedRoundInterval-p.Tuning.RoundInterval))
+}

@@ -1,0 +1,165 @@
+package witness
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// gracePeriod is how long a starting node waits for silent witnesses, which may know more than the others.
+	gracePeriod = time.Second
+	// maxStarts bounds the stored history of starts.
+	maxStarts = 64
+	// An incarnation is a generation, which orders a node's disks, and random bits, so that none is ever reused.
+	incarnationRandomBits = 32
+)
+
+// Check is a starting node's comparison of its disk with its witnesses' records.
+type Check struct {
+	self      config.NodeID
+	witnesses []config.NodeID
+	// groups is the placement of each group that the node hosts.
+	groups [][]config.NodeID
+	random *rand.Rand
+
+	// starts says where each earlier start of this disk ended. An empty disk has none until it picks an incarnation.
+	starts []*wire.DiskPosition
+	// isNewDisk means that the disk was empty at this start.
+	isNewDisk bool
+	// highestIncarnation is the highest that any witness has reported.
+	highestIncarnation uint64
+
+	nonce     uint64
+	startTime time.Duration
+	// vouches has an entry for each witness that has answered: true if its record matches the disk.
+	vouches map[config.NodeID]bool
+}
+
+// NewCheck starts the check of a disk with the given history of starts, whose log ends at sequence.
+func NewCheck(self config.NodeID, witnesses []config.NodeID, groups [][]config.NodeID, starts []*wire.DiskPosition,
+	sequence uint64, random *rand.Rand, now time.Duration,
+) *Check {
+	if len(starts) > 0 {
+		starts[len(starts)-1].Sequence = sequence
+	}
+	return &Check{
+		self: self, witnesses: witnesses, groups: groups, random: random, starts: starts, isNewDisk: len(starts) == 0,
+		nonce: random.Uint64(), startTime: now, vouches: map[config.NodeID]bool{},
+	}
+}
+
+// SetWitnesses follows a change of the configuration. Former witnesses keep their records, so their answers still count.
+func (c *Check) SetWitnesses(witnesses []config.NodeID, groups [][]config.NodeID) {
+	c.witnesses, c.groups = witnesses, groups
+}
+
+// VisitQueries calls send with a query for each witness that has not answered.
+func (c *Check) VisitQueries(send func(witness config.NodeID, query *wire.WitnessQuery)) {
+	query := &wire.WitnessQuery{Nonce: c.nonce}
+	if c.isNewDisk && len(c.starts) > 0 {
+		query.NewIncarnation = c.starts[0].Incarnation
+	}
+	for _, witness := range c.witnesses {
+		if _, answered := c.vouches[witness]; !answered {
+			send(witness, query)
+		}
+	}
+}
+
+// ReceiveAnswer returns an error if the answer proves the disk stale. That may happen after the node was vouched for.
+func (c *Check) ReceiveAnswer(witness config.NodeID, answer *wire.WitnessAnswer) error {
+	if answer.Nonce != c.nonce {
+		return nil
+	}
+	record := answer.Record
+	c.vouches[witness] = false
+	c.highestIncarnation = max(c.highestIncarnation, record.GetIncarnation())
+	if len(c.starts) == 0 || record.GetIncarnation() < c.starts[0].Incarnation {
+		return nil
+	}
+	if record.Incarnation == c.starts[0].Incarnation {
+		if record.StartNumber < c.starts[0].StartNumber {
+			return nil
+		}
+		for _, start := range c.starts {
+			if start.StartNumber == record.StartNumber && start.StartId == record.StartId && start.Sequence >= record.Sequence {
+				c.vouches[witness] = true
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("a witness has seen this node at {%v}, but its disk ends at {%v}", record, c.starts[len(c.starts)-1])
+}
+
+// IsAwaitingAnswer reports whether node is a witness that has not answered. It must not be told the disk's position,
+// which would overwrite a record that may yet prove the disk stale.
+func (c *Check) IsAwaitingAnswer(node config.NodeID) bool {
+	_, answered := c.vouches[node]
+	return !answered && slices.Contains(c.witnesses, node)
+}
+
+// IsVouched reports whether the node may take part in Raft.
+func (c *Check) IsVouched(now time.Duration) bool {
+	// Remote witnesses count too: those in the region may have been rolled back together with this node.
+	if now-c.startTime < gracePeriod && slices.ContainsFunc(c.witnesses, c.IsAwaitingAnswer) {
+		return false
+	}
+	if len(c.starts) == 0 {
+		if len(c.vouches) > 0 {
+			c.pickIncarnation(now)
+		}
+		return false
+	}
+	for _, placement := range c.groups {
+		if !c.isVouchedForGroup(placement) {
+			return false
+		}
+	}
+	// A node without replicas may receive some later, or may have lost them in a rollback.
+	return slices.Contains(slices.Collect(maps.Values(c.vouches)), true)
+}
+
+// pickIncarnation starts the second round for an empty disk, in which the witnesses record its incarnation. Without
+// those records, nobody could vouch for it after a crash.
+func (c *Check) pickIncarnation(now time.Duration) {
+	generation := c.highestIncarnation>>incarnationRandomBits + 1
+	c.starts = []*wire.DiskPosition{{Incarnation: generation<<incarnationRandomBits | uint64(c.random.Uint32())}}
+	c.nonce, c.startTime = c.random.Uint64(), now
+	clear(c.vouches)
+}
+
+// isVouchedForGroup requires the word of all the group's peers, or of one witness outside the group. One peer is not
+// enough, since the node may have formed a majority with the other.
+func (c *Check) isVouchedForGroup(placement []config.NodeID) bool {
+	peerCount := 0
+	for witness, hasVouched := range c.vouches {
+		if hasVouched {
+			if !slices.Contains(placement, witness) {
+				return true
+			}
+			peerCount++
+		}
+	}
+	return peerCount == len(placement)-1
+}
+
+// HasIncarnation reports whether the disk has an identity, which BeginStart needs.
+func (c *Check) HasIncarnation() bool { return len(c.starts) > 0 }
+
+// BeginStart adds this start to the history, and returns the history to store. The last position may be announced
+// once that is durable.
+func (c *Check) BeginStart() []*wire.DiskPosition {
+	previous := c.starts[len(c.starts)-1]
+	current := &wire.DiskPosition{
+		Incarnation: previous.Incarnation, StartNumber: previous.StartNumber + 1, StartId: c.random.Uint64(),
+		Sequence: 1<<64 - 1,
+	}
+	c.starts = append(c.starts[max(0, len(c.starts)-maxStarts+1):], current)
+	return c.starts
+}

@@ -1,0 +1,125 @@
+// Package witness exposes a disk that is empty or older than what its node has acknowledged.
+//
+// A node puts its disk position in every envelope, and a fixed set of other nodes, its witnesses, store the highest
+// position that they have seen. A starting node compares its disk with their records before it takes part in Raft.
+// It announces no position until they have vouched for it, so a stale disk cannot overwrite the evidence.
+package witness
+
+import (
+	"cmp"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// replacementBits is the part of a generation that counts a node's disks between two restores of its region.
+const replacementBits = 10
+
+// GetFirstIncarnation returns the incarnation of every disk of a region that is new, or has just been restored.
+func GetFirstIncarnation(restoreCount uint64) uint64 {
+	return restoreCount<<(incarnationRandomBits+replacementBits) + 1
+}
+
+// Each node also has this many witnesses that share no group with it by design: its successors in the region's list,
+// and one node in each of the following regions.
+const (
+	localWitnessCount  = 3
+	remoteWitnessCount = 2
+)
+
+// Assignment says which nodes witness which. Building it and listing the witnesses of every node take linear time.
+type Assignment struct {
+	// nodes lists, by region, the nodes that have not been removed, and dedicated those of them that only witness.
+	nodes, dedicated [][]config.NodeID
+	groupPeers       map[config.NodeID][]config.NodeID
+}
+
+// NewAssignment takes the placement of the groups of every region.
+func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Assignment {
+	a := &Assignment{
+		nodes: make([][]config.NodeID, len(cluster.Regions)), dedicated: make([][]config.NodeID, len(cluster.Regions)),
+		groupPeers: map[config.NodeID][]config.NodeID{},
+	}
+	for id, node := range cluster.IterateNodes() {
+		if region := id.Region(); node.State != config.NodeRemoved {
+			if a.nodes[region] = append(a.nodes[region], id); node.Witness {
+				a.dedicated[region] = append(a.dedicated[region], id)
+			}
+		}
+	}
+	for _, group := range slices.Concat(placements...) {
+		for _, member := range group {
+			a.groupPeers[member] = append(a.groupPeers[member], group...)
+		}
+	}
+	return a
+}
+
+// ListWitnesses returns the witnesses of node, sorted.
+func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
+	witnesses, nodes := slices.Concat(a.groupPeers[node], a.dedicated[node.Region()]), a.nodes[node.Region()]
+	position, _ := slices.BinarySearch(nodes, node)
+	for distance := range localWitnessCount + 1 {
+		witnesses = append(witnesses, nodes[(position+distance)%len(nodes)])
+	}
+	for distance := 1; distance <= min(remoteWitnessCount, len(a.nodes)-1); distance++ {
+		remote := a.nodes[(node.Region()+distance)%len(a.nodes)]
+		witnesses = append(witnesses, remote[node.Index()%len(remote)])
+	}
+	slices.Sort(witnesses)
+	return slices.DeleteFunc(slices.Compact(witnesses), func(witness config.NodeID) bool { return witness == node })
+}
+
+func comparePositions(a, b *wire.DiskPosition) int {
+	return cmp.Or(
+		cmp.Compare(a.GetIncarnation(), b.GetIncarnation()),
+		cmp.Compare(a.GetStartNumber(), b.GetStartNumber()),
+		cmp.Compare(a.GetSequence(), b.GetSequence()))
+}
+
+// Table is a witness's records.
+type Table struct {
+	stored  wire.WitnessTable
+	records map[config.NodeID]*wire.WitnessRecord
+	dirty   bool
+}
+
+// DecodeTable decodes what Table.Encode returned. Empty input is an empty table.
+func DecodeTable(encoded []byte) (*Table, error) {
+	table := &Table{records: map[config.NodeID]*wire.WitnessRecord{}}
+	err := table.stored.UnmarshalVT(encoded)
+	for _, record := range table.stored.Records {
+		table.records[config.NodeID(record.Node)] = record
+	}
+	return table, err
+}
+
+// Encode returns the table for storing, and marks it clean.
+func (t *Table) Encode() []byte {
+	t.dirty = false
+	return wire.Marshal(&t.stored)
+}
+
+// IsDirty reports whether the table has changed since Encode.
+func (t *Table) IsDirty() bool { return t.dirty }
+
+// GetRecord returns the highest position seen of node, or nil.
+func (t *Table) GetRecord(node config.NodeID) *wire.DiskPosition {
+	return t.records[node].GetPosition()
+}
+
+// Register adds node to those whose positions Observe records.
+func (t *Table) Register(node config.NodeID) {
+	if t.records[node] == nil {
+		t.records[node] = &wire.WitnessRecord{Node: uint32(node)}
+		t.stored.Records = append(t.stored.Records, t.records[node])
+	}
+}
+
+// Observe raises the record of a registered node to position.
+func (t *Table) Observe(node config.NodeID, position *wire.DiskPosition) {
+	if record := t.records[node]; record != nil && comparePositions(position, record.Position) > 0 {
+		record.Position, t.dirty = position, true
+	}
+}

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"context"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func TestCallsAboveTheAdmissionLimitWaitInOrderExceptFreezes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, backend := newFixedService(t.Context(), wire.Code_OK), make(manualBackend, 8)
+		s.backend = backend
+		s.queue.setAdmission(1, 200*time.Millisecond)
+		ctx, results := context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeAdmin}), make(chan error)
+		startTime := time.Now()
+		for _, id := range []string{"us.a", "us.b", "us.c", "us.d"} {
+			go func() {
+				_, err := s.Deposit(ctx, &pb.DepositRequest{AccountId: "us.a", Id: id, Amount: 1})
+				results <- err
+			}()
+			synctest.Wait()
+		}
+		takeSubmission := func(expectedID string) submission {
+			synctest.Wait()
+			require.Len(t, backend, 1)
+			next := <-backend
+			require.Equal(t, expectedID, next.requests[0].PaymentId)
+			require.Equal(t, startTime, next.receiveTime)
+			return next
+		}
+		first := takeSubmission("us.a")
+		go func() {
+			_, err := s.FreezeAccount(ctx, &pb.FreezeRequest{AccountId: "us.a", Id: "us.freeze"})
+			results <- err
+		}()
+		takeSubmission("us.freeze").confirmAll()
+		require.NoError(t, <-results)
+
+		<-time.After(time.Second)
+		first.confirmAll()
+		require.NoError(t, <-results)
+		second := takeSubmission("us.b")
+		s.queue.setAdmission(2, 200*time.Millisecond)
+		third := takeSubmission("us.c")
+
+		rejection := status.Convert(<-results)
+		require.Equal(t, DefaultTimeout*3/4, time.Since(startTime))
+		require.Equal(t, codes.ResourceExhausted, rejection.Code())
+		require.Equal(t, 200*time.Millisecond, rejection.Details()[0].(*errdetails.RetryInfo).RetryDelay.AsDuration())
+		for _, remaining := range []submission{second, third} {
+			remaining.confirmAll()
+			require.NoError(t, <-results)
+		}
+		require.Zero(t, s.queue.activeCount)
+	})
+}
+
+func TestCallQueueIsBoundedAndDropsCanceledCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := callQueue{activeCount: maxAcceptedCalls - 1}
+		queue.setAdmission(maxConnections, time.Millisecond)
+		ctx, cancel := context.WithCancel(t.Context())
+		results, startTime := make(chan bool), time.Now()
+		go func() { results <- queue.acquireSlot(ctx, startTime.Add(time.Minute)) }()
+		<-time.After(time.Second)
+		require.False(t, queue.acquireSlot(ctx, startTime.Add(time.Minute)))
+		require.Equal(t, time.Second+time.Millisecond, queue.getRetryDelay())
+		cancel()
+		require.False(t, <-results)
+		require.Equal(t, time.Second, time.Since(startTime))
+		require.Zero(t, queue.waiters.Len())
+	})
+}
+
+func TestRetryAfterIsRoundedUpToSeconds(t *testing.T) {
+	for retryDelay, expected := range map[time.Duration]string{0: "1", time.Second: "1", 1100 * time.Millisecond: "2"} {
+		recorder := httptest.NewRecorder()
+		writeError(recorder, addRetryInfo(ConvertError(callLimitFailure), retryDelay))
+		require.Equal(t, expected, recorder.Header().Get("Retry-After"))
+	}
+}
+
+func TestStreamRejectionHasTheRetryDelay(t *testing.T) {
+	f := startFixture(t, &fixedBackend{response: callLimitFailure}, nil)
+	f.server.SetAdmission(1, 150*time.Millisecond)
+	stream, err := f.client.Execute(withAuthorization(t.Context(), f.writeHeader))
+	require.NoError(t, err)
+	read := &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: "us.a"}}
+	require.NoError(t, stream.Send(&pb.OperationBatch{Operations: []*pb.Operation{{Request: read}}}))
+	batch, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualValues(t, 150, batch.Results[0].GetError().GetRetryAfterMs())
+}

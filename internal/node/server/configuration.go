@@ -1,0 +1,56 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+)
+
+func (s *service) GetConfiguration(ctx context.Context, _ *pb.GetConfigurationRequest) (*pb.Configuration, error) {
+	if err := getCallOptions(ctx).requireScope(config.ScopeAdmin); err != nil {
+		return nil, err
+	}
+	return &pb.Configuration{Content: string(s.cluster.Load().Encode())}, nil
+}
+
+func (s *service) ListConfigurationChanges(
+	ctx context.Context, _ *pb.ListConfigurationChangesRequest,
+) (*pb.ListConfigurationChangesResponse, error) {
+	if err := getCallOptions(ctx).requireScope(config.ScopeRead); err != nil {
+		return nil, err
+	}
+	response := new(pb.ListConfigurationChangesResponse)
+	for _, change := range s.cluster.Load().History {
+		response.Changes = append(response.Changes, &pb.ConfigurationChange{
+			Version: change.Version, Time: timestamppb.New(time.UnixMilli(change.UnixMilliseconds)),
+			TokenName: change.TokenName, Description: change.Description,
+		})
+	}
+	return response, nil
+}
+
+func (s *service) ApplyConfiguration(ctx context.Context, message *pb.Configuration) (*pb.ApplyConfigurationResponse, error) {
+	if err := getCallOptions(ctx).requireScope(config.ScopeAdmin); err != nil {
+		return nil, err
+	}
+	next, err := config.Parse([]byte(message.GetContent()))
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "content: %v", err)
+	}
+	if s.applyCluster == nil {
+		return nil, status.Error(codes.FailedPrecondition, "this node has no configuration file")
+	}
+	if err := s.applyCluster(ctx, next, getCallOptions(ctx).tokenName); errors.Is(err, context.DeadlineExceeded) {
+		return nil, status.Error(codes.DeadlineExceeded, err.Error())
+	} else if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &pb.ApplyConfigurationResponse{}, nil
+}

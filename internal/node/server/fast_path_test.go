@@ -1,0 +1,32 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/annotation"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func TestEverySpellingOfABodyIDIsComparedWithThePath(t *testing.T) {
+	pathParameters := map[string]string{"account_id": "us.a", "hold_id": "us.h"}
+	for _, name := range []string{"account_id", "accountId", "ACCOUNT_ID", `\u0061ccount_id`, "hold_id", "holdId"} {
+		require.ErrorContains(t, validateBodyIDs([]byte(`{"`+name+`":"us.other"}`), pathParameters), "the path names", name)
+	}
+}
+
+func TestAReusedResultKeepsNothingOfThePreviousAccount(t *testing.T) {
+	renderer := resultRenderer{converter: NewConverter(newTestCluster(), 0)}
+	renderAccount := func(state *wire.AccountState) *pb.Account {
+		return renderer.renderResults([]completion{{
+			request: &wire.Request{Operation: wire.Operation_GET_ACCOUNT}, response: &wire.Response{Accounts: []*wire.AccountState{state}},
+		}}).Results[0].GetAccount()
+	}
+	renderAccount(&wire.AccountState{
+		Id: "us.a", Frozen: true, Shares: []string{"1", "2"}, Annotation: annotation.Encode("reference", map[string]string{"key": "value"}),
+	})
+	requireProtoEqual(t, &pb.Account{Id: "us.b", Rights: map[string]string{"us": "3"}},
+		renderAccount(&wire.AccountState{Id: "us.b", Shares: []string{"3"}}))
+}

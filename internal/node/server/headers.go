@@ -1,0 +1,154 @@
+package server
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/token"
+)
+
+// Timeouts of one operation.
+const (
+	DefaultTimeout = 2 * time.Second
+	MaxTimeout     = 60 * time.Second
+)
+
+// MaxBatchInterval is the limit on the Batch-Interval of an Execute stream.
+const MaxBatchInterval = 20 * time.Millisecond
+
+const (
+	authorizationHeader = "Authorization"
+	tokenHeader         = "Consistency-Token"
+	timeoutHeader       = "Request-Timeout"
+	batchIntervalHeader = "Batch-Interval"
+	acceptPaceHeader    = "Accept-Pace"
+)
+
+// callOptions holds the parsed HTTP headers or gRPC metadata of a call.
+type callOptions struct {
+	secret, tokenName string
+	scope             config.Scope
+	// revoked ends when the secret stops being valid. Only streams have it.
+	revoked context.Context
+	token   []uint64
+	// timeout is 0 if the header is absent.
+	timeout time.Duration
+	// batchInterval is the minimum time between the result messages of an Execute stream.
+	batchInterval time.Duration
+	// acceptsPace lets the node raise batchInterval, for both directions of the stream.
+	acceptsPace bool
+}
+
+type callOptionsKey struct{}
+
+// parseHeaders authenticates a call and returns ctx with its callOptions. It runs before the body is read.
+func (s *service) parseHeaders(ctx context.Context, getValues func(name string) []string) (context.Context, error) {
+	var options callOptions
+	var err error
+	if err = s.authenticateCall(getValues(authorizationHeader), &options); err != nil {
+		return ctx, s.metrics.countRejection(err)
+	}
+	for _, text := range getValues(tokenHeader) {
+		if options.token, err = s.converter.MergeToken(options.token, tokenHeader, text); err != nil {
+			return ctx, err
+		}
+	}
+	for _, text := range getValues(timeoutHeader) {
+		options.timeout, err = time.ParseDuration(text)
+		if err != nil || options.timeout <= 0 || options.timeout > MaxTimeout {
+			return ctx, newFieldError(timeoutHeader, text,
+				"expected a positive duration such as 500ms, at most %.0fs", MaxTimeout.Seconds())
+		}
+	}
+	for _, text := range getValues(batchIntervalHeader) {
+		options.batchInterval, err = time.ParseDuration(text)
+		if err != nil || options.batchInterval < 0 || options.batchInterval > MaxBatchInterval {
+			return ctx, newFieldError(batchIntervalHeader, text, "expected a duration from 0s to %v", MaxBatchInterval)
+		}
+	}
+	for _, text := range getValues(acceptPaceHeader) {
+		if options.acceptsPace = text == "true"; !options.acceptsPace && text != "false" {
+			return ctx, newFieldError(acceptPaceHeader, text, "expected true or false")
+		}
+	}
+	return context.WithValue(ctx, callOptionsKey{}, &options), nil
+}
+
+// authenticateCall sets the secret, the token name and the scope of options.
+func (s *service) authenticateCall(values []string, options *callOptions) error {
+	if len(values) != 1 {
+		return status.Errorf(codes.Unauthenticated,
+			"found %d Authorization headers, expected one of the form \"Bearer TOKEN\"", len(values))
+	}
+	scheme, secret, _ := strings.Cut(values[0], " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return status.Error(codes.Unauthenticated, "invalid Authorization header: expected \"Bearer TOKEN\"")
+	}
+	secret = strings.TrimSpace(secret)
+	apiToken, found := s.cluster.Load().Authenticate(secret)
+	if !found {
+		return status.Error(codes.Unauthenticated, "invalid Authorization header: unknown token")
+	}
+	if !apiToken.ExpireTime.IsZero() && time.Until(apiToken.ExpireTime) <= 0 {
+		return status.Errorf(codes.Unauthenticated, "invalid Authorization header: token %q expired at %s", apiToken.Name,
+			apiToken.ExpireTime.Format(time.RFC3339))
+	}
+	options.secret, options.tokenName, options.scope = secret, apiToken.Name, apiToken.Scope
+	return nil
+}
+
+// getCallOptions returns the options that parseHeaders stored. It panics for a call that was not authenticated.
+func getCallOptions(ctx context.Context) *callOptions {
+	return ctx.Value(callOptionsKey{}).(*callOptions)
+}
+
+func (o *callOptions) requireScope(required config.Scope) error {
+	if !o.scope.Allows(required) {
+		return status.Errorf(codes.PermissionDenied,
+			"the Authorization token has scope %v, and this operation requires scope %v", o.scope, required)
+	}
+	return nil
+}
+
+// selectTimeout returns the shorter of Request-Timeout and the time until the gRPC deadline, or the default if the
+// call has neither.
+func (o *callOptions) selectTimeout(ctx context.Context) time.Duration {
+	deadline, hasDeadline := ctx.Deadline()
+	switch {
+	case hasDeadline && o.timeout != 0:
+		return min(time.Until(deadline), o.timeout)
+	case hasDeadline:
+		return min(time.Until(deadline), MaxTimeout)
+	case o.timeout != 0:
+		return o.timeout
+	default:
+		return DefaultTimeout
+	}
+}
+
+// roundUpToMilliseconds returns at least 1.
+func roundUpToMilliseconds(timeout time.Duration) uint32 {
+	return uint32(max(1, (timeout+time.Millisecond-1)/time.Millisecond))
+}
+
+// MergeToken parses the consistency token text and merges it with timestamps, which it does not modify. An error names
+// field.
+func (c *Converter) MergeToken(timestamps []uint64, field, text string) ([]uint64, error) {
+	parsed, err := token.Parse(text)
+	if err != nil {
+		return nil, newFieldError(field, text, "%v", err)
+	}
+	if len(parsed) > len(c.cluster.Regions) {
+		return nil, newFieldError(field, text, "token has %d components, and the cluster has %d regions",
+			len(parsed), len(c.cluster.Regions))
+	}
+	if len(timestamps) == 0 {
+		return parsed, nil
+	}
+	return token.Merge(timestamps, parsed), nil
+}

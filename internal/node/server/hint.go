@@ -1,0 +1,45 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// The default and the limit of a placement hint's duration.
+const (
+	DefaultHintSeconds = 24 * 60 * 60
+	MaxHintSeconds     = 30 * DefaultHintSeconds
+)
+
+func (s *service) SetPlacementHint(ctx context.Context, message *pb.PlacementHint) (*pb.PlacementHint, error) {
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertPlacementHint, s.converter.renderHint)
+}
+
+// ConvertPlacementHint converts to a SET_HINT request.
+func (c *Converter) ConvertPlacementHint(source *pb.PlacementHint, target *wire.Request) error {
+	target.Operation, target.Account = wire.Operation_SET_HINT, source.GetAccountId()
+	region, found := c.cluster.FindRegion(cmp.Or(source.GetRegion(), c.cluster.Regions[c.region].Name))
+	switch {
+	case !found:
+		return newFieldError("region", source.GetRegion(), "expected a region of the cluster")
+	case source.GetAmount() < 0:
+		return newFieldError("amount", source.GetAmount(), "must not be negative")
+	case source.GetDurationSeconds() > MaxHintSeconds:
+		return newFieldError("duration_seconds", source.GetDurationSeconds(), "the limit is %d", MaxHintSeconds)
+	}
+	target.Hint = &wire.Hint{
+		Region: uint32(region), Amount: source.GetAmount(), DurationSeconds: cmp.Or(source.GetDurationSeconds(), DefaultHintSeconds),
+	}
+	return c.validateID("account_id", target.Account)
+}
+
+func (c *Converter) renderHint(request *wire.Request, _ *wire.Response) *pb.PlacementHint {
+	return &pb.PlacementHint{
+		AccountId: request.Account, Region: c.cluster.Regions[request.Hint.Region].Name,
+		Amount: request.Hint.Amount, DurationSeconds: request.Hint.DurationSeconds,
+	}
+}

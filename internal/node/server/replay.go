@@ -1,0 +1,194 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"unicode/utf8"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// MaxReplayWrites is the limit on the writes of one ReplayWrites call.
+const MaxReplayWrites = 1000
+
+// ReplayOrder finds the earlier writes that a replay depends on: those that name one of its accounts, except that the
+// credits of an account commute. A write is identified by a Completion, which tells when it has finished.
+type ReplayOrder[Completion any] struct {
+	// lastWrites is, by account, its last write that is no credit, and credits lists its credits since then.
+	lastWrites map[string]Completion
+	credits    map[string][]Completion
+	// captures lists those without a payee in their request, which may credit any account.
+	captures []Completion
+}
+
+// NewReplayOrder returns an order without writes.
+func NewReplayOrder[Completion any]() *ReplayOrder[Completion] {
+	return &ReplayOrder[Completion]{lastWrites: map[string]Completion{}, credits: map[string][]Completion{}}
+}
+
+// AddWrite returns the predecessors of request, of which some may be the zero value.
+func (o *ReplayOrder[Completion]) AddWrite(request *wire.Request, finished Completion) (predecessors []Completion) {
+	predecessors = append(predecessors, o.lastWrites[request.Account])
+	for _, payee := range request.Payees {
+		predecessors = append(predecessors, o.lastWrites[payee.To])
+	}
+	switch request.Operation {
+	case wire.Operation_WITHDRAW, wire.Operation_TRANSFER, wire.Operation_HOLD, wire.Operation_ADJUST_HOLD, wire.Operation_REFUND:
+		predecessors = append(predecessors, o.captures...)
+	case wire.Operation_CAPTURE:
+		if request.Terms.GetAllowExcess() {
+			predecessors = append(predecessors, o.captures...)
+		}
+		if len(request.Payees) == 0 {
+			o.captures = append(o.captures, finished)
+		}
+	default:
+	}
+	if request.Operation == wire.Operation_DEPOSIT {
+		o.credits[request.Account] = append(o.credits[request.Account], finished)
+	} else {
+		predecessors = append(predecessors, o.credits[request.Account]...)
+		o.lastWrites[request.Account], o.credits[request.Account] = finished, nil
+	}
+	for _, payee := range request.Payees {
+		o.credits[payee.To] = append(o.credits[payee.To], finished)
+	}
+	return predecessors
+}
+
+// ReplayWrites starts each write once its predecessors in ReplayOrder have finished. A retryable error of any write fails
+// the call.
+func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequest) (*pb.ReplayWritesResponse, error) {
+	options := getCallOptions(ctx)
+	if err := options.requireScope(config.ScopeAdmin); err != nil {
+		return nil, err
+	}
+	if len(message.Writes) == 0 || len(message.Writes) > MaxReplayWrites {
+		return nil, newFieldError("writes length", len(message.Writes), "expected 1 to %d", MaxReplayWrites)
+	}
+	// A node of an earlier version would execute a replay as a new write.
+	if current := s.cluster.Load().GetClusterVersion(); current < version.V4 {
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"the cluster version is %d, but a replay needs %d; run escrowdb cluster upgrade", current, version.V4)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	results, order := make([]*pb.ReplayResult, len(message.Writes)), NewReplayOrder[chan struct{}]()
+	var group sync.WaitGroup
+	for index, write := range message.Writes {
+		request := new(wire.Request)
+		if err := s.converter.ConvertReplay(write, request); err != nil {
+			results[index] = &pb.ReplayResult{Outcome: pb.ReplayOutcome_invalid, Message: status.Convert(err).Message()}
+			continue
+		}
+		request.SetTokenName(options.tokenName)
+		finished := make(chan struct{})
+		predecessors := order.AddWrite(request, finished)
+		group.Go(func() {
+			defer close(finished)
+			for _, predecessor := range predecessors {
+				if predecessor != nil {
+					<-predecessor
+				}
+			}
+			if ctx.Err() == nil {
+				response, err := s.submitAndWait(ctx, request, options.selectTimeout(ctx))
+				if results[index] = RenderReplay(response); results[index] == nil {
+					cancel(err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	if err := context.Cause(ctx); err != nil {
+		if _, isStatus := status.FromError(err); !isStatus {
+			err = status.FromContextError(err).Err()
+		}
+		return nil, err
+	}
+	return &pb.ReplayWritesResponse{Results: results}, nil
+}
+
+// ConvertReplay converts to the request of the write, with its answer.
+func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request) error {
+	if err := c.ConvertOperation(source.GetRequest(), target); err != nil {
+		return err
+	}
+	answer, writeID := source.GetAnswer(), target.PaymentId
+	if target.Operation == wire.Operation_OPEN {
+		writeID = target.Account
+	}
+	adjusted := source.GetAdjustedHold()
+	holdAmount := cmp.Or(adjusted.GetAmount(), target.Amount)
+	_, isKnownReason := pb.Reason_name[int32(answer.GetReason())]
+	switch isRefused := answer.GetStatus() == pb.Status_refused; {
+	case target.Operation == wire.Operation_GET_ACCOUNT || target.Operation == wire.Operation_GET_PAYMENT:
+		return newFieldError("request", target.Operation, "expected a write")
+	case answer.GetId() != "" && answer.Id != writeID:
+		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)
+	case answer.GetStatus() != pb.Status_confirmed && (!isRefused || target.Operation == wire.Operation_OPEN):
+		return newFieldError("answer.status", answer.GetStatus(), "expected confirmed, or refused for a payment")
+	case !isKnownReason || isRefused == (answer.Reason == pb.Reason_none):
+		return newFieldError("answer.reason", answer.Reason, "expected a reason if and only if answer.status is refused")
+	case len(answer.GetTokenName()) > MaxReferenceSize || !utf8.ValidString(answer.GetTokenName()):
+		return newFieldError("answer.token_name", answer.GetTokenName(), "expected at most %d bytes of UTF-8", MaxReferenceSize)
+	case source.HoldRemaining != nil && (isRefused || target.Operation != wire.Operation_HOLD):
+		return newFieldError("hold_remaining", *source.HoldRemaining, "expected it only with a confirmed create_hold")
+	case adjusted != nil && (source.HoldRemaining == nil || adjusted.Amount <= 0):
+		return newFieldError("adjusted_hold.amount", adjusted.Amount, "expected a positive amount, and only with hold_remaining")
+	case source.GetHoldRemaining() < 0 || source.GetHoldRemaining() > holdAmount:
+		return newFieldError("hold_remaining", source.GetHoldRemaining(), "expected 0 to the hold's amount of %d", holdAmount)
+	}
+	if err := validateHoldTimeout("adjusted_hold.timeout", adjusted.GetTimeout()); err != nil {
+		return err
+	}
+	for _, freezeID := range answer.LiftedFreezeIds {
+		if err := c.validateID("answer.lifted_freeze_ids", freezeID); err != nil {
+			return err
+		}
+	}
+	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
+	target.Replay.TokenName = answer.GetTokenName()
+	target.Replay.HoldDeadline, target.Replay.HoldRemaining, target.Replay.AdjustedHold = answer.GetHoldDeadline(), source.HoldRemaining, adjusted
+	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
+		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)
+		if err != nil {
+			return err
+		}
+		ownerName, _ := ids.Split(writeID)
+		owner, _ := c.cluster.FindRegion(ownerName)
+		if target.Replay.Timestamp, target.Replay.IsUpperBound = cut.NewVector(timestamps)[owner], true; target.Replay.Timestamp == 0 {
+			return newFieldError("answer.timestamp", 0, "expected the timestamp or the consistency_token that the write was confirmed with")
+		}
+	}
+	return nil
+}
+
+// RenderReplay returns the result of a replay, or nil if response is nil or a retryable error.
+func RenderReplay(response *wire.Response) *pb.ReplayResult {
+	switch {
+	case response == nil:
+		return nil
+	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
+		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Message: response.Message}
+	case response.Code == wire.Code_OK:
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}
+	case response.Code == wire.Code_CONFLICT:
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_conflict, Message: response.Message}
+	case response.Code == wire.Code_RESTORED: // The original payment of a refund is not recorded yet.
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unfunded, Message: response.Message}
+	case response.Code == wire.Code_INVALID:
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_invalid, Message: response.Message}
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,140 @@
+// Package server serves the client API over gRPC and JSON. It authenticates and validates each request, converts it to
+// a wire.Request, and passes it to a Backend.
+//
+// To add a route: declare it in ledger.proto and api/openapi.yaml, add a Convert method in convert.go and a method in
+// service.go. For the Execute stream, add a case to ConvertOperation too.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"google.golang.org/grpc"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/pace"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// Backend executes validated requests.
+type Backend interface {
+	// Submit never blocks. It calls done exactly once per request, by their deadline: receiveTime plus the timeout_ms that
+	// they share. That is usually on the node's event loop, so done must be very cheap and never block. The caller must not
+	// modify requests and responses afterwards, nor read timeout_ms.
+	Submit(requests []*wire.Request, receiveTime time.Time, done func(index int, response *wire.Response))
+}
+
+// Options configures a Server.
+type Options struct {
+	Cluster *config.Cluster
+	Node    config.NodeID
+	Backend Backend
+	// TLS applies to both listeners. Nil means plaintext.
+	TLS *tls.Config
+	// NodeTLS verifies the API listeners of other nodes, from which the web console collects reports.
+	NodeTLS *tls.Config
+	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
+	ApplyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
+	// Pacer advises the Execute streams that accept the node's pace. Nil asks for nothing.
+	Pacer *pace.Pacer
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Server is a running pair of HTTP and gRPC servers.
+type Server struct {
+	service      *service
+	httpServer   *http.Server
+	httpListener *queueingListener
+	grpcServer   *grpc.Server
+	stopStreams  context.CancelFunc
+	stopOnce     sync.Once
+	serving      sync.WaitGroup
+}
+
+// Start serves the API on both listeners until Stop, which closes them.
+func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) {
+	if o.Cluster == nil || o.Backend == nil {
+		return nil, errors.New("server options Cluster and Backend must not be nil")
+	}
+	if o.Cluster.GetNode(o.Node) == nil {
+		return nil, fmt.Errorf("server option Node is %d, which is not in the cluster", o.Node)
+	}
+	if o.Logger == nil {
+		o.Logger = slog.Default()
+	}
+	stopping, stopStreams := context.WithCancel(context.Background())
+	service := &service{
+		converter:    NewConverter(o.Cluster, o.Node.Region()),
+		backend:      o.Backend,
+		applyCluster: o.ApplyCluster,
+		stopping:     stopping,
+		node:         o.Node,
+		startTime:    time.Now(),
+		metrics:      newRequestMetrics(),
+		pacer:        o.Pacer,
+		reportClient: newReportClient(o.NodeTLS),
+	}
+	service.cluster.Store(o.Cluster)
+	service.announceReload()
+	httpServer, err := newHTTPServer(service, o.TLS, o.Logger)
+	if err != nil {
+		stopStreams()
+		return nil, err
+	}
+	s := &Server{
+		service: service, httpServer: httpServer, httpListener: newQueueingListener(httpListener),
+		grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams,
+	}
+	s.serving.Go(func() {
+		listener := netutil.LimitListener(s.httpListener, maxConnections)
+		var err error
+		if o.TLS == nil {
+			err = s.httpServer.Serve(listener)
+		} else {
+			err = s.httpServer.ServeTLS(listener, "", "")
+		}
+		if !errors.Is(err, http.ErrServerClosed) {
+			o.Logger.Error("HTTP server failed", "address", listener.Addr(), "error", err)
+		}
+	})
+	s.serving.Go(func() {
+		err := s.grpcServer.Serve(netutil.LimitListener(grpcListener, maxConnections))
+		if err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+			o.Logger.Error("gRPC server failed", "address", grpcListener.Addr(), "error", err)
+		}
+	})
+	return s, nil
+}
+
+// SetCluster switches to a successor of the running configuration, and ends the streams whose tokens it lacks.
+func (s *Server) SetCluster(cluster *config.Cluster) {
+	s.service.cluster.Store(cluster)
+	s.service.announceReload()
+}
+
+// SetAdmission reports how many requests the Backend admits at once, and how long its writes take. It is cheap.
+func (s *Server) SetAdmission(limit int, writeLatency time.Duration) {
+	s.service.queue.setAdmission(limit, writeLatency)
+}
+
+// Stop refuses new requests and waits for the responses to those in flight. When ctx ends, it closes every connection.
+// Stop the Backend afterwards. It is safe to call Stop more than once.
+func (s *Server) Stop(ctx context.Context) {
+	s.stopStreams()
+	defer context.AfterFunc(ctx, s.grpcServer.Stop)()
+	s.stopOnce.Do(func() { s.serving.Go(s.grpcServer.GracefulStop) })
+	if s.httpServer.Shutdown(ctx) != nil {
+		s.httpServer.Close()
+	}
+	s.serving.Wait()
+	s.service.reportClient.CloseIdleConnections()
+}

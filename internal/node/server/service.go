@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/pace"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// service implements the Ledger service, for gRPC and for the JSON routes.
+type service struct {
+	pb.UnimplementedLedgerServer
+	// cluster is the running configuration.
+	cluster      atomic.Pointer[config.Cluster]
+	converter    *Converter
+	backend      Backend
+	applyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
+	// stopping ends when Server.Stop is called.
+	stopping context.Context
+	// reloaded is closed and replaced after each change of cluster.
+	reloaded     atomic.Pointer[chan struct{}]
+	node         config.NodeID
+	startTime    time.Time
+	metrics      *requestMetrics
+	pacer        *pace.Pacer
+	reportClient *http.Client
+
+	queue                 callQueue
+	delayedRejectionCount atomic.Int64
+}
+
+func (s *service) getUptime() time.Duration { return time.Since(s.startTime) }
+
+func (s *service) CreateAccount(ctx context.Context, message *pb.CreateAccountRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopeFunding, message, s.converter.ConvertCreateAccount, s.converter.RenderWrite)
+}
+
+func (s *service) Deposit(ctx context.Context, message *pb.DepositRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopeFunding, message, s.converter.ConvertDeposit, s.converter.RenderWrite)
+}
+
+func (s *service) Withdraw(ctx context.Context, message *pb.WithdrawRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopeFunding, message, s.converter.ConvertWithdraw, s.converter.RenderWrite)
+}
+
+func (s *service) Transfer(ctx context.Context, message *pb.TransferRequest) (*pb.WriteResponse, error) {
+	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertTransfer, s.converter.RenderWrite)
+}
+
+func (s *service) GetAccount(ctx context.Context, message *pb.GetAccountRequest) (*pb.Account, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetAccount, s.converter.RenderAccount)
+}
+
+func (s *service) BatchGetAccounts(
+	ctx context.Context, message *pb.BatchGetAccountsRequest,
+) (*pb.BatchGetAccountsResponse, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertBatchGetAccounts, s.converter.RenderAccounts)
+}
+
+func (s *service) GetPayment(ctx context.Context, message *pb.GetPaymentRequest) (*pb.Payment, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetPayment, s.converter.RenderPayment)
+}
+
+func (s *service) ListEntries(ctx context.Context, message *pb.ListEntriesRequest) (*pb.ListEntriesResponse, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertListEntries, s.converter.RenderEntries)
+}
+
+func (s *service) GetAudit(ctx context.Context, message *pb.GetAuditRequest) (*pb.Audit, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetAudit, s.converter.RenderAudit)
+}
+
+func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (*pb.NodeStatus, error) {
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetStatus, renderStatus)
+}
+
+// executeUnary authorizes, validates and executes message, and renders the response.
+func executeUnary[Message, Result any](
+	ctx context.Context, s *service, scope config.Scope, message *Message,
+	convert func(*Message, *wire.Request) error, render func(*wire.Request, *wire.Response) *Result,
+) (*Result, error) {
+	options := getCallOptions(ctx)
+	if err := options.requireScope(scope); err != nil {
+		return nil, s.metrics.countRejection(err)
+	}
+	request := &wire.Request{Token: options.token}
+	if err := convert(message, request); err != nil {
+		return nil, s.metrics.countRejection(err)
+	}
+	request.SetTokenName(options.tokenName)
+	startTime, timeout := getReceiveTime(ctx), options.selectTimeout(ctx)
+	response, err := s.submitWithinLimit(ctx, request, startTime, timeout)
+	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}
+	if response != nil {
+		class = classifyRequest(request, response)
+	}
+	if class.code == wire.Code_OVERLOADED || class.code == wire.Code_UNAVAILABLE {
+		s.delayRejection(ctx, startTime, timeout)
+	}
+	if class.code == wire.Code_OVERLOADED {
+		err = addRetryInfo(err, s.queue.getRetryDelay())
+	}
+	s.metrics.observeRequests(class, time.Since(startTime), 1)
+	if err != nil {
+		return nil, err
+	}
+	return render(request, response), nil
+}
+
+// submitAndWait is executeRequest with a timeout that starts now.
+func (s *service) submitAndWait(ctx context.Context, request *wire.Request, timeout time.Duration) (*wire.Response, error) {
+	return s.executeRequest(ctx, request, time.Now(), timeout)
+}
+
+// executeRequest returns a response with code OK, or a gRPC status.
+func (s *service) executeRequest(
+	ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration,
+) (*wire.Response, error) {
+	request.TimeoutMs = roundUpToMilliseconds(timeout)
+	responses := make(chan *wire.Response, 1)
+	s.backend.Submit([]*wire.Request{request}, receiveTime, func(_ int, response *wire.Response) { responses <- response })
+	select {
+	case response := <-responses:
+		return response, ConvertError(response)
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}

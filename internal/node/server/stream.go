@@ -1,0 +1,270 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/pace"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// MaxStreamOperations is the limit on a stream's operations whose results have not been sent.
+	MaxStreamOperations = 4 * MaxBatchOperations
+	// These keep a message of results below gRPC's default receive limit of 4 MiB. Only a payment can exceed 3 KiB.
+	maxResultsPerMessage      = 512
+	maxPaymentBytesPerMessage = 2 << 20
+)
+
+// LeaderTracker is a Backend that knows when a shard's leader changes.
+type LeaderTracker interface {
+	// GetLeaderVersion returns the value of ResultBatch.leader_version.
+	GetLeaderVersion() uint32
+}
+
+// completion is a finished operation. Either err is set, or request and response are.
+type completion struct {
+	tag      uint64
+	request  *wire.Request
+	response *wire.Response
+	err      error
+	// startTime is the server's uptime when the batch arrived.
+	startTime time.Duration
+}
+
+// executeStream serves one Execute call with two goroutines.
+//
+// The receiver validates a batch and submits it in one call. The backend's callback only appends to completions. The
+// sender takes all completions at once, so results coalesce while it is busy. With a Batch-Interval it also
+// waits that long after a message, unless every operation is complete: results then take no more messages than the
+// requests did. On a stream that the node paces, only results that are not urgent wait (pace.IsUrgent).
+//
+// An operation counts as in flight until its result is sent. At the limit the receiver stops reading, and HTTP/2 flow
+// control blocks the client, which also bounds the memory held for a client that does not read its results.
+type executeStream struct {
+	service *service
+	stream  pb.Ledger_ExecuteServer
+	// advice is the node's for the last batch. It stays nil without Accept-Pace.
+	advice atomic.Pointer[pace.Advice]
+
+	mutex         sync.Mutex
+	senderReady   sync.Cond
+	receiverReady sync.Cond
+	completions   []completion
+	inFlightCount int
+	// hasUrgentResult means that completions must be sent at once.
+	hasUrgentResult bool
+	// isProbePending is set by an empty batch, with which a client tests whether the node is running.
+	isProbePending bool
+	// closeReason is set once the stream takes no more batches; io.EOF if the client has finished.
+	closeReason error
+	// intervalTimer wakes the sender at the end of the batch interval.
+	intervalTimer *time.Timer
+}
+
+func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
+	e := &executeStream{service: s, stream: stream}
+	e.senderReady.L, e.receiverReady.L = &e.mutex, &e.mutex
+	defer context.AfterFunc(s.stopping, func() {
+		e.closeInput(status.Error(codes.Unavailable, "the node is stopping; retry on another node with the same ID"))
+	})()
+	if revoked := getCallOptions(stream.Context()).revoked; revoked != nil {
+		defer context.AfterFunc(revoked, func() { e.closeInput(errTokenRevoked) })()
+	}
+	go func() { e.closeInput(e.receiveBatches()) }()
+	err := e.sendResults()
+	e.closeInput(err)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// closeInput stops the receiver. The sender returns the first reason after the operations in flight have completed.
+func (e *executeStream) closeInput(reason error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.closeReason == nil {
+		e.closeReason = reason
+	}
+	e.senderReady.Signal()
+	e.receiverReady.Signal()
+}
+
+func (e *executeStream) receiveBatches() error {
+	options := getCallOptions(e.stream.Context())
+	var message boundedBatch
+	var activity pace.Stream
+	for {
+		if err := e.stream.RecvMsg(&message); err != nil {
+			return err
+		}
+		startTime := e.service.getUptime()
+		if message.operationCount > MaxBatchOperations {
+			return newFieldError("operations length", message.operationCount, "the limit is %d", MaxBatchOperations)
+		}
+		if err := e.reserveCapacity(len(message.batch.Operations)); err != nil {
+			return err
+		}
+		if len(message.batch.Operations) == 0 {
+			e.scheduleProbeAnswer()
+			continue
+		}
+		isPaced := false
+		if options.acceptsPace && e.service.pacer != nil {
+			advice := e.service.pacer.ObserveBatch(&activity, startTime)
+			isPaced = advice.BatchInterval > 0
+			e.advice.Store(&advice)
+		}
+		requests, tags, rejections := e.service.convertBatch(&message.batch, options)
+		if len(rejections) > 0 {
+			e.appendCompletions(isPaced, rejections...)
+		}
+		if len(requests) > 0 {
+			var hasResult atomic.Bool
+			e.service.backend.Submit(requests, e.service.startTime.Add(startTime), func(index int, response *wire.Response) {
+				isUrgent := isPaced && pace.IsUrgent(requests[index], response, !hasResult.Swap(true))
+				e.appendCompletions(isUrgent, completion{tag: tags[index], request: requests[index], response: response, startTime: startTime})
+			})
+		}
+	}
+}
+
+// reserveCapacity blocks until operationCount more operations may be in flight, or returns the stream's close reason.
+func (e *executeStream) reserveCapacity(operationCount int) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for e.closeReason == nil && e.inFlightCount+operationCount > MaxStreamOperations {
+		e.receiverReady.Wait()
+	}
+	if e.closeReason == nil {
+		e.inFlightCount += operationCount
+	}
+	return e.closeReason
+}
+
+func (e *executeStream) appendCompletions(isUrgent bool, completions ...completion) {
+	e.mutex.Lock()
+	wasEmpty := len(e.completions) == 0
+	e.completions = append(e.completions, completions...)
+	isLast := len(e.completions) == e.inFlightCount
+	isFirstUrgent := isUrgent && !e.hasUrgentResult
+	e.hasUrgentResult = e.hasUrgentResult || isUrgent
+	e.mutex.Unlock()
+	if wasEmpty || isLast || isFirstUrgent {
+		e.senderReady.Signal()
+	}
+}
+
+func (e *executeStream) scheduleProbeAnswer() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isProbePending = true
+	e.senderReady.Signal()
+}
+
+// exchangeCompletions releases the capacity of the sent completions and reuses their slice. It blocks until there is
+// a probe, an urgent result, or new completions and either nextSendTime has come or no others can follow. It returns
+// the close reason when the stream is finished or the call is canceled.
+func (e *executeStream) exchangeCompletions(sent []completion, nextSendTime time.Time) ([]completion, error) {
+	clear(sent)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.inFlightCount -= len(sent)
+	e.receiverReady.Signal()
+	for len(e.completions) == 0 && !e.isProbePending {
+		if e.closeReason != nil && (e.inFlightCount == 0 || e.stream.Context().Err() != nil) {
+			return nil, e.closeReason
+		}
+		e.senderReady.Wait()
+	}
+	for len(e.completions) < e.inFlightCount && !e.isProbePending && !e.hasUrgentResult {
+		delay := time.Until(nextSendTime)
+		if delay <= 0 {
+			break
+		}
+		e.waitForSignal(delay)
+	}
+	completions := e.completions
+	e.completions, e.isProbePending, e.hasUrgentResult = sent[:0], false, false
+	return completions, nil
+}
+
+// waitForSignal is senderReady.Wait with a timeout.
+func (e *executeStream) waitForSignal(timeout time.Duration) {
+	if e.intervalTimer == nil {
+		e.intervalTimer = time.AfterFunc(timeout, func() {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.senderReady.Signal()
+		})
+	} else {
+		e.intervalTimer.Reset(timeout)
+	}
+	e.senderReady.Wait()
+	e.intervalTimer.Stop()
+}
+
+func (e *executeStream) sendResults() error {
+	ctx := e.stream.Context()
+	defer context.AfterFunc(ctx, func() { e.closeInput(status.FromContextError(ctx.Err()).Err()) })()
+	renderer := resultRenderer{converter: e.service.converter}
+	interval := getCallOptions(ctx).batchInterval
+	var completions []completion
+	var nextSendTime time.Time
+	var sentAdvice *pace.Advice
+	for {
+		var err error
+		if completions, err = e.exchangeCompletions(completions, nextSendTime); err != nil {
+			return err
+		}
+		e.service.metrics.observeCompletions(completions, e.service.getUptime())
+		renderer.retryDelay = e.service.queue.getRetryDelay()
+		var advice pace.Advice
+		// A redirect is sent once, so that a late result does not renew it.
+		if latest := e.advice.Load(); latest != nil {
+			if advice = *latest; latest == sentAdvice {
+				advice.Redirect = ""
+			}
+			sentAdvice = latest
+		}
+		nextSendTime = time.Now().Add(max(interval, pace.GetAnswerTimeout(advice.BatchInterval)))
+		// Any message answers a probe.
+		if len(completions) == 0 {
+			if err := e.sendMessage(&pb.ResultBatch{}, advice); err != nil {
+				return err
+			}
+		}
+		for unsent := completions; len(unsent) > 0; {
+			count := countMessageResults(unsent)
+			if err := e.sendMessage(renderer.renderResults(unsent[:count]), advice); err != nil {
+				return err
+			}
+			unsent = unsent[count:]
+		}
+	}
+}
+
+func (e *executeStream) sendMessage(message *pb.ResultBatch, advice pace.Advice) error {
+	message.BatchIntervalUs, message.Redirect = uint32(advice.BatchInterval.Microseconds()), advice.Redirect
+	if tracker, isTracker := e.service.backend.(LeaderTracker); isTracker {
+		message.LeaderVersion = tracker.GetLeaderVersion()
+	}
+	return e.stream.Send(message)
+}
+
+// countMessageResults returns how many leading completions fit in one message.
+func countMessageResults(completions []completion) (count int) {
+	for byteCount := 0; count < min(len(completions), maxResultsPerMessage) && byteCount < maxPaymentBytesPerMessage; count++ {
+		byteCount += completions[count].response.GetPayment().SizeVT()
+	}
+	return count
+}

@@ -1,0 +1,133 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+)
+
+// Apply makes next, a successor of o.Cluster, take effect on every node that answers, also across a partition between
+// regions. A change of a region's membership is committed by that region, which rejects a concurrent one. Other regions,
+// and the nodes that do not answer, receive what they lack from their peers.
+func (o *Operator) Apply(ctx context.Context, next *config.Cluster) error {
+	if err := next.Validate(); err != nil {
+		return err
+	}
+	if err := o.Cluster.CheckSuccessor(next); err != nil {
+		return err
+	}
+	changedRegions := o.Cluster.ListChangedRegions(next)
+	for _, region := range changedRegions {
+		if err := o.commitMembership(ctx, next, region); err != nil {
+			return err
+		}
+	}
+	return o.waitUntil(ctx, func() (string, error) { return o.distributeSettings(ctx, next, changedRegions) })
+}
+
+// buildMembershipRequest returns a node's configuration with the settings of next, and with its membership of region.
+func buildMembershipRequest(running, next *config.Cluster, region int) *config.Cluster {
+	request := running.MergeSettings(next).Clone()
+	request.Regions[region] = next.Clone().Regions[region]
+	return request
+}
+
+// commitMembership sends the membership to the region's nodes in turn, until one reports the coordinator's decision.
+func (o *Operator) commitMembership(ctx context.Context, next *config.Cluster, region int) error {
+	changed := &next.Regions[region]
+	var keptNames, removedNames []string
+	for index, node := range o.Cluster.Regions[region].Nodes {
+		if changed.Nodes[index].IsServing() {
+			keptNames = append(keptNames, node.Name)
+		} else if node.IsServing() {
+			removedNames = append(removedNames, node.Name)
+		}
+	}
+	buildRequest := func(running *config.Cluster) *config.Cluster { return buildMembershipRequest(running, next, region) }
+	attemptCount := 0
+	err := o.waitUntil(ctx, func() (string, error) {
+		name := keptNames[attemptCount%len(keptNames)]
+		attemptCount++
+		callError := o.updateConfigurations(ctx, []string{name}, buildRequest)[name].err
+		if callError == nil {
+			return "", nil
+		}
+		err := fmt.Errorf("apply version %d of region %s on %s: %w", changed.Version, changed.Name, name, callError)
+		if isRejection(callError) {
+			return "", err
+		}
+		return err.Error(), nil
+	})
+	if err == nil {
+		// A removed node no longer hears from its peers. It exits when it receives next, and may be down already.
+		o.updateConfigurations(ctx, removedNames, buildRequest)
+	}
+	return err
+}
+
+func isRejection(err error) bool {
+	return slices.Contains([]codes.Code{codes.FailedPrecondition, codes.InvalidArgument, codes.Unauthenticated, codes.PermissionDenied},
+		status.Code(err))
+}
+
+// distributeSettings sends the settings of next to the nodes that lack them, and returns what to wait for, or "".
+func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster, changedRegions []int) (unmetCondition string, _ error) {
+	o.adoptCluster(o.Cluster.Merge(next))
+	names := o.listNodeNames()
+	answers := o.updateConfigurations(ctx, names, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next) })
+	o.UnconfirmedNodes = nil
+	var lastError error
+	for _, name := range names {
+		id, _ := o.Cluster.FindNode(name)
+		if answer := answers[name]; answer.err != nil {
+			o.UnconfirmedNodes = append(o.UnconfirmedNodes, name)
+			err := fmt.Errorf("apply configuration version %d on %s: %w", next.Version, name, answer.err)
+			if status.Code(answer.err) == codes.FailedPrecondition {
+				unmetCondition = err.Error()
+			}
+			if lastError == nil || isRejection(answer.err) {
+				lastError = err
+			}
+		} else if home := id.Region(); slices.Contains(changedRegions, home) && answer.result.Regions[home].Version < next.Regions[home].Version {
+			unmetCondition = fmt.Sprintf("%s runs membership version %d, not %d", name, answer.result.Regions[home].Version, next.Regions[home].Version)
+		}
+	}
+	if len(o.UnconfirmedNodes) == len(names) {
+		return "", lastError
+	}
+	return unmetCondition, nil
+}
+
+// updateConfigurations reads the configuration of each named node, and sends it the result of buildRequest unless that
+// is its argument. It returns those results.
+func (o *Operator) updateConfigurations(ctx context.Context, names []string, buildRequest func(running *config.Cluster) *config.Cluster,
+) map[string]*answer[*config.Cluster] {
+	return callNodes(ctx, o, names, func(ctx context.Context, node pb.LedgerClient) (*config.Cluster, error) {
+		running, err := fetchConfiguration(ctx, node)
+		if err == nil {
+			err = o.Cluster.CheckSameCluster(running)
+		}
+		if err != nil {
+			return nil, err
+		}
+		request := buildRequest(running)
+		if request != running {
+			_, err = node.ApplyConfiguration(ctx, &pb.Configuration{Content: string(request.Encode())})
+		}
+		return request, err
+	})
+}
+
+func fetchConfiguration(ctx context.Context, node pb.LedgerClient) (*config.Cluster, error) {
+	response, err := node.GetConfiguration(ctx, &pb.GetConfigurationRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return config.Parse([]byte(response.GetContent()))
+}

@@ -1,0 +1,151 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+)
+
+const (
+	// stallTimeout is how long a fetch waits for records that a shard has announced but does not return.
+	stallTimeout = 3 * time.Second
+	// unavailableTimeout is how long a fetch is repeated without progress.
+	unavailableTimeout = 30 * time.Second
+	// windowCallCount makes a fetch read 4 MiB per round trip.
+	windowCallCount = 32
+)
+
+// streamFetch copies one stream from a region, up to its end at the start of the fetch.
+type streamFetch struct {
+	copy backup.StreamCopy
+	// chunkSize is that of the longest response.
+	chunkSize uint64
+	// minimumVersion is the configuration that the shard's leader must run.
+	minimumVersion     uint64
+	endOffset          uint64
+	hasStagedNetChange bool
+}
+
+// readWindow returns the response at offset, with the data of the concurrent calls that continue it.
+func (f *streamFetch) readWindow(ctx context.Context, node pb.LedgerClient, offset uint64) (*pb.ReadStreamResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var following [windowCallCount - 1]*pb.ReadStreamResponse
+	for index := range following {
+		if start := offset + uint64(index+1)*f.chunkSize; f.chunkSize > 0 && start < f.endOffset {
+			// The next window repeats a call that fails.
+			calls.Go(func() { following[index], _ = node.ReadStream(ctx, f.copy.NewRequest(start)) })
+		}
+	}
+	response, err := node.ReadStream(ctx, f.copy.NewRequest(offset))
+	if calls.Wait(); err != nil {
+		return nil, err
+	}
+	firstSize := uint64(len(response.GetData()))
+	for index, next := range following {
+		if uint64(len(response.GetData())) == uint64(index+1)*f.chunkSize {
+			response.Data = append(response.Data, next.GetData()...)
+		}
+	}
+	f.chunkSize = max(f.chunkSize, firstSize)
+	return response, nil
+}
+
+func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offset uint64) ([]byte, error) {
+	for deadline := time.Now().Add(stallTimeout); offset < f.endOffset && time.Now().Before(deadline); time.Sleep(pollInterval / 10) {
+		response, err := f.readWindow(ctx, node, offset)
+		if err != nil {
+			return nil, err
+		}
+		if version := response.GetConfigurationVersion(); version < f.minimumVersion {
+			return nil, fmt.Errorf("the shard's leader runs configuration version %d, not %d", version, f.minimumVersion)
+		}
+		f.endOffset = min(f.endOffset, response.GetEndOffset())
+		f.hasStagedNetChange = f.hasStagedNetChange || response.GetHasStagedNetChange()
+		if len(response.GetData()) == 0 && (f.hasStagedNetChange || response.GetIsNetted()) {
+			break
+		}
+		if data := response.GetData(); len(data) > 0 && offset < f.endOffset {
+			return data[:min(uint64(len(data)), f.endOffset-offset)], nil
+		}
+	}
+	return nil, nil
+}
+
+// fetchStream extends a stream of archive from a region, and returns the end of that region's copy. The archive
+// stays shorter if the region lacks a part of the history.
+func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, region, shard, origin int) (backup.StreamEnd, error) {
+	fetch := &streamFetch{
+		copy: backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, endOffset: math.MaxUint64,
+		minimumVersion: o.Cluster.Regions[origin].Restore.Version,
+	}
+	names, summary := o.listServingNodes(region), &archive.Shards[shard].Streams[origin]
+	progressTime := time.Now()
+	err := o.waitUntil(ctx, func() (string, error) {
+		nodeIndex := o.preferredNodeIndex.Load()
+		name, startOffset := names[int(nodeIndex)%len(names)], summary.End.Offset
+		var callError error
+		err := client.CallNode(ctx, o.endpoints, o.addresses[name], func(ctx context.Context, node pb.LedgerClient) error {
+			return archive.Extend(shard, origin, func(offset uint64) (data []byte, _ error) {
+				data, callError = fetch.readChunk(ctx, node, offset)
+				return data, callError
+			})
+		})
+		if summary.End.Offset > startOffset {
+			progressTime = time.Now()
+		}
+		if callError == nil || time.Since(progressTime) > unavailableTimeout {
+			return "", err
+		}
+		o.preferredNodeIndex.CompareAndSwap(nodeIndex, nodeIndex+1)
+		return fmt.Sprintf("read shard %d through %s: %v", shard, name, callError), nil
+	})
+	if err != nil {
+		err = fmt.Errorf("fetch origin %s on shard %d from %s: %w", o.Cluster.Regions[origin].Name, shard,
+			o.Cluster.Regions[region].Name, err)
+	}
+	return backup.StreamEnd{Offset: fetch.endOffset, HasStagedNetChange: fetch.hasStagedNetChange}, err
+}
+
+// Backup extends archive until it contains a cut with every write that the region confirmed before the call.
+func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region int) error {
+	var required uint64
+	for pass := 0; ; pass++ {
+		// A shard's own stream comes first, so that the others contain what its markers refer to.
+		err := archive.ForEachStream(func(shard, step int) error {
+			origin := (region + step) % len(o.Cluster.Regions)
+			summary := &archive.Shards[shard].Streams[origin]
+			end, err := o.fetchStream(ctx, archive, region, shard, origin)
+			switch {
+			case errors.Is(err, stream.ErrFork) || err == nil && step == 0 && end.Offset < summary.End.Offset:
+				return errors.Join(fmt.Errorf("%s is damaged, or holds records that a restore discarded; use a new directory",
+					archive.Directory), err)
+			case err == nil && summary.End.Offset < end.Offset:
+				return fmt.Errorf("shard %d is still fetching the history of %s after a partition; repeat the backup later", shard,
+					o.Cluster.Regions[origin].Name)
+			case pass == 0 && step == 0:
+				required = max(required, summary.Latest)
+			}
+			if pass == 0 && step == len(o.Cluster.Regions)-1 {
+				o.logger.Printf("[%d/%d] The archive has %d bytes", shard+1, len(archive.Shards), archive.GetSize())
+			}
+			return err
+		})
+		if err != nil {
+			return errors.Join(err, archive.Save())
+		}
+		if marker := archive.GetOldestMarker(region); marker.Vector[region] >= required {
+			archive.Cut = &marker
+			return archive.Save()
+		}
+	}
+}

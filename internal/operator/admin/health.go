@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+)
+
+// HealthCheck decides from successive statuses whether a region is healthy: every active node is ready, and every
+// group has exactly its target replicas as voters, each past an index that the leader reported during the check.
+// Any one node of a healthy region may stop.
+type HealthCheck struct {
+	Cluster *config.Cluster
+	Region  int
+	// AllowsDraining exempts the groups that have yet to leave a draining node.
+	AllowsDraining bool
+
+	targetIndexes map[int]uint64
+	// statusErrors holds the errors of the latest GetStatus calls, by node name.
+	statusErrors map[string]error
+}
+
+// FindUnmetCondition returns why the region is not healthy, or "". statuses lacks the nodes that did not answer.
+func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) string {
+	region := &c.Cluster.Regions[c.Region]
+	for _, node := range region.Nodes {
+		switch status := statuses[node.Name]; {
+		case node.Witness || node.State != "":
+		case status == nil:
+			if err := c.statusErrors[node.Name]; err != nil {
+				return fmt.Sprintf("%s does not answer: %v", node.Name, err)
+			}
+			return node.Name + " does not answer"
+		case status.GetMembershipVersion() < region.Version || !status.GetReady():
+			return fmt.Sprintf("%s is not ready with membership version %d; alarms: %q", node.Name, region.Version, status.GetAlarms())
+		}
+	}
+	if c.targetIndexes == nil {
+		c.targetIndexes = map[int]uint64{}
+	}
+	var unmetConditions []string
+	for index, group := range c.Cluster.GetGroups(c.Region) {
+		if !c.AllowsDraining || !region.HasDrainingTarget(group) {
+			if unmetCondition := c.findUnmetGroupCondition(index, group, statuses); unmetCondition != "" {
+				unmetConditions = append(unmetConditions, c.Cluster.GetGroupName(index)+" "+unmetCondition)
+			}
+		}
+	}
+	if len(unmetConditions) > 1 {
+		return fmt.Sprintf("%s (and %d more groups)", unmetConditions[0], len(unmetConditions)-1)
+	}
+	return append(unmetConditions, "")[0]
+}
+
+func (c *HealthCheck) findUnmetGroupCondition(index int, group config.Group, statuses map[string]*pb.NodeStatus) string {
+	var leader *pb.ReplicaStatus
+	var replicas []*pb.ReplicaStatus
+	name := c.Cluster.GetGroupName(index)
+	for _, target := range group.Replicas {
+		hosted := statuses[target.Node].GetReplicas()
+		position := slices.IndexFunc(hosted, func(replica *pb.ReplicaStatus) bool { return replica.GetGroup() == name })
+		if position < 0 {
+			return "has no replica on " + target.Node
+		}
+		if replicas = append(replicas, hosted[position]); hosted[position].GetRole() == "leader" {
+			leader = hosted[position]
+		} else if role := hosted[position].GetRole(); role != "follower" {
+			return fmt.Sprintf("has the role %s on %s", role, target.Node)
+		}
+	}
+	if !leader.GetPlaced() {
+		return "has no leader that has committed the target membership"
+	}
+	if c.targetIndexes[index] == 0 {
+		c.targetIndexes[index] = leader.GetAppliedIndex()
+	}
+	for position, replica := range replicas {
+		if applied := replica.GetAppliedIndex(); applied < c.targetIndexes[index] {
+			return fmt.Sprintf("is at index %d of %d on %s", applied, c.targetIndexes[index], group.Replicas[position].Node)
+		}
+	}
+	return ""
+}
+
+// WaitUntilHealthy waits until any one node of the region may stop.
+func (o *Operator) WaitUntilHealthy(ctx context.Context, region int) error {
+	return o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region})
+}
+
+func (o *Operator) waitForCheck(ctx context.Context, check *HealthCheck) error {
+	return o.waitUntil(ctx, func() (string, error) {
+		statuses, statusErrors := o.fetchStatusesAndErrors(ctx, check.Region)
+		check.statusErrors = statusErrors
+		// The coordinator changes the placement by itself while it re-creates replicas.
+		for _, status := range statuses {
+			if status.GetMembershipVersion() > check.Cluster.Regions[check.Region].Version {
+				if err := o.fetchConfigurations(ctx); err != nil {
+					return "", err
+				}
+				check.Cluster, check.targetIndexes = o.Cluster, nil
+			}
+		}
+		return check.FindUnmetCondition(statuses), nil
+	})
+}
+
+// FetchStatuses returns the statuses of the region's nodes that answer, by name.
+func (o *Operator) FetchStatuses(ctx context.Context, region int) map[string]*pb.NodeStatus {
+	statuses, _ := o.fetchStatusesAndErrors(ctx, region)
+	return statuses
+}
+
+// fetchStatusesAndErrors returns either a status or an error for each serving node of the region, by name.
+func (o *Operator) fetchStatusesAndErrors(ctx context.Context, region int) (map[string]*pb.NodeStatus, map[string]error) {
+	statuses, statusErrors := map[string]*pb.NodeStatus{}, map[string]error{}
+	for name, answer := range callNodes(ctx, o, o.listServingNodes(region), func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
+		return node.GetStatus(ctx, &pb.GetStatusRequest{})
+	}) {
+		if answer.err == nil {
+			statuses[name] = answer.result
+		} else {
+			statusErrors[name] = fmt.Errorf("get status from %s: %w", o.addresses[name], answer.err)
+		}
+	}
+	return statuses, statusErrors
+}
+
+func (o *Operator) listServingNodes(region int) (names []string) {
+	for _, node := range o.Cluster.Regions[region].Nodes {
+		if node.IsServing() {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

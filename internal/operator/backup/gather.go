@@ -1,0 +1,308 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/rebuild"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// StreamCopy names one region's copy of the stream of an origin on a shard.
+type StreamCopy struct{ Region, Shard, Origin int }
+
+// NewRequest returns the request for the copy's records at offset.
+func (c StreamCopy) NewRequest(offset uint64) *pb.ReadStreamRequest {
+	return &pb.ReadStreamRequest{Shard: uint32(c.Shard), Origin: uint32(c.Origin), Offset: offset}
+}
+
+// StreamEnd describes the end of a StreamCopy.
+type StreamEnd struct {
+	Offset uint64
+	// HasStagedNetChange means that the region has a net change that it may still apply or discard.
+	HasStagedNetChange bool
+}
+
+// Peers reads from the regions that survive. Calls for different shards may be concurrent.
+type Peers interface {
+	// FetchStream extends a stream of archive with the records that the copy has from there on, up to any missing history.
+	FetchStream(archive *Archive, from StreamCopy) (StreamEnd, error)
+	// ReadChunk returns the data of one ReadStream call to region.
+	ReadChunk(region int, request *pb.ReadStreamRequest) ([]byte, error)
+}
+
+// Gatherer fills an archive with the longest copy of every stream, for a restore.
+type Gatherer struct {
+	Archive *Archive
+	// Peers is not used if PeerRegions is empty.
+	Peers       Peers
+	PeerRegions []int
+	// Sources holds backups and salvaged disks.
+	Sources []*Archive
+	// Warnings names each copy in Sources that differs from the one used.
+	Warnings []string
+
+	shards []gatheredShard
+	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
+	// continue from there, so the peers must reach it first.
+	requiredTimestamp cut.Timestamp
+}
+
+type gatheredShard struct {
+	// fetched is, by origin, the prefix of the stream that a peer or a restore point has too. The rest is rewritten in each pass.
+	fetched []history.StreamSummary
+	// unmetCondition and warnings are those of the last pass.
+	unmetCondition string
+	warnings       []string
+}
+
+// isTrimming reports whether all regions return to the cut of one backup.
+func (g *Gatherer) isTrimming() bool {
+	return len(g.PeerRegions) == 0 && len(g.Sources) == 1 && g.Sources[0].Cut != nil
+}
+
+// GatherStreams makes one pass over all streams. Unless it returns an unmet condition, no peer has more of a restored region.
+func (g *Gatherer) GatherStreams() (unmetCondition string, err error) {
+	if g.isTrimming() {
+		return "", g.Archive.TrimFrom(g.Sources[0])
+	}
+	if g.shards == nil {
+		for _, shard := range g.Archive.Shards {
+			g.shards = append(g.shards, gatheredShard{fetched: slices.Clone(shard.Streams)})
+		}
+	}
+	if err := g.Archive.forEachShard(g.gatherShard); err != nil {
+		return "", err
+	}
+	g.Warnings = nil
+	for _, shard := range g.shards {
+		unmetCondition, g.Warnings = cmp.Or(unmetCondition, shard.unmetCondition), append(g.Warnings, shard.warnings...)
+	}
+	if unmetCondition == "" && g.getPeerTimestamp() < g.requiredTimestamp {
+		unmetCondition = fmt.Sprintf("the timestamps of the other regions have not reached %v", convertTimestamp(g.requiredTimestamp))
+	}
+	return unmetCondition, nil
+}
+
+// getPeerTimestamp returns the newest timestamp that a surviving region has closed, or 0.
+func (g *Gatherer) getPeerTimestamp() (timestamp cut.Timestamp) {
+	for _, peer := range g.PeerRegions {
+		timestamp = max(timestamp, g.Archive.GetOldestMarker(peer).Vector[peer])
+	}
+	return timestamp
+}
+
+// GetResumeTimestamp returns the timestamp from which region continues under fence, a result of NewFence. It is 0 if no
+// peer can confirm the end of the lost period.
+func (g *Gatherer) GetResumeTimestamp(fence *config.Cluster, region int) cut.Timestamp {
+	if g.requiredTimestamp == 0 {
+		return 0
+	}
+	periods := fence.Regions[region].Restore.LostPeriods
+	return periods[len(periods)-1].Until
+}
+
+func (g *Gatherer) gatherShard(shard int) error {
+	gathered := &g.shards[shard]
+	gathered.unmetCondition, gathered.warnings = "", nil
+	// A replacement needs the openings of the peers, so their streams come first.
+	for _, isPeer := range []bool{true, false} {
+		for origin := range gathered.fetched {
+			if slices.Contains(g.PeerRegions, origin) != isPeer {
+				continue
+			}
+			unmetCondition, err := g.gatherStream(shard, origin)
+			if err != nil {
+				return err
+			}
+			gathered.unmetCondition = cmp.Or(gathered.unmetCondition, unmetCondition)
+		}
+	}
+	return nil
+}
+
+// checkArchivedHistory returns an error if a gathered stream ends before a salvaged disk's copy starts.
+func (g *Gatherer) checkArchivedHistory(shard, origin int) error {
+	end := g.Archive.Shards[shard].Streams[origin].End.Offset
+	for _, source := range g.Sources {
+		if start := source.Shards[shard].ArchivedEnds[origin]; end < start {
+			return fmt.Errorf("%s starts at offset %d, and no restore point, region or archive has the history from offset %d to there; "+
+				"repeat the salvage with --full-history", source.getPath(shard, origin), start, end)
+		}
+	}
+	return nil
+}
+
+func (g *Gatherer) gatherStream(shard, origin int) (unmetCondition string, err error) {
+	summary, fetched := &g.Archive.Shards[shard].Streams[origin], &g.shards[shard].fetched[origin]
+	*summary = *fetched
+	// Each peer may have adopted a different part of a lost stream, so all are asked, and they come before the archives.
+	regions := g.PeerRegions
+	if slices.Contains(regions, origin) {
+		regions = []int{origin}
+	}
+	for isFirstRound := true; ; isFirstRound = false {
+		startOffset := summary.End.Offset
+		var longer []StreamCopy
+		for _, region := range regions {
+			from := StreamCopy{region, shard, origin}
+			end, err := g.Peers.FetchStream(g.Archive, from)
+			if err != nil {
+				return "", err
+			}
+			if end.HasStagedNetChange {
+				unmetCondition = fmt.Sprintf("shard %d of region %d has a staged net change of region %d", shard, region, origin)
+			}
+			if end.Offset > summary.End.Offset {
+				longer = append(longer, from)
+			}
+		}
+		if isFirstRound {
+			*fetched = *summary
+		}
+		if err := g.mergeSources(shard, origin); err != nil {
+			return "", err
+		}
+		if len(longer) == 0 {
+			return unmetCondition, g.checkArchivedHistory(shard, origin)
+		}
+		if summary.End.Offset > startOffset {
+			continue
+		}
+		if err := g.fillGap(longer); err != nil {
+			return "", fmt.Errorf("shard %d: replace the lost history of region %d at offset %d: %w", shard, origin, startOffset, err)
+		}
+		if summary.End.Offset == startOffset {
+			return cmp.Or(unmetCondition,
+				fmt.Sprintf("shard %d of region %d has uncommitted records of region %d", shard, longer[0].Region, origin)), nil
+		}
+	}
+}
+
+func (g *Gatherer) mergeSources(shard, origin int) error {
+	warnings, err := g.Archive.mergeStream(g.Sources, shard, origin)
+	for _, warning := range warnings {
+		if gathered := &g.shards[shard]; !slices.Contains(gathered.warnings, warning) {
+			gathered.warnings = append(gathered.warnings, warning)
+		}
+	}
+	return err
+}
+
+// fillGap extends a stream with a replacement, up to the nearest end of a net change of the copies, if they have any.
+func (g *Gatherer) fillGap(copies []StreamCopy) error {
+	nearest := copies[0]
+	streams := g.Archive.Shards[nearest.Shard].Streams
+	var netChange *netchange.NetChange
+	for _, from := range copies {
+		candidate, err := g.fetchNetChange(from, streams[from.Origin].End.Offset)
+		if err != nil {
+			return err
+		}
+		if candidate.IsComplete && (netChange == nil || candidate.RangeEnd.Offset < netChange.RangeEnd.Offset) {
+			nearest, netChange = from, candidate
+		}
+	}
+	if netChange == nil {
+		return nil
+	}
+	nextCut, err := g.fetchMarker(nearest, netChange.RangeEnd.Offset)
+	if err != nil {
+		return err
+	}
+	replacement, err := g.Archive.buildReplacement(nearest.Shard, nearest.Origin, netChange, &nextCut)
+	if err != nil {
+		return err
+	}
+	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
+		data, replacement = replacement, nil
+		return data, nil
+	})
+}
+
+// fetchNetChange returns the net change that stands for the missing history at offset. It is incomplete if there is none.
+func (g *Gatherer) fetchNetChange(from StreamCopy, offset uint64) (*netchange.NetChange, error) {
+	var records []byte
+	for {
+		request := from.NewRequest(offset)
+		request.NetChangePosition = new(uint64(len(records)))
+		data, err := g.Peers.ReadChunk(from.Region, request)
+		if records = append(records, data...); len(data) == 0 {
+			netChange := new(netchange.NetChange)
+			return netChange, cmp.Or(err, netChange.Extend(records))
+		}
+	}
+}
+
+// fetchMarker returns the first marker from offset on.
+func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) {
+	var records []byte
+	for {
+		data, err := g.Peers.ReadChunk(from.Region, from.NewRequest(offset+uint64(len(records))))
+		if len(data) == 0 {
+			return cut.Cut{}, errors.Join(err, fmt.Errorf("region %d has no marker after offset %d", from.Region, offset))
+		}
+		records = append(records, data...)
+		if marker, found, err := postings.FindFirstMarker(records, len(g.Archive.Shards[from.Shard].Streams)); found {
+			return marker, err
+		}
+	}
+}
+
+// buildReplacement returns the records from the end of a stream to that of netChange, which starts within the stream.
+func (a *Archive) buildReplacement(shard, origin int, netChange *netchange.NetChange, nextCut *cut.Cut) ([]byte, error) {
+	regionCount, openings := len(a.Shards[shard].Streams), rebuild.OpeningTable{}
+	gap, err := rebuild.NewGap(origin, regionCount, netChange)
+	for other := 0; err == nil && other < regionCount; other++ {
+		err = a.VisitRecords(shard, other, openings.AddRecords)
+	}
+	overlap := history.StreamSummary{End: netChange.RangeStart}
+	if err == nil {
+		err = readRecords(a.GetSource(shard, origin), &overlap, regionCount, gap.RemoveRecords)
+	}
+	if err == nil && overlap.End != a.Shards[shard].Streams[origin].End {
+		err = stream.ErrFork
+	}
+	if err != nil {
+		return nil, err
+	}
+	return gap.BuildReplacement(openings, &a.Shards[shard].Streams[origin].Marker, nextCut)
+}
+
+// maxMarkerAge bounds the time from the last marker of a healthy region to its fetch.
+const maxMarkerAge = 3 * time.Second
+
+// NewFence returns the successor of cluster that records the restore of regions from the gathered streams.
+func (g *Gatherer) NewFence(cluster *config.Cluster, regions []int, stopTime time.Time) *config.Cluster {
+	next := cluster.NewSuccessor()
+	for _, region := range regions {
+		next.MarkRestored(region)
+		next.AddLostPeriod(region, g.getLostPeriod(region, stopTime), stopTime)
+	}
+	if peerTimestamp := g.getPeerTimestamp(); peerTimestamp >= cut.MinWallTimestamp {
+		g.requiredTimestamp = min(uint64(stopTime.UnixNano()), peerTimestamp+uint64(maxMarkerAge))
+	}
+	return next
+}
+
+// getLostPeriod returns the period in which region, whose nodes were stopped at stopTime, may have lost writes. It trusts
+// stopTime, which must precede the fetches, only as far as the peers' timestamps agree.
+func (g *Gatherer) getLostPeriod(region int, stopTime time.Time) config.LostPeriod {
+	period := config.LostPeriod{After: g.Archive.GetOldestMarker(region).Vector[region], Until: uint64(stopTime.UnixNano())}
+	if peerTimestamp := g.getPeerTimestamp(); peerTimestamp > 0 {
+		period.Until = min(max(period.Until, peerTimestamp), peerTimestamp+uint64(maxMarkerAge))
+	}
+	for _, shard := range g.Archive.Shards {
+		period.Until = max(period.Until, shard.Streams[region].Latest, shard.Streams[region].Marker.Vector[region])
+	}
+	return period
+}

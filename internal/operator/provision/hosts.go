@@ -1,0 +1,154 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+)
+
+// The default ports, all below the ephemeral ranges of common systems.
+const (
+	DefaultPeerPort    = 7000
+	DefaultWitnessPort = 7001
+	DefaultHTTPPort    = 7100
+	DefaultGRPCPort    = 7200
+)
+
+// Host describes one node of a new cluster.
+type Host struct {
+	Region string
+	// Address is a DNS name or an IP address, without a port.
+	Address string
+	// Name defaults to <region>-<position in the region, from 1>, or to <region>-witness.
+	Name string
+	// Zone defaults to Address, or to the node's name if Address is a loopback address.
+	Zone    string
+	Witness bool
+	// TLS makes the API use TLS also on a loopback address.
+	TLS                          bool
+	PeerPort, HTTPPort, GRPCPort uint16
+}
+
+// ParseHosts parses one host per line with ParseHost. It skips blank lines, and comments that start with #.
+func ParseHosts(text string) ([]Host, error) {
+	var hosts []Host
+	for index, line := range strings.Split(text, "\n") {
+		if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) == "" {
+			continue
+		}
+		host, err := ParseHost(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+		hosts = append(hosts, host)
+	}
+	return hosts, nil
+}
+
+// ParseHost parses "REGION ADDRESS [OPTION...]", separated by spaces or commas. The options are zone=, name=,
+// peer_port=, http_port=, grpc_port=, tls and witness.
+func ParseHost(text string) (Host, error) {
+	fields := strings.Fields(strings.ReplaceAll(text, ",", " "))
+	if len(fields) < 2 {
+		return Host{}, fmt.Errorf("host is %q, expected REGION,ADDRESS[,OPTION...]", text)
+	}
+	host := Host{Region: fields[0], Address: fields[1], PeerPort: DefaultPeerPort, HTTPPort: DefaultHTTPPort, GRPCPort: DefaultGRPCPort}
+	if _, _, err := net.SplitHostPort(host.Address); err == nil {
+		return Host{}, fmt.Errorf("address is %q, expected no port: use peer_port=, http_port= and grpc_port=", host.Address)
+	}
+	if slices.Contains(fields[2:], "witness") {
+		host.Witness, host.PeerPort = true, DefaultWitnessPort
+	}
+	texts := map[string]*string{"zone": &host.Zone, "name": &host.Name}
+	ports := map[string]*uint16{"peer_port": &host.PeerPort, "http_port": &host.HTTPPort, "grpc_port": &host.GRPCPort}
+	for _, option := range fields[2:] {
+		key, value, _ := strings.Cut(option, "=")
+		switch {
+		case option == "witness":
+		case option == "tls":
+			host.TLS = true
+		case texts[key] != nil && value != "":
+			*texts[key] = value
+		case ports[key] != nil:
+			port, err := strconv.ParseUint(value, 10, 16)
+			if err != nil || port == 0 {
+				return Host{}, fmt.Errorf("%s is %q, expected 1 to 65535", key, value)
+			}
+			*ports[key] = uint16(port)
+		default:
+			return Host{}, fmt.Errorf("option is %q, expected zone=, name=, peer_port=, http_port= or grpc_port= with a value, tls or witness", option)
+		}
+	}
+	return host, nil
+}
+
+const minDefaultShardCount = 4
+
+// NewCluster returns the configuration for hosts, to be validated by Write. A region of exactly three nodes gets a
+// witness on its third host. A shardCount of 0 selects one replica per node of the largest region, since more shards
+// cost more messages, and at least minDefaultShardCount to leave room for growth.
+func NewCluster(hosts []Host, shardCount int) (*config.Cluster, error) {
+	if len(hosts) == 0 {
+		return nil, errors.New("the list of hosts is empty")
+	}
+	cluster := &config.Cluster{ShardCount: shardCount}
+	serverCounts, lastHosts := map[string]int{}, map[string]Host{}
+	for _, host := range hosts {
+		index, found := cluster.FindRegion(host.Region)
+		if !found {
+			index = len(cluster.Regions)
+			cluster.Regions = append(cluster.Regions, config.Region{Name: host.Region})
+		}
+		if !host.Witness {
+			serverCounts[host.Region]++
+		}
+		if shardCount == 0 {
+			cluster.ShardCount = max(cluster.ShardCount, minDefaultShardCount, serverCounts[host.Region]/config.ReplicaCount)
+		}
+		cluster.Regions[index].Nodes = append(cluster.Regions[index].Nodes, host.newNode(serverCounts[host.Region]))
+		lastHosts[host.Region] = host
+	}
+	usedAddresses := map[string]bool{}
+	for _, node := range cluster.IterateNodes() {
+		usedAddresses[node.PeerAddress], usedAddresses[node.HTTPAddress], usedAddresses[node.GRPCAddress] = true, true, true
+	}
+	for index := range cluster.Regions {
+		if region := &cluster.Regions[index]; NeedsWitness(region) {
+			host, port := lastHosts[region.Name], uint16(DefaultWitnessPort)
+			for usedAddresses[host.formatAddress(port)] {
+				port++
+			}
+			usedAddresses[host.formatAddress(port)] = true
+			region.Nodes = append(region.Nodes, NewWitness(region, host.formatAddress(port)))
+		}
+	}
+	return cluster, nil
+}
+
+func (h Host) formatAddress(port uint16) string {
+	return net.JoinHostPort(h.Address, strconv.Itoa(int(port)))
+}
+
+func (h Host) newNode(position int) config.Node {
+	node := config.Node{Name: getWitnessName(h.Region), Zone: h.Zone, Witness: h.Witness, PeerAddress: h.formatAddress(h.PeerPort)}
+	if !h.Witness {
+		node.Name = fmt.Sprintf("%s-%d", h.Region, position)
+		node.HTTPAddress, node.GRPCAddress = h.formatAddress(h.HTTPPort), h.formatAddress(h.GRPCPort)
+		node.APITLS = h.TLS
+	}
+	if h.Name != "" {
+		node.Name = h.Name
+	}
+	if node.Zone == "" {
+		node.Zone = h.Address
+		if config.IsLoopback(node.PeerAddress) {
+			node.Zone = node.Name
+		}
+	}
+	return node
+}

@@ -1,0 +1,106 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
+)
+
+// unclosedHolds has, by account and in the order of their deadlines, the holds whose expiry a restore may have lost.
+//
+// No record has the expiries, and a replayed hold stays open until it is reconciled. So it can keep money that it had released,
+// and that a later write had spent. Without a hold_deadline in its answer, only that proves the expiry, since a hold whose
+// timestamp lagged is postponed.
+type unclosedHolds map[string][]*Write
+
+// listUnclosedHolds returns the confirmed holds of writes that no void or final capture follows, except one with allow_excess, which
+// may follow an expiry. It moves their holdDeadline to that of their adjustments.
+func listUnclosedHolds(writes []*Write) unclosedHolds {
+	holds, isClosed, adjustments := unclosedHolds{}, map[writeKey]bool{}, groupAdjustments(writes)
+	for _, write := range writes {
+		if write.closesHold() && !write.message.Request.GetCaptureHold().GetAllowExcess() {
+			isClosed[write.getFollowedHold()] = true
+		}
+	}
+	for _, write := range writes {
+		if write.holdDeadline != 0 && !isClosed[write.getKey()] {
+			if adjusted := adjustments[write.getKey()]; adjusted.GetTimeout() != nil {
+				write.holdDeadline = adjusted.Timestamp + uint64(adjusted.Timeout.AsDuration())
+			}
+			holds[write.Account] = append(holds[write.Account], write)
+		}
+	}
+	for _, list := range holds {
+		slices.SortStableFunc(list, func(a, b *Write) int { return cmp.Compare(a.holdDeadline, b.holdDeadline) })
+	}
+	return holds
+}
+
+// listDue returns the holds of the account of debit whose deadline is not after its timestamp, or nil for any other write.
+func (h unclosedHolds) listDue(debit *Write) []*Write {
+	if !debit.mayNeedFunds {
+		return nil
+	}
+	holds := h[debit.Account]
+	return holds[:sort.Search(len(holds), func(index int) bool { return holds[index].holdDeadline > debit.timestamp })]
+}
+
+// sendWithExpiries is sendBatches, but ends a batch with each debit that follows the deadline of a hold. If that debit is
+// unfunded, it expires those holds and sends it again, before a later write can take its money.
+func (h unclosedHolds) sendWithExpiries(ctx context.Context, region int, writes []*Write, send SendFunc) (results []*pb.ReplayResult, _ error) {
+	for index, write := range writes {
+		if index < len(writes)-1 && len(h.listDue(write)) == 0 {
+			continue
+		}
+		sent, err := sendBatches(ctx, region, writes[len(results):index+1], send)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, sent...)
+		if results[index].GetOutcome() != pb.ReplayOutcome_unfunded || len(h.listDue(write)) == 0 {
+			continue
+		}
+		if err := h.expireDue(ctx, write, send); err != nil {
+			return nil, err
+		}
+		if sent, err = sendBatches(ctx, region, []*Write{write}, send); err != nil {
+			return nil, err
+		}
+		results[index] = sent[0]
+	}
+	return results, nil
+}
+
+// expireDue expires and removes the holds of listDue, except those that have yet to be replayed.
+func (h unclosedHolds) expireDue(ctx context.Context, debit *Write, send SendFunc) error {
+	due := h.listDue(debit)
+	var remaining []*Write
+	for _, hold := range due {
+		results, err := sendBatches(ctx, hold.region, []*Write{newExpiry(hold)}, send)
+		if err != nil {
+			return err
+		}
+		if results[0].GetOutcome() == pb.ReplayOutcome_unfunded {
+			remaining = append(remaining, hold)
+		}
+	}
+	h[debit.Account] = slices.Replace(h[debit.Account], 0, len(due), remaining...)
+	return nil
+}
+
+// newExpiry returns a void of hold that was refused with hold_expired. Its replay expires the hold, if that is open.
+func newExpiry(hold *Write) *Write {
+	owner, _ := ids.Split(hold.ID)
+	void := &pb.VoidHoldRequest{AccountId: hold.Account, HoldId: hold.ID, Id: fmt.Sprintf("%s.restore-expiry-%x", owner, xxhash.Sum64String(hold.ID))}
+	return &Write{message: &pb.AnsweredWrite{
+		Request: &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: void}},
+		Answer:  &pb.WriteResponse{Status: pb.Status_refused, Reason: pb.Reason_hold_expired},
+	}}
+}

@@ -1,0 +1,134 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/node/server"
+)
+
+// Outcomes in a Report, besides the names of pb.ReplayOutcome.
+const (
+	// Unanswered is a request that got no final answer in any line.
+	Unanswered = "unanswered"
+	// OtherRegion is a write of a region that is not replayed.
+	OtherRegion = "other_region"
+)
+
+// fullBatchSize is the size in bytes at which a batch ends. With one more line, it is within the SDK's limit of 1 MiB.
+const fullBatchSize = 256 << 10
+
+const unansweredMessage = "it may be in effect; send it again once the region is open, unless that took --accept-unreplayed"
+
+// SendFunc calls ReplayWrites in region, with retries.
+type SendFunc func(ctx context.Context, region int, writes []*pb.AnsweredWrite) ([]*pb.ReplayResult, error)
+
+// Report is the result of Run.
+type Report struct {
+	// Counts is indexed by outcome.
+	Counts map[string]int `json:"counts"`
+	// Problems lists the writes that need the operator's attention, in the order of their lines.
+	Problems []Problem `json:"problems"`
+}
+
+// Problem is a write that is not known to be in effect.
+type Problem struct {
+	*Write
+	Outcome string `json:"outcome"`
+	Message string `json:"message"`
+}
+
+// Run replays the writes whose IDs the given regions own, in the order of their timestamps. A write may depend on one
+// that comes later, with an inexact timestamp, so it repeats the undecided ones while any succeeds. It then reconciles the holds.
+func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*Write, send SendFunc) (*Report, error) {
+	report, isListed := &Report{Counts: map[string]int{}, Problems: []Problem{}}, map[writeKey]bool{}
+	var answered []*Write
+	for _, write := range writes {
+		isListed[write.getKey()] = isListed[write.getKey()] || write.message.Answer != nil
+	}
+	for _, write := range writes {
+		switch {
+		case !slices.Contains(regions, write.region):
+			report.Counts[OtherRegion]++
+		case write.message.Answer != nil:
+			answered = append(answered, write)
+		case !isListed[write.getKey()]:
+			isListed[write.getKey()] = true
+			report.Problems = append(report.Problems, Problem{write, Unanswered, unansweredMessage})
+		}
+	}
+	slices.SortStableFunc(answered, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	holds := listUnclosedHolds(answered)
+	problems, err := holds.sendWrites(ctx, cluster, answered, report.Counts, send)
+	if err != nil {
+		return nil, err
+	}
+	report.Problems = append(report.Problems, problems...)
+	problems, err = holds.sendWrites(ctx, cluster, holds.listReconciliations(answered, report.Problems), map[string]int{}, send)
+	if err != nil {
+		return nil, err
+	}
+	report.Problems = append(report.Problems, problems...)
+	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
+	for _, problem := range report.Problems {
+		report.Counts[problem.Outcome]++
+	}
+	return report, nil
+}
+
+// sendWrites adds the writes that are in effect to counts, and returns the others.
+func (h unclosedHolds) sendWrites(
+	ctx context.Context, cluster *config.Cluster, writes []*Write, counts map[string]int, send SendFunc,
+) (problems []Problem, _ error) {
+	var undecided []Problem
+	for hasProgress := true; hasProgress; {
+		queues := splitByRegion(writes)
+		hasProgress, writes, undecided = false, nil, nil
+		for _, queue := range queues {
+			region := queue[0].region
+			results, err := h.sendWithExpiries(ctx, region, queue, send)
+			if err != nil {
+				return nil, fmt.Errorf("replay in region %s: %w; it is safe to run the command again", cluster.Regions[region].Name, err)
+			}
+			for index, result := range results {
+				switch problem := (Problem{queue[index], result.GetOutcome().String(), result.GetMessage()}); result.GetOutcome() {
+				case pb.ReplayOutcome_skipped, pb.ReplayOutcome_recorded, pb.ReplayOutcome_applied:
+					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.
+					hasProgress = true
+					counts[problem.Outcome]++
+				case pb.ReplayOutcome_unfunded, pb.ReplayOutcome_ambiguous:
+					writes, undecided = append(writes, queue[index]), append(undecided, problem)
+				default:
+					problems = append(problems, problem)
+				}
+			}
+		}
+	}
+	return append(problems, undecided...), nil
+}
+
+// sendBatches sends one batch at a time. The node replays a batch's writes concurrently, unless one depends on another.
+func sendBatches(ctx context.Context, region int, writes []*Write, send SendFunc) (results []*pb.ReplayResult, _ error) {
+	for len(results) < len(writes) {
+		var batch []*pb.AnsweredWrite
+		for size := 0; len(results)+len(batch) < len(writes) && len(batch) < server.MaxReplayWrites && size < fullBatchSize; {
+			message := writes[len(results)+len(batch)].message
+			batch, size = append(batch, message), size+proto.Size(message)
+		}
+		batchResults, err := send(ctx, region, batch)
+		if err != nil {
+			return nil, err
+		}
+		if len(batchResults) != len(batch) {
+			return nil, fmt.Errorf("the response has %d results, expected %d", len(batchResults), len(batch))
+		}
+		results = append(results, batchResults...)
+	}
+	return results, nil
+}

@@ -1,0 +1,162 @@
+package archive
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/storage/archive/archivetest"
+)
+
+// testSegment has two parity groups of streams. Its checksums of those cross a page boundary.
+type testSegment struct {
+	Segment
+	t        *testing.T
+	store    *archivetest.Store
+	upload   *SegmentUpload
+	sections [dataSectionCount][]byte
+	now      time.Duration
+}
+
+func startTestSegment(t *testing.T) *testSegment {
+	s := &testSegment{t: t, store: archivetest.NewStore()}
+	s.Segment = Segment{Location{Shard: 1, Number: 2, UploadID: 3}, [...]uint64{9*objectPayloadSize + 5, 3*pagePayloadSize - 6, 100}}
+	s.upload = NewSegmentUpload(s.store, s.Location)
+	for index, size := range s.Sizes {
+		s.sections[index] = make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(s.sections[index])
+		for part := range slices.Chunk(s.sections[index], 100_000) {
+			s.upload.Append(Section(index+1), part)
+		}
+	}
+	s.upload.Close()
+	return s
+}
+
+func newTestSegment(t *testing.T) *testSegment {
+	s := startTestSegment(t)
+	s.runUntil(s.upload.IsVerified)
+	return s
+}
+
+func (s *testSegment) runUntil(isDone func() bool) {
+	for deadline := s.now + time.Minute; !isDone(); s.now += retryDelay {
+		require.Less(s.t, s.now, deadline)
+		s.store.RunRound()
+	}
+}
+
+func (s *testSegment) repairObject(id ObjectID, peerStreams []byte) (repair *Repair, err error) {
+	repair = StartRepair(s.store, s.Segment, id, func(offset uint64, length int, done func([]byte, error)) {
+		done(peerStreams[offset:][:length], nil)
+	})
+	s.runUntil(func() (isFinished bool) {
+		isFinished, err = repair.Tick(s.now)
+		return isFinished
+	})
+	return repair, err
+}
+
+func (s *testSegment) getObject(section Section, index uint64) ObjectID {
+	return ObjectID{s.SelectSection(section), index}
+}
+
+func TestUploadRepeatsAnObjectThatReadsBackWrong(t *testing.T) {
+	s := startTestSegment(t)
+	s.store.RunRound()
+	s.store.Objects[s.getObject(SectionLocal, 0).GetName()][7]++
+	for s.store.RunRound() {
+	}
+	require.False(t, s.upload.IsVerified())
+	s.runUntil(func() bool { return s.upload.Tick(s.now) >= 0 && s.upload.IsVerified() })
+	require.Equal(t, newTestSegment(t).store.Objects, s.store.Objects)
+}
+
+func TestCacheReadsRangesAndReportsDamage(t *testing.T) {
+	s := newTestSegment(t)
+	cache := NewCache(s.store, func(string, error) {})
+	const offset, length = objectPayloadSize - 10, 2 * PageSize
+	_, err := cache.Read(s.SelectSection(SectionStreams), offset, length)
+	require.NotNil(t, FindMiss(err))
+	s.store.RunRound()
+	data, err := cache.Read(s.SelectSection(SectionStreams), offset, length)
+	require.NoError(t, err)
+	require.Equal(t, s.sections[0][offset:][:length], data)
+
+	damaged := s.getObject(SectionLocal, 0)
+	s.store.Objects[damaged.GetName()][0]++
+	_, err = cache.Read(damaged.Location, 0, 1)
+	FindMiss(err).Await(func(fetchErr error) { err = fetchErr })
+	s.store.RunRound()
+	require.True(t, IsDamage(err), "%v", err)
+	require.Equal(t, []ObjectID{damaged}, cache.TakeDamage(s.Shard))
+}
+
+func TestEachObjectIsRepairedFromParity(t *testing.T) {
+	s := newTestSegment(t)
+	require.Len(t, s.ListObjects(), len(s.store.Objects))
+	for index, id := range s.ListObjects() {
+		expected := s.store.Objects[id.GetName()]
+		if delete(s.store.Objects, id.GetName()); index%2 == 0 {
+			s.store.Objects[id.GetName()] = expected[:len(expected)-1]
+		}
+		repair, err := s.repairObject(id, nil)
+		require.NoError(t, err)
+		require.True(t, repair.HasWritten())
+		require.True(t, slices.Equal(expected, s.store.Objects[id.GetName()]), "object %s", id.GetName())
+	}
+}
+
+func TestStreamsAreRepairedFromAPeerWhoseBytesMatch(t *testing.T) {
+	s := newTestSegment(t)
+	expected := maps.Clone(s.store.Objects)
+	lost := slices.DeleteFunc(s.ListObjects(), func(id ObjectID) bool { return id.Section%dataSectionCount != SectionStreams })
+	for _, id := range lost {
+		delete(s.store.Objects, id.GetName())
+	}
+	_, err := s.repairObject(lost[0], make([]byte, s.Sizes[0]))
+	require.ErrorContains(t, err, "another checksum")
+	for _, id := range lost {
+		_, err := s.repairObject(id, s.sections[0])
+		require.NoError(t, err)
+	}
+	require.True(t, maps.EqualFunc(expected, s.store.Objects, slices.Equal))
+}
+
+func TestRepairNamesTheSecondDamagedObjectOfAGroup(t *testing.T) {
+	s := newTestSegment(t)
+	local, parity := s.getObject(SectionLocal, 0), s.getObject(SectionLocal+dataSectionCount, 0)
+	delete(s.store.Objects, local.GetName())
+	delete(s.store.Objects, parity.GetName())
+	repair, err := s.repairObject(local, nil)
+	require.Error(t, err)
+	require.Equal(t, parity, repair.Blocker)
+}
+
+func TestScrubFindsAFlippedBit(t *testing.T) {
+	s, random := newTestSegment(t), rand.New(rand.NewPCG(1, 2))
+	scrubAll := func() (err error) {
+		for _, id := range slices.Repeat(s.ListObjects(), 50) {
+			s.ScrubObject(s.store, id, random, func(scrubErr error) { err = errors.Join(err, scrubErr) })
+			s.store.RunRound()
+		}
+		return err
+	}
+	require.NoError(t, scrubAll())
+	s.store.Objects[s.getObject(SectionStreams, 3).GetName()][MaxObjectSize-1] ^= 1
+	require.True(t, IsDamage(scrubAll()))
+}
+
+func TestAbandonedUploadDeletesItsObjects(t *testing.T) {
+	s := startTestSegment(t)
+	s.runUntil(func() bool {
+		s.store.IsDown = s.store.RoundCount%3 == 2
+		return s.upload.DeleteObjects(s.now)
+	})
+	require.Empty(t, s.store.Objects)
+}

@@ -1,0 +1,154 @@
+// Package objectstore keeps encrypted objects in a directory or an S3-compatible bucket.
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+
+	"github.com/aws/smithy-go"
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/fileblob"
+	"gocloud.dev/blob/s3blob"
+	"gocloud.dev/gcerrors"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+)
+
+const metadataDisabledVariable = "AWS_EC2_METADATA_DISABLED"
+
+// Bucket is the part of an object store below a prefix. Its methods block, and may be called concurrently.
+type Bucket struct {
+	objects *blob.Bucket
+	prefix  string
+	key     []byte
+	// directory is empty unless the URL's scheme is file.
+	directory directory
+}
+
+// Open returns the bucket at file:///DIRECTORY, which must exist, or at s3://BUCKET. It sends no request.
+// prefix is prepended to every name, and key encrypts every object.
+func Open(ctx context.Context, rawURL, prefix string, key []byte) (*Bucket, error) {
+	location, err := url.Parse(rawURL)
+	bucket := &Bucket{prefix: prefix, key: key}
+	switch {
+	case err != nil:
+	case len(key) != keySize:
+		err = fmt.Errorf("key has %d bytes, expected %d", len(key), keySize)
+	case location.Scheme == fileblob.Scheme && location.Host == "" && location.Path != "":
+		bucket.directory = directory(location.Path)
+		bucket.objects, err = bucket.directory.openBucket()
+	case location.Scheme == s3blob.Scheme:
+		bucket.objects, err = openS3Bucket(ctx, location)
+	default:
+		err = fmt.Errorf("URL is %q, expected file:///DIRECTORY or s3://BUCKET", location.Redacted())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the object store: %w", err)
+	}
+	return bucket, nil
+}
+
+// OpenArchive returns the part of cluster.Archive, which must be set, that holds the segments of region.
+func OpenArchive(ctx context.Context, cluster *config.Cluster, region int, key []byte) (*Bucket, error) {
+	name := cluster.Regions[region].Name
+	return Open(ctx, cluster.Archive.URLs[name], cluster.ID+"/"+name+"/", key)
+}
+
+func openS3Bucket(ctx context.Context, location *url.URL) (*blob.Bucket, error) {
+	// The instance metadata service is opt-in. The SDK would query it on any machine that lacks credentials.
+	if os.Getenv(metadataDisabledVariable) == "" {
+		if err := os.Setenv(metadataDisabledVariable, "true"); err != nil {
+			return nil, err
+		}
+	}
+	// Pages are authenticated, so the SDK's checksums are redundant. Some S3-compatible servers reject them.
+	query := location.Query()
+	for _, parameter := range []string{"request_checksum_calculation", "response_checksum_validation"} {
+		if !query.Has(parameter) {
+			query.Set(parameter, "when_required")
+		}
+	}
+	location.RawQuery = query.Encode()
+	return new(s3blob.URLOpener).OpenBucketURL(ctx, location)
+}
+
+// PutObject durably creates or replaces an object.
+func (b *Bucket) PutObject(ctx context.Context, name string, data []byte) error {
+	if err := b.directory.checkExists(); err != nil {
+		return err
+	}
+	name = b.prefix + name
+	encrypted := bytes.NewReader(newObjectCipher(b.key, name).encryptObject(data))
+	if err := b.objects.Upload(ctx, name, encrypted, &blob.WriterOptions{ContentType: "application/octet-stream"}); err != nil {
+		return err
+	}
+	return b.directory.syncObject(name)
+}
+
+// DeleteObject removes an object, unless it is missing.
+func (b *Bucket) DeleteObject(ctx context.Context, name string) error {
+	name = b.prefix + name
+	err := b.objects.Delete(ctx, name)
+	if err != nil {
+		err = b.convertReadError(name, err)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// GetRange reads length bytes of an object from offset, or fewer if the object ends before. Both are multiples of
+// archive.PageSize. The error wraps os.ErrNotExist for a missing object, and storage.ErrCorrupt for a page that fails authentication.
+func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	if offset < 0 || length < 0 || offset%archive.PageSize != 0 || length%archive.PageSize != 0 {
+		return nil, fmt.Errorf("offset is %d and length is %d, expected multiples of %d", offset, length, archive.PageSize)
+	}
+	name = b.prefix + name
+	storedOffset, storedLength := int64(offset/archive.PageSize*storedPageSize), int64(length/archive.PageSize*storedPageSize)
+	reader, err := b.objects.NewRangeReader(ctx, name, storedOffset, storedLength, nil)
+	if err != nil {
+		return nil, b.convertReadError(name, err)
+	}
+	defer reader.Close()
+	if reader.Size() == 0 {
+		return nil, fmt.Errorf("object %s has no page: %w", name, storage.ErrCorrupt)
+	}
+	stored := make([]byte, max(0, min(storedLength, reader.Size()-storedOffset)))
+	if _, err := io.ReadFull(reader, stored); err != nil {
+		return nil, fmt.Errorf("read object %s: %w", name, err)
+	}
+	data, err := newObjectCipher(b.key, name).decryptPages(stored, offset/archive.PageSize, int((reader.Size()-1)/storedPageSize))
+	if err != nil {
+		return nil, fmt.Errorf("object %s: %w", name, err)
+	}
+	return data, nil
+}
+
+// convertReadError returns nil for a range beyond the end of the object. A missing bucket is an outage, not a missing object.
+func (b *Bucket) convertReadError(name string, err error) error {
+	var code string
+	if apiError, found := errors.AsType[smithy.APIError](err); found {
+		code = apiError.ErrorCode()
+	}
+	if code == "InvalidRange" {
+		return nil
+	}
+	if code == "NoSuchBucket" || gcerrors.Code(err) != gcerrors.NotFound {
+		return err
+	}
+	if err := b.directory.checkExists(); err != nil {
+		return err
+	}
+	return fmt.Errorf("object %s: %w", name, os.ErrNotExist)
+}
+
+// Close releases the bucket.
+func (b *Bucket) Close() error { return b.objects.Close() }

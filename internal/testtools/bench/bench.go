@@ -1,0 +1,268 @@
+// Package bench runs a workload against a cluster, checks every answer, and reports latency, throughput and cost.
+// docs/benchmarking.md defines the reported fields.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/progress"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/workload"
+)
+
+// Interface names the API through which payments and reads are sent.
+type Interface string
+
+// The interfaces.
+const (
+	InterfaceSDK  Interface = "sdk"  // The Go SDK, over batched streams.
+	InterfaceGRPC Interface = "grpc" // Unary gRPC.
+	InterfaceJSON Interface = "json" // HTTP with JSON.
+)
+
+const (
+	// maxDuration bounds the per-second arrays.
+	maxDuration = 24 * time.Hour
+	// maxPaymentCount keeps the writes and postings of a run within the checker's 32-bit indexes.
+	maxPaymentCount = 1_000_000_000
+	maxClientCount  = 256
+	maxConcurrency  = 1_000_000
+	// accountPrefixLength random base-32 digits separate the accounts of runs on one cluster.
+	accountPrefixLength = 5
+
+	defaultBatchedConcurrency = 40_000
+	defaultUnaryConcurrency   = 512
+
+	verifiedBalanceCount     = 1_000_000
+	maxVerifiedHistoryLength = 20_000
+)
+
+// Options configures a run.
+type Options struct {
+	Endpoints *client.Endpoints
+	Spec      *workload.Spec
+	Interface Interface
+	Seed      uint64
+	// AccountCount and Rate override the Spec unless they are 0.
+	AccountCount int
+	Rate         float64
+	Duration     time.Duration
+	// Surge raises the rate for a part of Duration.
+	Surge Surge
+	// DeferRetries leaves a payment without an outcome to the final verification, instead of retrying it during the load.
+	DeferRetries bool
+	// RandomIDShare is the share of the payments whose ID is a random UUID instead of a time-ordered one.
+	RandomIDShare float64
+	// Concurrency is the number of outstanding operations in a closed loop. 0 selects a default for the Interface.
+	Concurrency int
+	// SettleTimeout bounds each wait for the cluster before and after the load.
+	SettleTimeout time.Duration
+	// AuditInterval is the time between audits during the load. 0 disables them.
+	AuditInterval time.Duration
+	// AssumeHealthy states that no fault occurs, which makes every false refusal a violation.
+	AssumeHealthy bool
+	// AssumeStaticRights states that the rights policy is even or shortfall, so that local_only refusals can be checked.
+	AssumeStaticRights bool
+	// Exclusive states that the cluster holds only this run's accounts, so that the audit's counts must match exactly.
+	Exclusive bool
+	// AllowPendingCredits sets allow_pending_credits on the account reads of the load, but not of the verification.
+	AllowPendingCredits bool
+	// ClientCount is the number of SDK clients per region that share the load. 0 selects 1.
+	ClientCount int
+	// BatchInterval is the SDK's minimum time between messages on a stream. 0 sends at once.
+	BatchInterval time.Duration
+	// AcceptsPace replaces BatchInterval by the SDK's default, which each node chooses.
+	AcceptsPace bool
+	// DisableLeaderRouting makes the SDK spread operations over all nodes of a region.
+	DisableLeaderRouting bool
+	// Part divides the run among several processes.
+	Part PartOptions
+	// CheckDeadlines makes an answer after its timeout a violation. With a unary Interface, no node may be paused.
+	CheckDeadlines bool
+	// Observer may be nil.
+	Observer Observer
+	// Progress receives the progress display. Nil disables it.
+	Progress io.Writer
+}
+
+func (o *Options) validate() error {
+	switch {
+	case !slices.Contains([]Interface{InterfaceSDK, InterfaceGRPC, InterfaceJSON}, o.Interface):
+		return fmt.Errorf("interface is %q, expected sdk, grpc or json", o.Interface)
+	case o.Duration <= 0 || o.Duration > maxDuration:
+		return fmt.Errorf("duration is %v, expected above 0 and at most %v", o.Duration, maxDuration)
+	case o.Concurrency < 0 || o.Concurrency > maxConcurrency:
+		return fmt.Errorf("concurrency is %d, expected 0 to %d", o.Concurrency, maxConcurrency)
+	case o.ClientCount < 0 || o.ClientCount > maxClientCount:
+		return fmt.Errorf("clients is %d, expected 1 to %d", o.ClientCount, maxClientCount)
+	case o.ClientCount > 1 && o.Interface != InterfaceSDK:
+		return fmt.Errorf("clients is %d with interface %s, but applies only to sdk", o.ClientCount, o.Interface)
+	case o.SettleTimeout <= 0:
+		return fmt.Errorf("settle timeout is %v, expected above 0", o.SettleTimeout)
+	case o.BatchInterval < 0 || o.BatchInterval > client.MaxBatchInterval:
+		return fmt.Errorf("batch interval is %v, expected 0 to %v", o.BatchInterval, client.MaxBatchInterval)
+	case !(o.RandomIDShare >= 0 && o.RandomIDShare <= 1):
+		return fmt.Errorf("random ID share is %v, expected 0 to 1", o.RandomIDShare)
+	case o.AuditInterval < 0:
+		return fmt.Errorf("audit interval is %v, expected at least 0", o.AuditInterval)
+	case len(o.Endpoints.Regions) > config.MaxRegions:
+		return fmt.Errorf("endpoints lists %d regions, the limit is %d", len(o.Endpoints.Regions), config.MaxRegions)
+	case !o.Spec.ClosedLoop && cmp.Or(o.Rate, o.Spec.Rate)*(o.Duration+o.Surge.getExtraTime()).Seconds() > maxPaymentCount:
+		return fmt.Errorf("rate %v for duration %v exceeds the limit of %d payments",
+			cmp.Or(o.Rate, o.Spec.Rate), o.Duration, maxPaymentCount)
+	}
+	return cmp.Or(o.Surge.validate(o), o.Part.validate(o.Endpoints.ListRegions()))
+}
+
+// run is the state of one call of Run.
+type run struct {
+	Options
+	clock
+	workload   *workload.Workload
+	regions    []string
+	shardCount int
+	checker    *checker.Checker
+	cluster    *sdkCluster
+	progress   *progress.Display
+	// part is this process's share of the workload.
+	part       workload.Part
+	loadSender sender
+	// payeeCluster sends the workload's reactions, and is nil without any. Its clients share no state with the payers'.
+	payeeCluster *sdkCluster
+
+	openDuration    time.Duration
+	auditSeconds    []float64
+	auditErrorCount int
+}
+
+// clock is the one monotonic clock of a run.
+type clock struct{ epoch time.Time }
+
+// Now returns the time since the run began.
+func (c clock) Now() time.Duration { return time.Since(c.epoch) }
+
+// Run opens the accounts, applies the load, verifies the cluster and returns the report. A broken promise is part of
+// the report; an error means that the run could not be completed. Only part 0 returns a report.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	options.Endpoints = selectEndpoints(options.Endpoints, options.Part)
+	r := &run{Options: options, clock: clock{time.Now()}, regions: options.Endpoints.ListRegions()}
+	r.progress = progress.NewDisplay(options.Progress)
+	defer r.progress.FinishPhase()
+	err := r.acceptAssignment(assignment{Seed: options.Seed, AccountPrefix: rand.Text()[:accountPrefixLength]})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	closeConnections, err := r.dialClients(ctx)
+	defer closeConnections()
+	if err != nil {
+		return nil, err
+	}
+	if r.Interface != InterfaceSDK {
+		r.Concurrency = cmp.Or(r.Concurrency, defaultUnaryConcurrency)
+	}
+	r.Concurrency = cmp.Or(r.Concurrency, defaultBatchedConcurrency)
+
+	if r.Part.Index > 0 {
+		return nil, r.runMember(ctx)
+	}
+	peers, err := r.acceptPeers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.openAllAccounts(ctx, peers); err != nil {
+		return nil, err
+	}
+	return r.measureAndVerify(ctx, peers)
+}
+
+// acceptAssignment builds the workload and an empty record.
+func (r *run) acceptAssignment(assigned assignment) (err error) {
+	r.workload, err = workload.New(r.Spec, workload.Options{
+		Regions: r.regions, Seed: assigned.Seed, AccountCount: r.AccountCount, Rate: r.Rate, AccountPrefix: assigned.AccountPrefix,
+	})
+	r.part, r.shardCount, r.checker = assigned.Part, assigned.ShardCount, r.newChecker()
+	return err
+}
+
+func (r *run) newChecker() *checker.Checker {
+	return checker.New(checker.Options{
+		Regions: r.regions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true, WorkerCount: runtime.GOMAXPROCS(0),
+		StaticRights: r.AssumeStaticRights,
+		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
+	})
+}
+
+func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, error) {
+	dispatch := r.newDispatcher(r.loadSender)
+	statuses := newStatusMonitor(r.cluster.clients, r.clock)
+	statuses.pollAllNodes(ctx)
+	snapshotAccounts, err := r.chooseSnapshotAccounts()
+	if err != nil {
+		return nil, err
+	}
+	r.checker.DeclareAccountSet(snapshotAccounts)
+
+	backgroundCtx, stopBackground := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer stopBackground()
+	start, err := peers.announceStart(r.clock)
+	if err != nil {
+		return nil, err
+	}
+	dispatch.metrics = newLoadMetrics(start, r.Duration)
+	statuses.startPolling(backgroundCtx, &background, start, r.Duration)
+	r.startProbes(backgroundCtx, &background, dispatch, snapshotAccounts)
+	if err := r.applyAndDrainLoad(ctx, dispatch); err != nil {
+		return nil, err
+	}
+	if err := peers.visitPeers((*peerConnection).receiveSignal); err != nil {
+		return nil, err
+	}
+	drainedAt := r.Now()
+	var counters map[string]uint64
+	var finalPoll sync.WaitGroup // The poll of a paused node must not add to convergence_seconds.
+	finalPoll.Go(func() { counters = statuses.pollAllNodes(ctx) })
+
+	verified, err := r.verifyCluster(ctx, peers, statuses)
+	if err != nil {
+		return nil, err
+	}
+	finalPoll.Wait()
+	stopBackground()
+	background.Wait()
+	if err := dispatch.processEvents(ctx, 0); err != nil { // Records the last snapshot and audit.
+		return nil, err
+	}
+	if r.AssumeHealthy {
+		r.checker.RecordHealthyPeriod(0, r.Now())
+	}
+
+	r.progress.StartPhase("checking the record", progress.UnknownTotal)
+	report := r.buildReport(append(verified.peerMetrics, dispatch.metrics), r.checker.Check())
+	report.addCosts(counters, statuses.countersBySecond)
+	report.addNodeUsage(statuses, r.Duration)
+	report.LoadStartUnixSeconds = float64(r.epoch.Add(start).UnixMilli()) / 1000
+	report.ClockErrorMs = peers.getClockError().Seconds() * 1000
+	report.CatchUpSeconds = statuses.getSecondsSinceHeal(statuses.caughtUpAt)
+	report.HistoryCatchUpSeconds = statuses.getSecondsSinceHeal(statuses.backfilledAt)
+	if convergedAt := verified.convergedAt; verified.converged {
+		report.ConvergenceSeconds = new(max(convergedAt-max(drainedAt, statuses.getLastHeal(convergedAt)), 0).Seconds())
+	}
+	return report, nil
+}

@@ -1,0 +1,183 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/flatjson"
+)
+
+const (
+	// maxConnectionsPerNode keeps a paused node from using up the file descriptors. It exceeds the 8,192 calls above
+	// which the node rejects requests. An attempt above it fails unsent, since a wait here would count against the
+	// node's deadline.
+	maxConnectionsPerNode = 10_000
+	// idleConnectionTimeout frees the file descriptors that an outage took, for connections to other nodes.
+	idleConnectionTimeout = 2 * time.Second
+	// redialDelay keeps the retries to a dead node from taking the CPU time that the answers of the others need.
+	redialDelay     = 10 * time.Millisecond
+	maxResponseSize = 1 << 20
+)
+
+// unsentResult ends an attempt that the generator could not send.
+var unsentResult = newErrorResult(codes.Unavailable, errors.New("the generator has no free connection or file descriptor"))
+
+// httpErrorCodes converts the API's error statuses. Any other is not a valid answer.
+var httpErrorCodes = map[int]codes.Code{
+	http.StatusNotFound: codes.NotFound, http.StatusConflict: codes.AlreadyExists, http.StatusTooManyRequests: codes.ResourceExhausted,
+	http.StatusServiceUnavailable: codes.Unavailable, http.StatusGatewayTimeout: codes.DeadlineExceeded,
+}
+
+// jsonConnection uses fasthttp, because net/http's two goroutines per connection saturate the generator while thousands
+// of calls wait. See journal/retry-storms.md.
+type jsonConnection struct {
+	client                     *fasthttp.HostClient
+	accountsURL, authorization string
+}
+
+type paymentBody struct {
+	ID     string `json:"id"`
+	To     string `json:"to,omitempty"`
+	Amount int64  `json:"amount,string"`
+}
+
+// messageBody sends a request message as it is.
+type messageBody struct{ proto.Message }
+
+func (m messageBody) MarshalJSON() ([]byte, error) { return protojson.Marshal(m.Message) }
+
+func dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Config) (unaryConnection, error) {
+	parsed, err := url.Parse(node.HTTP)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf("http is %q, expected an http or https URL", node.HTTP)
+	}
+	isTLS := parsed.Scheme == "https"
+	return &jsonConnection{
+		client: &fasthttp.HostClient{
+			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: tlsConfig,
+			MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
+			MaxResponseBodySize: maxResponseSize, MaxIdemponentCallAttempts: 1, DialTimeout: new(pacedDialer).dialNode,
+		},
+		accountsURL: strings.TrimSuffix(node.HTTP, "/") + "/v1/accounts/", authorization: "Bearer " + bearerToken,
+	}, nil
+}
+
+// pacedDialer repeats a refusal for redialDelay, without dialing.
+type pacedDialer struct{ refusalTime atomic.Pointer[time.Time] }
+
+func (d *pacedDialer) dialNode(address string, timeout time.Duration) (net.Conn, error) {
+	if refusalTime := d.refusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < redialDelay {
+		return nil, syscall.ECONNREFUSED
+	}
+	connection, err := net.DialTimeout("tcp", address, timeout)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		d.refusalTime.Store(new(time.Now()))
+	}
+	return connection, err
+}
+
+func (c *jsonConnection) closeConnection() { c.client.CloseIdleConnections() }
+
+// fillRequest sets the method, URL and body of httpRequest.
+func (c *jsonConnection) fillRequest(httpRequest *fasthttp.Request, operation *pb.Operation) error {
+	var path string
+	var body any
+	switch request := operation.GetRequest().(type) {
+	case *pb.Operation_Transfer:
+		transfer := request.Transfer
+		path, body = transfer.GetAccountId()+"/transfers", paymentBody{transfer.GetId(), transfer.GetTo(), transfer.GetAmount()}
+	case *pb.Operation_Deposit:
+		path, body = request.Deposit.GetAccountId()+"/deposits", paymentBody{request.Deposit.GetId(), "", request.Deposit.GetAmount()}
+	case *pb.Operation_Withdraw:
+		path, body = request.Withdraw.GetAccountId()+"/withdrawals", paymentBody{request.Withdraw.GetId(), "", request.Withdraw.GetAmount()}
+	case *pb.Operation_CreateHold:
+		path, body = request.CreateHold.GetAccountId()+"/holds", messageBody{request.CreateHold}
+	case *pb.Operation_CaptureHold:
+		capture := request.CaptureHold
+		path, body = capture.GetAccountId()+"/holds/"+capture.GetHoldId()+"/captures", messageBody{capture}
+	case *pb.Operation_VoidHold:
+		path, body = request.VoidHold.GetAccountId()+"/holds/"+request.VoidHold.GetHoldId()+"/voids", messageBody{request.VoidHold}
+	case *pb.Operation_Refund:
+		path, body = request.Refund.GetAccountId()+"/refunds", messageBody{request.Refund}
+	default:
+		if path = operation.GetGetAccount().GetId(); operation.GetGetAccount().GetAllowPendingCredits() {
+			path += "?allow_pending_credits=true"
+		}
+		httpRequest.SetRequestURI(c.accountsURL + path)
+		return nil
+	}
+	content, err := json.Marshal(body)
+	httpRequest.SetRequestURI(c.accountsURL + path)
+	httpRequest.Header.SetMethod(http.MethodPost)
+	httpRequest.Header.SetContentType("application/json")
+	httpRequest.SetBodyRaw(content)
+	return err
+}
+
+// executeOperation ends at the deadline of ctx, but not when ctx is cancelled.
+func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Operation, consistencyToken string) *pb.Result {
+	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(request)
+	defer fasthttp.ReleaseResponse(response)
+	if err := c.fillRequest(request, operation); err != nil {
+		return newErrorResult(codes.InvalidArgument, err)
+	}
+	request.Header.Set("Authorization", c.authorization)
+	if consistencyToken != "" {
+		request.Header.Set("Consistency-Token", consistencyToken)
+	}
+	deadline, _ := ctx.Deadline()
+	switch err := c.client.DoDeadline(request, response, deadline); {
+	case errors.Is(err, fasthttp.ErrNoFreeConns) || errors.Is(err, syscall.EMFILE):
+		return unsentResult
+	case errors.Is(err, fasthttp.ErrBodyTooLarge) || errors.As(err, new(*fasthttp.ErrSmallBuffer)):
+		return newErrorResult(codes.Internal, err)
+	case err != nil:
+		return newErrorResult(codes.Unavailable, err)
+	default:
+		return parseJSONResponse(response.StatusCode(), response.Body(), request.Header.IsGet())
+	}
+}
+
+func parseJSONResponse(statusCode int, content []byte, isRead bool) *pb.Result {
+	if statusCode != http.StatusOK && statusCode != http.StatusPaymentRequired {
+		code, found := httpErrorCodes[statusCode]
+		if !found {
+			code = codes.Internal
+		}
+		return newErrorResult(code, fmt.Errorf("HTTP %d: %s", statusCode, content))
+	}
+	result, decoder := &pb.Result{}, protojson.UnmarshalOptions{DiscardUnknown: true}
+	var message proto.Message
+	if isRead {
+		result.Response = &pb.Result_Account{Account: &pb.Account{}}
+		message = result.GetAccount()
+	} else {
+		result.Response = &pb.Result_Write{Write: &pb.WriteResponse{}}
+		message = result.GetWrite()
+	}
+	if flatjson.DecodeMessage(content, message, decoder) {
+		return result
+	}
+	if err := decoder.Unmarshal(content, message); err != nil {
+		return newErrorResult(codes.Internal, err)
+	}
+	return result
+}

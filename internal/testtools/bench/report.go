@@ -1,0 +1,300 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+)
+
+// maxGeneratorLagMilliseconds is the limit on the 99th percentile of the delay from a payment's scheduled start to its
+// first attempt in a valid open-loop run.
+const maxGeneratorLagMilliseconds = 10
+
+// windowSeconds is the length of the consecutive windows of worst_window_local_p99_ms.
+const windowSeconds = 5
+
+// Summary describes a set of payments.
+type Summary struct {
+	PaymentCount          int     `json:"payment_count"`
+	ConfirmedCount        int     `json:"confirmed_count"`
+	JustifiedRefusalCount int     `json:"justified_refusal_count"`
+	FalseRefusalCount     int     `json:"false_refusal_count"`
+	UnknownCount          int     `json:"unknown_count"`
+	ConfirmedPerSecond    float64 `json:"confirmed_per_second"`
+	OnTimeShare           float64 `json:"on_time_share"`
+	FalseRefusalShare     float64 `json:"false_refusal_share"`
+	LocalShare            float64 `json:"local_share"`
+	LocalP50Ms            float64 `json:"local_p50_ms"`
+	LocalP99Ms            float64 `json:"local_p99_ms"`
+	LocalP999Ms           float64 `json:"local_p999_ms"`
+	P50Ms                 float64 `json:"p50_ms"`
+	P99Ms                 float64 `json:"p99_ms"`
+	P999Ms                float64 `json:"p999_ms"`
+	MaxMs                 float64 `json:"max_ms"`
+}
+
+// Costs is derived from the nodes' counters.
+type Costs struct {
+	CPUMicrosecondsPerPayment float64 `json:"cpu_us_per_payment"`
+	WANBytesPerPayment        float64 `json:"wan_bytes_per_payment"`
+	DiskBytesPerPayment       float64 `json:"disk_bytes_per_payment"`
+	RightsMessagesPerSecond   float64 `json:"rights_messages_per_second"`
+}
+
+// SecondReport describes the payments that were scheduled in one second of the load.
+type SecondReport struct {
+	Second int `json:"second"`
+	Summary
+	Costs
+	// These are the maxima over the nodes that were polled in the second.
+	MaxDiskUsedBytes uint64 `json:"max_disk_used_bytes"`
+	MaxHeapBytes     uint64 `json:"max_heap_bytes"`
+	MaxResidentBytes uint64 `json:"max_resident_bytes"`
+}
+
+// Report is the result of a run. docs/benchmarking.md defines its fields.
+type Report struct {
+	Workload        string    `json:"workload"`
+	Interface       Interface `json:"interface"`
+	Seed            uint64    `json:"seed"`
+	AccountCount    int       `json:"account_count"`
+	AccountPrefix   string    `json:"account_prefix"`
+	Rate            float64   `json:"rate"`
+	DurationSeconds float64   `json:"duration_seconds"`
+	// Valid is false if the generator lagged behind its schedule.
+	Valid                              bool    `json:"valid"`
+	GeneratorLagP99Ms                  float64 `json:"generator_lag_p99_ms"`
+	GeneratorLagMaxMs                  float64 `json:"generator_lag_max_ms"`
+	GeneratorCPUMicrosecondsPerPayment float64 `json:"generator_cpu_us_per_payment"`
+	PartCount                          int     `json:"part_count"`
+	ClockErrorMs                       float64 `json:"clock_error_ms"`
+	LoadStartUnixSeconds               float64 `json:"load_start_unix_seconds"`
+	OpenSeconds                        float64 `json:"open_seconds"`
+	Summary
+	WorstWindowLocalP99Ms float64 `json:"worst_window_local_p99_ms"`
+	Costs
+	UsageSummary
+	// The audits are those during the load.
+	AuditCount          int     `json:"audit_count"`
+	AuditErrorCount     int     `json:"audit_error_count"`
+	MaxAuditSeconds     float64 `json:"max_audit_seconds"`
+	UnknownAttemptCount int     `json:"unknown_attempt_count"`
+	UnsentAttemptCount  int     `json:"unsent_attempt_count"`
+	ReadCount           int     `json:"read_count"`
+	ReadErrorCount      int     `json:"read_error_count"`
+	ReadP50Ms           float64 `json:"read_p50_ms"`
+	ReadP99Ms           float64 `json:"read_p99_ms"`
+	// ConvergenceSeconds is nil if the regions did not converge, which is also a violation.
+	ConvergenceSeconds *float64 `json:"convergence_seconds"`
+	// CatchUpSeconds is nil unless a heal and the catch-up after it were both observed.
+	CatchUpSeconds *float64 `json:"catch_up_seconds"`
+	// HistoryCatchUpSeconds is CatchUpSeconds for the history, which follows the balances.
+	HistoryCatchUpSeconds *float64             `json:"history_catch_up_seconds"`
+	ViolationCount        int                  `json:"violation_count"`
+	ViolationCountByRule  map[checker.Rule]int `json:"violation_count_by_rule"`
+	Violations            []checker.Violation  `json:"violations"`
+	Counters              map[string]uint64    `json:"counters"`
+	PerClass              map[string]Summary   `json:"per_class"`
+	StageMeanMs           map[string]float64   `json:"stage_mean_ms"`
+	PerShard              []ShardReport        `json:"per_shard"`
+	PerNode               []NodeUsage          `json:"per_node"`
+	PerSecond             []SecondReport       `json:"per_second"`
+
+	classNames []string
+}
+
+// accumulator builds a Summary.
+type accumulator struct {
+	counts                                [checker.ClassFalseRefusal + 1]int
+	onTimeCount, confirmedDuringLoadCount int
+	latency, localLatency                 latencyHistogram
+}
+
+func newAccumulator() *accumulator {
+	return &accumulator{latency: newLatencyHistogram(), localLatency: newLatencyHistogram()}
+}
+
+func (a *accumulator) addPayment(class checker.Class, flags uint8, latency time.Duration) {
+	a.counts[class]++
+	if class == checker.ClassUnknown {
+		return
+	}
+	a.latency.recordLatency(latency)
+	if flags&flagLocal != 0 {
+		a.localLatency.recordLatency(latency)
+	}
+	if flags&flagConfirmedDuringLoad != 0 {
+		a.confirmedDuringLoadCount++
+	}
+	if class == checker.ClassConfirmed && latency <= onTimeLimit {
+		a.onTimeCount++
+	}
+}
+
+func (a *accumulator) merge(other *accumulator) {
+	for class, count := range other.counts {
+		a.counts[class] += count
+	}
+	a.onTimeCount += other.onTimeCount
+	a.confirmedDuringLoadCount += other.confirmedDuringLoadCount
+	a.latency.Merge(other.latency.Histogram)
+	a.localLatency.Merge(other.localLatency.Histogram)
+}
+
+func (a *accumulator) buildSummary(duration time.Duration) Summary {
+	fundedCount := a.counts[checker.ClassConfirmed] + a.counts[checker.ClassFalseRefusal] + a.counts[checker.ClassUnknown]
+	return Summary{
+		PaymentCount:   fundedCount + a.counts[checker.ClassJustifiedRefusal],
+		ConfirmedCount: a.counts[checker.ClassConfirmed], JustifiedRefusalCount: a.counts[checker.ClassJustifiedRefusal],
+		FalseRefusalCount: a.counts[checker.ClassFalseRefusal], UnknownCount: a.counts[checker.ClassUnknown],
+		ConfirmedPerSecond: float64(a.confirmedDuringLoadCount) / duration.Seconds(),
+		OnTimeShare:        computeRatio(float64(a.onTimeCount), float64(fundedCount)),
+		FalseRefusalShare:  computeRatio(float64(a.counts[checker.ClassFalseRefusal]), float64(fundedCount)),
+		LocalShare:         computeRatio(float64(a.localLatency.TotalCount()), float64(a.latency.TotalCount())),
+		LocalP50Ms:         a.localLatency.getMilliseconds(50), LocalP99Ms: a.localLatency.getMilliseconds(99),
+		LocalP999Ms: a.localLatency.getMilliseconds(99.9),
+		P50Ms:       a.latency.getMilliseconds(50), P99Ms: a.latency.getMilliseconds(99), P999Ms: a.latency.getMilliseconds(99.9),
+		MaxMs: a.latency.getMilliseconds(100),
+	}
+}
+
+// buildReport merges the metrics of all parts.
+func (r *run) buildReport(parts []*loadMetrics, findings checker.Report) *Report {
+	options := r.workload.GetOptions()
+	report := &Report{
+		Workload: r.Spec.Name, Interface: r.Interface, Seed: r.Seed, AccountCount: options.AccountCount,
+		AccountPrefix: options.AccountPrefix, DurationSeconds: r.Duration.Seconds(), PartCount: len(parts),
+		OpenSeconds: r.openDuration.Seconds(), AuditCount: len(r.auditSeconds), AuditErrorCount: r.auditErrorCount,
+		MaxAuditSeconds: slices.Max(append(r.auditSeconds, 0)),
+		ViolationCount:  findings.ViolationCount, Violations: append([]checker.Violation{}, findings.Violations...),
+		ViolationCountByRule: findings.ViolationCountByRule, PerClass: map[string]Summary{}, classNames: r.workload.ListClassNames(),
+	}
+	r.summarizePayments(report, parts)
+	readLatency := newLatencyHistogram()
+	for _, part := range parts {
+		readLatency.Merge(part.readLatency.Histogram)
+		report.UnknownAttemptCount += part.unknownAttemptCount
+		report.UnsentAttemptCount += part.unsentAttemptCount
+		report.ReadErrorCount += part.readErrorCount
+		report.GeneratorCPUMicrosecondsPerPayment += computeRatio(float64(part.cpuTime.Microseconds()), float64(report.PaymentCount))
+		if !r.Spec.ClosedLoop {
+			report.Rate = options.Rate
+			report.GeneratorLagP99Ms = max(report.GeneratorLagP99Ms, part.generatorLag.getMilliseconds(99))
+			report.GeneratorLagMaxMs = max(report.GeneratorLagMaxMs, part.generatorLag.getMilliseconds(100))
+		}
+	}
+	report.Valid = report.GeneratorLagP99Ms <= maxGeneratorLagMilliseconds
+	report.ReadCount = int(readLatency.TotalCount()) + report.ReadErrorCount
+	report.ReadP50Ms, report.ReadP99Ms = readLatency.getMilliseconds(50), readLatency.getMilliseconds(99)
+	return report
+}
+
+// summarizePayments fills the summaries of the run, and of its classes, seconds and windows.
+func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
+	byClass, nextWrites := make([]*accumulator, len(report.classNames)), make([]checker.WriteIndex, len(parts))
+	for class := range byClass {
+		byClass[class] = newAccumulator()
+	}
+	for index, part := range parts {
+		nextWrites[index] = part.firstWrite
+	}
+	window, byShard := newLatencyHistogram(), new(shardAccumulators)
+	timelines := make([]timelineBuilder, len(byShard))
+	for second, secondCount := 0, len(parts[0].seconds); second < secondCount; second++ {
+		current, confirmedCount := newAccumulator(), 0
+		for index, part := range parts {
+			confirmedCount += part.seconds[second].confirmedCount
+			for _, payment := range part.seconds[second].payments {
+				latency := time.Duration(payment.latencyMicroseconds) * time.Microsecond
+				if payment.flags&flagAnswered == 0 { // The final verification may have resolved it.
+					sinceFirstAttempt, _ := r.checker.GetLatency(nextWrites[index])
+					latency += sinceFirstAttempt
+				}
+				class := r.checker.GetClass(nextWrites[index])
+				current.addPayment(class, payment.flags, latency)
+				byClass[payment.class].addPayment(class, payment.flags, latency)
+				byShard.getAccumulator(payment.shard).addPayment(class, payment.flags, latency)
+				start := time.Duration(second)*time.Second + time.Duration(payment.startMillisecond)*time.Millisecond
+				timelines[payment.shard].addPayment(class, payment.flags, start, latency)
+				nextWrites[index]++
+			}
+		}
+		current.confirmedDuringLoadCount = confirmedCount
+		length := min(time.Second, r.Duration-time.Duration(second)*time.Second)
+		report.PerSecond = append(report.PerSecond, SecondReport{Second: second, Summary: current.buildSummary(length)})
+		window.Merge(current.localLatency.Histogram)
+		if (second+1)%windowSeconds == 0 || second+1 == secondCount {
+			report.WorstWindowLocalP99Ms = max(report.WorstWindowLocalP99Ms, window.getMilliseconds(99))
+			window.Reset()
+		}
+	}
+	total := newAccumulator()
+	for class, name := range report.classNames {
+		report.PerClass[name] = byClass[class].buildSummary(r.Duration)
+		total.merge(byClass[class])
+	}
+	report.Summary, report.PerShard = total.buildSummary(r.Duration), r.buildShardReports(byShard, timelines)
+}
+
+// addCosts adds the increase of the nodes' counters, over the whole load and in each second.
+func (r *Report) addCosts(counters map[string]uint64, countersBySecond map[int]map[string]uint64) {
+	r.Counters, r.Costs = counters, computeCosts(counters, r.PaymentCount-r.UnknownCount, r.DurationSeconds)
+	r.StageMeanMs = computeStageMeans(counters)
+	for index := range r.PerSecond {
+		second := &r.PerSecond[index]
+		second.Costs = computeCosts(countersBySecond[index], second.PaymentCount-second.UnknownCount, 1)
+		gauges := countersBySecond[index]
+		second.MaxDiskUsedBytes, second.MaxHeapBytes, second.MaxResidentBytes = gauges[diskGauge], gauges[heapGauge], gauges[residentGauge]
+	}
+}
+
+func computeCosts(counters map[string]uint64, answeredCount int, seconds float64) Costs {
+	return Costs{
+		CPUMicrosecondsPerPayment: computeRatio(float64(counters[cpuCounter]), float64(answeredCount)),
+		WANBytesPerPayment:        computeRatio(float64(counters["wan_bytes_sent"]), float64(answeredCount)),
+		DiskBytesPerPayment:       computeRatio(float64(counters["disk_bytes_written"]), float64(answeredCount)),
+		RightsMessagesPerSecond:   float64(counters["rights_messages_sent"]) / seconds,
+	}
+}
+
+// WriteTable writes the report for a terminal, without the per-second series.
+func (r *Report) WriteTable(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	text := fmt.Sprintf("workload %s, %d accounts, %v s, interface %s, seed %d\n\n", r.Workload, r.AccountCount, r.DurationSeconds,
+		r.Interface, r.Seed)
+	text += "CLASS\tCONFIRMED/S\tON TIME\tLOCAL\tLOCAL P50\tLOCAL P99\tP99\tP99.9\tREFUSED\tFALSELY\tUNKNOWN\n"
+	for _, name := range r.classNames {
+		text += formatRow(name, r.PerClass[name])
+	}
+	text += formatRow("total", r.Summary) + r.formatWorstShards() + r.formatWorstNodes()
+	text += fmt.Sprintf("\nserver CPU\t%.1f µs per payment\nbetween regions\t%.1f bytes per payment, %.1f rights messages/s\n",
+		r.CPUMicrosecondsPerPayment, r.WANBytesPerPayment, r.RightsMessagesPerSecond)
+	if r.ConvergenceSeconds != nil {
+		text += fmt.Sprintf("convergence\t%.2f s\n", *r.ConvergenceSeconds)
+	}
+	if r.CatchUpSeconds != nil && r.HistoryCatchUpSeconds != nil {
+		text += fmt.Sprintf("catch-up\t%.2f s for the balances, %.2f s for the history\n", *r.CatchUpSeconds, *r.HistoryCatchUpSeconds)
+	}
+	text += fmt.Sprintf("valid\t%t (generator lag p99 %.2f ms)\nviolations\t%d\n", r.Valid, r.GeneratorLagP99Ms, r.ViolationCount)
+	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCountByRule)) {
+		text += fmt.Sprintf("  %s\t%d\n", rule, r.ViolationCountByRule[rule])
+	}
+	for _, violation := range r.Violations {
+		text += violation.String() + "\n"
+	}
+	if _, err := io.WriteString(table, text); err != nil {
+		return err
+	}
+	return table.Flush()
+}
+
+func formatRow(name string, s Summary) string {
+	return fmt.Sprintf("%s\t%.0f\t%.3f%%\t%.3f%%\t%.1f ms\t%.1f ms\t%.1f ms\t%.1f ms\t%d\t%d\t%d\n",
+		name, s.ConfirmedPerSecond, 100*s.OnTimeShare, 100*s.LocalShare, s.LocalP50Ms, s.LocalP99Ms, s.P99Ms, s.P999Ms,
+		s.JustifiedRefusalCount+s.FalseRefusalCount, s.FalseRefusalCount, s.UnknownCount)
+}

@@ -1,0 +1,53 @@
+package devcluster
+
+import (
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/operator/provision"
+)
+
+// archiveDirectoryName has a dot, unlike any node's name.
+const archiveDirectoryName = "archive.store"
+
+// GetArchiveDirectory returns the default archive of the cluster in directory.
+func GetArchiveDirectory(directory string) string {
+	return filepath.Join(directory, archiveDirectoryName)
+}
+
+// configureArchive gives every region the default archive, unless it has another. The data directory may have moved since the
+// last start. localHistory is 0 to keep the stored value.
+func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error {
+	if !isFormatted {
+		c.configuration.ClusterVersion = version.Latest
+	}
+	if c.configuration.GetClusterVersion() < version.V4 {
+		if localHistory != 0 {
+			return fmt.Errorf("--local-history needs cluster version %d; omit it, and run `escrowdb cluster upgrade`", version.V4)
+		}
+		return nil
+	}
+	archive := c.configuration.EditArchive()
+	if localHistory != 0 {
+		archive.LocalHistory = localHistory
+	}
+	location := url.URL{Scheme: "file", Path: GetArchiveDirectory(c.directory)}
+	for _, region := range c.configuration.Regions {
+		if stored := archive.URLs[region.Name]; stored == "" || strings.HasPrefix(stored, "file:") && filepath.Base(stored) == archiveDirectoryName {
+			archive.URLs[region.Name] = location.String()
+		}
+	}
+	if isFormatted && archive.KeySHA256 == "" {
+		key, err := credentials.EnsureArchiveKey(credentials.GetDirectory(provision.GetConfigPath(c.directory)))
+		if err != nil {
+			return err
+		}
+		archive.KeySHA256 = key.ComputeSHA256()
+	}
+	return os.MkdirAll(location.Path, 0o700)
+}

@@ -1,0 +1,151 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster"
+)
+
+// fetchCounter returns a counter of every node, in a fixed order.
+func (c *devCluster) fetchCounter(t *testing.T, name string) (values []uint64) {
+	for _, region := range c.endpoints.ListRegions() {
+		for _, report := range c.clients[region].GetStatus(newContext(t)) {
+			values = append(values, report.Status.GetCounters()[name])
+		}
+	}
+	return values
+}
+
+// growHistory adds 32 KB of history in each region.
+func (c *devCluster) growHistory(t *testing.T) {
+	ctx, metadata := newContext(t), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
+	var writers errgroup.Group
+	for region, regionClient := range c.clients {
+		for range 32 {
+			writers.Go(func() error {
+				_, err := regionClient.CreateAccount(ctx, newID(region), "USD", 0, metadata)
+				return err
+			})
+		}
+	}
+	require.NoError(t, writers.Wait())
+}
+
+// archiveHistory writes until every node has deleted many more segments than a --local-history of 16 KiB holds.
+func (c *devCluster) archiveHistory(t *testing.T) {
+	expectedCount := slices.Max(c.fetchCounter(t, "archive_segments_deleted")) + 12
+	waitUntil(t, "every node deletes segments", func() bool {
+		c.growHistory(t)
+		return slices.Min(c.fetchCounter(t, "archive_segments_deleted")) >= expectedCount
+	})
+}
+
+// TestArchivedHistoryGivesTheSameAnswers adds an archive to the running cluster of each release.
+func TestArchivedHistoryGivesTheSameAnswers(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, cluster *devCluster, _ string, answers releaseAnswers) {
+		startTime := time.Now()
+		cluster.startProcesses(t)
+		cluster.waitForConvergence(t)
+		store := devcluster.GetArchiveDirectory(cluster.directory)
+		require.NoError(t, os.Mkdir(store, 0o700))
+		arguments := []string{"cluster", "archive", "--archive", "file://" + store, "--local-history", "16KiB"}
+		cluster.waitForOutput(t, "the nodes need the new key", arguments...)
+		cluster.waitForOutput(t, "needs cluster version 4", arguments...)
+		cluster.requireSuccess(t, "cluster", "upgrade")
+		cluster.requireSuccess(t, arguments...)
+		cluster.executeWrites(t, []scriptedWrite{
+			{"account create us.guest --currency USD --opening-balance 100", "confirmed"},
+			{"account create us.hotel --currency USD", "confirmed"},
+			{"hold create us.guest us.hotel 60 --id us.open", "confirmed"},
+		})
+		timeOrdered := "transfer us.guest us.hotel 1 --id " + cluster.clients["us"].MintID()
+		// growHistory changes only the audit.
+		expected := slices.DeleteFunc(answers.Data, func(answer recordedAnswer) bool { return strings.HasPrefix(answer.Command, "audit") })
+		statement := "account statement us.alice --end " + startTime.UTC().Format(time.RFC3339)
+		for _, command := range []string{timeOrdered, statement + " --region us", statement + " --region eu"} {
+			expected = append(expected, recordedAnswer{command, cluster.fetchAnswer(t, command)})
+		}
+		expectedChanges, _ := cluster.readFeed(t, "", 100)
+
+		cluster.archiveHistory(t)
+		cluster.requireAnswers(t, expected)
+		require.Positive(t, slices.Max(cluster.fetchCounter(t, "archive_reads")))
+
+		require.NoError(t, os.Rename(store, store+".unmounted"))
+		waitUntil(t, "uploads fail while payments continue", func() bool {
+			cluster.growHistory(t)
+			return slices.Max(cluster.fetchCounter(t, "archive_failures")) > 0
+		})
+		require.NoError(t, os.Rename(store+".unmounted", store))
+
+		// No disk of us keeps the old history.
+		for _, node := range []string{"us-1", "us-2", "us-3"} {
+			cluster.applyFault(t, "kill "+node)
+			require.NoError(t, os.RemoveAll(filepath.Join(cluster.directory, node)))
+			cluster.applyFault(t, "start "+node)
+			cluster.requireSuccess(t, "cluster", "wait", "--region", "us")
+		}
+		require.NoError(t, cluster.stopProcesses(syscall.SIGKILL))
+		cluster.startProcesses(t)
+		cluster.requireAnswers(t, expected)
+		changes, _ := cluster.readFeed(t, "", 100)
+		counts := map[string]int{}
+		for _, change := range changes {
+			counts[change.String()]++
+		}
+		for _, change := range expectedChanges {
+			require.Equal(t, 1, counts[change.String()], "occurrences in the feed of %v", change)
+		}
+		for _, regionClient := range cluster.clients {
+			_, err := regionClient.Deposit(newContext(t), "us.alice", 1, client.WithID("us.salary"))
+			require.ErrorIs(t, err, client.ErrConflict)
+		}
+		cluster.requireNewWrites(t)
+		cluster.executeWrites(t, []scriptedWrite{
+			{"hold capture us.guest us.open 61 --region eu", "amount_exceeds_hold"},
+			{"hold capture us.guest us.open 60 --region eu", "confirmed"},
+		})
+	})
+}
+
+// TestRestoreStartsAtRestorePoints loses two disks of us while eu is down, so the newest writes are only on a disk with deleted history.
+func TestRestoreStartsAtRestorePoints(t *testing.T) {
+	c := startRecordingCluster(t)
+	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
+	accountID := c.openAccount(t, "us", 0)
+	archived := newPayment("us", accountID, "deposits", 100)
+	c.requireConfirmed(t, archived)
+	waitUntil(t, "both shards of us have a restore point", func() bool {
+		c.growHistory(t)
+		headers, err := filepath.Glob(filepath.Join(devcluster.GetArchiveDirectory(c.directory), "*", "us", "shard-*", "slot-[024]-0"))
+		require.NoError(t, err)
+		return len(headers) >= 4
+	})
+	c.applyRegionFault(t, "kill", "eu")
+	// Every later commit needs us-1.
+	c.applyFault(t, "kill us-3")
+	c.requireConfirmed(t, newPayment("us", accountID, "deposits", 20))
+	c.applyFault(t, "kill us-2")
+	c.applyFault(t, "kill us-1")
+	c.removeDisks(t, "us-2", "us-3")
+	c.applyRegionFault(t, "start", "eu")
+
+	store := devcluster.GetArchiveDirectory(c.directory)
+	require.NoError(t, os.Rename(store, store+".unmounted"))
+	require.Contains(t, c.requireFailure(t, "restore", "us", "--accept-data-loss"), "pass --full-history")
+	require.NoError(t, os.Rename(store+".unmounted", store))
+	c.waitForOutput(t, "2 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
+	c.requireSuccess(t, "open", "us")
+	c.requireConfirmed(t, archived)
+	c.requireBalances(t, map[string]int64{accountID: 120})
+}

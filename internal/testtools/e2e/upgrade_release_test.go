@@ -1,0 +1,149 @@
+//go:build external
+
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+// previousRelease is the commit of the newest release.
+const previousRelease = "72d9fb2"
+
+// buildCommit builds the binary of a commit from the Git history. It skips the test if the checkout has no history, or is
+// shallow and lacks the commit.
+func buildCommit(t *testing.T, commit string) string {
+	if _, err := os.Stat(filepath.Join(moduleRoot, ".git")); errors.Is(err, os.ErrNotExist) {
+		t.Skipf("cannot build commit %s: the source tree has no .git; run the test in a clone", commit)
+	}
+	shallowOutput, err := exec.Command("git", "-C", moduleRoot, "rev-parse", "--is-shallow-repository").CombinedOutput()
+	require.NoError(t, err, "%s", shallowOutput)
+	if string(shallowOutput) == "true\n" && exec.Command("git", "-C", moduleRoot, "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("cannot build commit %s: the clone is shallow; run 'git fetch --unshallow'", commit)
+	}
+	directory := t.TempDir()
+	for _, arguments := range [][]string{
+		{"git", "-C", moduleRoot, "archive", "--output", filepath.Join(directory, "source.tar"), commit},
+		{"tar", "-C", directory, "-xf", filepath.Join(directory, "source.tar")},
+		{"go", "-C", directory, "build", "-buildvcs=false", "-o", "escrowdb", "./cmd/escrowdb"},
+	} {
+		output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, "building commit %s: %v: %s", commit, arguments, output)
+	}
+	return filepath.Join(directory, "escrowdb")
+}
+
+// TestUpgradeFromPreviousRelease follows docs/upgrading.md under load.
+func TestUpgradeFromPreviousRelease(t *testing.T) {
+	currentPath, err := buildBinary()
+	require.NoError(t, err)
+	previousPath := buildCommit(t, previousRelease)
+	directory, cluster := newReleaseCluster(t)
+	cluster.executable = filepath.Join(directory, "escrowdb")
+	cluster.installBinary(t, previousPath)
+	require.NoError(t, os.Mkdir(cluster.directory, 0o700))
+	cluster.startProcesses(t, "--shards", "2")
+	cluster.executeWrites(t, writesBeforeBackup)
+	backupArguments := []string{"backup", "--region", "us", filepath.Join(directory, releaseBackupName), "--data-dir", cluster.directory}
+	load := startLoad(t, cluster)
+	load.waitForProgress(t)
+	requirePreviousBackup := func() {
+		output, err := exec.Command(previousPath, backupArguments...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	requirePreviousBackup()
+
+	cluster.installBinary(t, currentPath)
+	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
+	cluster.applyFault(t, "stop us-1")
+	cluster.applyFault(t, "start us-1")
+	load.waitForProgress(t)
+	// Freezes, holds and refunds cross between the releases.
+	cluster.requireNewWrites(t)
+	cluster.waitForOutput(t, `outdated nodes \[us-2 us-3 `, "cluster", "upgrade")
+	for _, region := range regions {
+		cluster.requireSuccess(t, "cluster", "restart", "--region", region)
+		load.waitForProgress(t)
+	}
+	cluster.requireSuccess(t, backupArguments...)
+	requirePreviousBackup()
+
+	cluster.waitForOutput(t, fmt.Sprintf("The cluster version is %d", version.Latest), "cluster", "upgrade")
+	cluster.waitForOutput(t, fmt.Sprintf(`(?s)(cluster version %d.*){%d}`, version.Latest, 3*len(regions)), "status")
+	cluster.requireUnfreeze(t)
+	load.initialCount += 3 // The payments of requireNewWrites and requireUnfreeze.
+	load.waitForProgress(t)
+	cluster.requireSuccess(t, "cluster", "restart", "--region", "us")
+	load.waitForProgress(t)
+	load.verifyLedger(t)
+
+	output, err := exec.Command(previousPath, backupArguments...).CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), version.ErrUnsupported.Error())
+	cluster.requireSuccess(t, backupArguments...)
+	logPaths, err := filepath.Glob(filepath.Join(cluster.directory, "*.log"))
+	require.NoError(t, err)
+	for _, path := range logPaths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NotRegexp(t, `exit status|quarantine|is rejected|differ`, string(content), path)
+	}
+}
+
+func TestBackfillCompletesBetweenReleases(t *testing.T) {
+	const workerCount, depositsPerWorker = 100, 10
+	currentPath, err := buildBinary()
+	require.NoError(t, err)
+	directory, cluster := newReleaseCluster(t)
+	cluster.executable = filepath.Join(directory, "escrowdb")
+	cluster.installBinary(t, buildCommit(t, previousRelease))
+	topologyPath := filepath.Join(directory, "topology.json")
+	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
+	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "1")
+	cluster.requireSuccess(t, "account", "create", "us.alice", "--currency", "USD")
+	cluster.installBinary(t, currentPath)
+	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
+	cluster.waitForConvergence(t)
+
+	// A backlog needs 512 KiB and an age of 3 s to be sent as a net change.
+	cluster.applyFault(t, "isolate eu")
+	backlogAge, metadata := time.After(5*time.Second), client.WithMetadata(map[string]string{"note": strings.Repeat("x", 1000)})
+	var workers errgroup.Group
+	for _, regionClient := range cluster.clients {
+		for range workerCount {
+			workers.Go(func() (err error) {
+				for index := 0; index < depositsPerWorker && err == nil; index++ {
+					_, err = regionClient.Deposit(t.Context(), "us.alice", 1, metadata)
+				}
+				return err
+			})
+		}
+	}
+	require.NoError(t, workers.Wait())
+	<-backlogAge
+	cluster.applyFault(t, "heal")
+
+	// Equal audits include equal histories.
+	cluster.requireBalances(t, map[string]int64{"us.alice": 2 * workerCount * depositsPerWorker})
+	for _, region := range []string{"us", "eu"} {
+		var logs []byte
+		for node := range 3 {
+			content, err := os.ReadFile(filepath.Join(cluster.directory, fmt.Sprintf("%s-%d.log", region, node+1)))
+			require.NoError(t, err)
+			logs = append(logs, content...)
+		}
+		require.Contains(t, string(logs), "net changes applied", region)
+	}
+}

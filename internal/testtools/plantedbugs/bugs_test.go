@@ -1,0 +1,264 @@
+package plantedbugs
+
+// substitution replaces the only occurrence of original in a file, whose path is relative to internal.
+type substitution struct{ path, original, replacement string }
+
+type plantedBug struct {
+	name string
+	// faults restricts the simulator to the kinds of fault that can expose the bug. Empty means all kinds.
+	faults        string
+	substitutions []substitution
+}
+
+var ignoreStaleDisk = substitution{
+	"core/witness/check.go", "	record := answer.Record\n",
+	"	record := answer.Record\n	if c.vouches[witness] = true; !c.isNewDisk {\n		return nil\n	}\n",
+}
+
+// scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
+var scenarioBugs = []plantedBug{
+	{"hold_pages_mix_states", "", []substitution{
+		{"core/ledger/listing/holds.go", "hold.Last.Previous >= newest", "false"},
+	}},
+	{"answer_peer_without_credit_round", "", []substitution{
+		{"core/shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
+	}},
+	{"read_before_watch_is_listed", "", []substitution{
+		{"core/shard/credit/barrier.go", "&watch{round: b.requestRound()}", "&watch{round: b.requestRound() - 1}"},
+	}},
+	{"release_shared_watch", "", []substitution{
+		{"core/shard/credit/barrier.go", "shared.userCount--; shared.userCount == 0", "shared.userCount--; true"},
+	}},
+	{"new_source_watches_nothing", "", []substitution{
+		{"core/shard/credit/watch_list.go", " || w.adopted == nil", ""},
+	}},
+	{"adopt_round_from_before_the_term", "", []substitution{
+		{"core/shard/credit/watch_list.go", "round.SourceTerm < sourceTerm || ", ""},
+	}},
+	{"adopt_round_of_older_term", "", []substitution{
+		{"core/shard/credit/watch_list.go", " || round.Term < w.adopted.GetTerm()", ""},
+	}},
+	{"adopt_older_round", "", []substitution{
+		{"core/shard/credit/watch_list.go", "round.Round > w.adopted.GetRound()", "round.Round > 0"},
+	}},
+	{"confirm_term_without_quorum", "", []substitution{
+		{"core/shard/credit/barrier.go", "SourceTerm: b.sources[shard].confirmedTerm", "SourceTerm: b.sources[shard].seenTerm"},
+	}},
+	{"answer_lookup_before_credit", "", []substitution{
+		{"core/shard/credit/watch_list.go", " || key == UnknownKey", ""},
+	}},
+	{"payee_page_leaves_clock", "", []substitution{
+		{"core/shard/payeetable/fetcher.go", "max(f.turn.ObservedClock, page.Clock)", "max(f.turn.ObservedClock, 0)"},
+	}},
+	{"payee_page_after_gap", "", []substitution{
+		{"core/shard/payeetable/fetcher.go", "page.StartKey == progress.startKeys[owner]", "page.StartKey >= progress.startKeys[owner]"},
+	}},
+	{"payee_page_from_stale_replica", "", []substitution{
+		{"core/shard/payeetable/source.go", "state != nil && state.Files.IsCurrent()", "state != nil"},
+	}},
+}
+
+var plantedBugs = []plantedBug{
+	{"delete_before_verification", "archive", []substitution{
+		{"storage/archive/upload.go", "err == nil && bytes.Equal(data, o.data)", "true || bytes.Equal(data, o.data)"},
+	}},
+	{"ignore_peer_postings", "archive", []substitution{
+		{"core/ledger/lookup/peer_lookup.go", "lookups.answers[id] = items", "lookups.answers[id] = items[:0]"},
+	}},
+	{"propose_without_evidence", "archive", []substitution{
+		{"core/ledger/command.go", "append(entry, write.evidence...)", "append(entry, write.evidence[:0]...)"},
+	}},
+	{"payee_table_wrong_key", "loss", []substitution{
+		{"core/shard/payeetable/page.go", "size]), end, money", "size]), start, money"},
+	}},
+	{"confirm_before_sync", "power_loss,slow_disk", []substitution{
+		{"core/raftgroup/group.go", "g.sendAfterSync(message.Responses)", "g.sendMessages(message.Responses)"},
+	}},
+	{"vote_before_sync", "triggered", []substitution{
+		{"core/raftgroup/group.go", "case raftpb.MsgPreVote,", "case raftpb.MsgVote, raftpb.MsgPreVote,"},
+	}},
+	{"discard_disk_for_damaged_block", "bit_flips", []substitution{
+		{"core/turn/diagnostics.go", "checkpoint.ParseFileName(damage.Name); isShardFile {", "checkpoint.ParseFileName(damage.Name); isShardFile && false {"},
+	}},
+	{"suspend_without_entries", "bit_flips", []substitution{
+		{"core/raftgroup/suspend.go", "entries: record.Entries, ", ""},
+	}},
+	{"rebuild_index_from_covered_limit", "bit_flips", []substitution{
+		{"storage/index.go", "state = indexState{nextRunID: state.nextRunID}", "state.runs = nil"},
+	}},
+	{"answer_after_failed_read", "bit_flips", []substitution{
+		{"core/replica/repair.go", "	h.outbox.DiscardAll()\n", ""},
+	}},
+	{"merge_revives_token", "split_configuration", []substitution{
+		{"base/config/merge.go", "return wasIssued && c.indexToken(token.SHA256) < 0", "return wasIssued && c.Version > source.Version && c.indexToken(token.SHA256) < 0"},
+	}},
+	{"commit_membership_twice", "split_configuration", []substitution{
+		{"core/cut/membership.go", "proposal.GetVersion() > l.state", "proposal.GetVersion() >= l.state"},
+	}},
+	{"apply_grant_twice", "", []substitution{
+		{"core/ledger/postings/posting.go", "VisitShareList(p.Detail, addShare)", "VisitShareList(p.Detail, addShare)\nVisitShareList(p.Detail, addShare)"},
+	}},
+	{"spend_staged_grant", "", []substitution{
+		{"core/ledger/write.go", ".AddAmount(-write.Reserve)", ".AddAmount(l.History.SumStagedGrants(key) - write.Reserve)"},
+		{"core/ledger/history/receive.go", "// stagedPosting locates", `
+			func (s *Store) SumStagedGrants(key postings.AccountKey) (sum int64) {
+				for origin := range s.origins {
+					log := &s.origins[origin]
+					if origin == s.region || log.stagedOffset == log.end.Offset {
+						continue
+					}
+					records, _ := stream.ReadRecords(new(log.getSpan(log.stagedOffset)), log.stagedOffset, 4096)
+					_ = stream.VisitRecords(records, func(payload []byte) error {
+						var p postings.Posting
+						if p.Decode(payload) == nil && p.Kind == postings.KindGrant && p.Account == key && p.Timestamp > s.cut.Vector[origin] {
+							postings.VisitShareList(p.Detail, func(region int, amount int64) {
+								if region == s.region {
+									sum += amount
+								}
+							})
+						}
+						return nil
+					})
+				}
+				return sum
+			}
+			// stagedPosting locates`},
+	}},
+	{"skip_dependency_check", "", []substitution{
+		{"core/cut/planner.go", "received.Covers(&candidates[index].Vector)", "true"},
+	}},
+	{"emptied_replica_votes", "empty_disk,kill,partition", []substitution{
+		{"core/replica/disk.go", "err = storage.FormatWAL(options.FS, walOptions)", "err = Format(options.FS, options.Cluster, options.Node)"},
+		ignoreStaleDisk,
+	}},
+	{"forget_refusal", "", []substitution{
+		{"core/ledger/write.go", "		if found && first.HasSameBody(", "		found = found && !first.IsRefused()\n		if found && first.HasSameBody("},
+	}},
+	{"rights_change_by_arrival", "", []substitution{
+		{"core/ledger/accounts/rights_regions.go", "current := t.rightsRegisters[key];", "current := (rightsRegister{});"},
+	}},
+	{"retry_names_its_own_token", "", []substitution{
+		{"core/ledger/write.go", "		if found && first.HasSameBody(", "		first.Author = write.Author\n		if found && first.HasSameBody("},
+	}},
+	{"read_from_deposed_leader", "partition,pause", []substitution{
+		{"core/raftgroup/read.go", "g.reads.waiting = append(g.reads.waiting, serve)", "serve()"},
+	}},
+	{"rolled_back_replica_votes", "rollback,kill,partition", []substitution{ignoreStaleDisk}},
+	{"read_without_credit_round", "local_delay,loss", []substitution{
+		{"core/shard/credit/barrier.go", "if waiter.round <= b.passedRound || !b.isEnabled() {", "if true {"},
+	}},
+	{"snapshot_without_credit_round", "local_delay,loss", []substitution{
+		{"core/shard/operation.go", "l.serveShardRead(operation, l.reader.ReplyWithPosition)", "l.serveRead(operation, l.reader.ReplyWithPosition)"},
+	}},
+	{"read_changed_account", "local_delay,loss", []substitution{
+		{"core/shard/credit/barrier.go", "b.countChanges(key) == changeCount", "b.countChanges(key) >= changeCount"},
+	}},
+	{"use_copy_without_credit", "local_delay,loss", []substitution{
+		{"core/shard/credit/barrier.go", "); hasCredit {", "); hasCredit && false {"},
+	}},
+	{"confirm_before_watched_credit", "local_delay,loss", []substitution{
+		{"core/shard/credit/watch_list.go", "return found || ", "return found && false || "},
+	}},
+	{"refuse_without_watch", "local_delay,loss", []substitution{
+		{"core/shard/borrow/borrower.go", "return debit.releaseWatch != nil", "return true"},
+	}},
+	{"refuse_local_only_without_watch", "local_delay,loss", []substitution{
+		{"core/ledger/write.go", "l.version < version.V4", "l.version <= version.V4"},
+	}},
+	{"cut_splits_transfer", "", []substitution{
+		{"core/shard/credit/exchange.go", "closed = min(closed, e.getCommittedThrough(shard))", "_ = shard"},
+	}},
+	{"refuse_without_barrier", "", []substitution{
+		{"core/shard/barrier/barrier.go", "b.peers[peer].coveredNonce >= ticket.nonce", "ticket.nonce != 0"},
+	}},
+	{"ignore_consistency_token", "", []substitution{
+		{"core/shard/read.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},
+	}},
+	{"replay_pays_twice", "restore", []substitution{
+		{"core/ledger/replay.go", "case isPartial && !isSummarized:", "case isPartial && !isSummarized && write.Kind != postings.KindDebit:"},
+	}},
+	{"replay_of_summary_pays_twice", "restore", []substitution{
+		{"core/ledger/replay.go", "case l.Restores.FindSummarizedPeriod(answer.Timestamp) != nil:", "case false:"},
+	}},
+	{"replay_reopens_expired_hold", "restore", []substitution{
+		{"core/ledger/replay.go", "case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():", "case false:"},
+	}},
+	{"replay_keeps_overdue_hold", "restore", []substitution{
+		{"core/ledger/replay_hold.go", "case isOpen && hasExpired:", "case false:"},
+	}},
+	{"replay_leaves_hold_released", "restore", []substitution{
+		{"core/ledger/replay_hold.go", " || !isVoidedByRestore:", " || !isVoidedByRestore || !isOpen:"},
+	}},
+	{"excess_after_void", "", []substitution{
+		{"core/ledger/hold.go", "case options&postings.AllowExcess != 0 && !l.Index.IsEnded(&hold):", "case options&postings.AllowExcess != 0:"},
+	}},
+	{"confirm_hold_after_void", "", []substitution{
+		{"core/ledger/missing_hold.go", "; found || err != nil {", "; found || err == nil {"},
+	}},
+	{"adjust_ignores_captures", "", []substitution{
+		{"core/ledger/hold.go", "max(0, totals.Amount-captured)", "totals.Amount"},
+	}},
+	{"replay_ignores_extension", "restore", []substitution{
+		{"core/ledger/hold.go", "(!isReplay || confirmedTime > totals.DeadlineTime)", "!isReplay"},
+	}},
+	{"restore_attaches_split_capture", "restore", []substitution{
+		{"core/ledger/postings/capture.go", " || p.IsSplitCapture() {", " {"},
+	}},
+	{"replay_without_advance", "restore", []substitution{
+		{"core/ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},
+	}},
+	{"restore_point_hides_tail", "archive,restore", []substitution{
+		{"core/rebuild/rebuild.go", "point.FindOwnOffset(r.Floor.Vector[l.GetRegion()])", "l.History.GetStreamEnd(l.GetRegion()).Offset, error(nil)"},
+	}},
+	{"lose_grant", "", []substitution{
+		{"core/ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
+	}},
+	{"backfill_changes_shares", "catch_up", []substitution{
+		{"core/ledger/ledger.go", "record.Ordinal); l.History.IsBackfilled(record) {", "record.Ordinal); false {"},
+	}},
+	{"read_before_fold", "catch_up", []substitution{
+		{"core/ledger/accounts/account.go", "	t.foldAccount(key)\n	stored :=", "	stored :="},
+	}},
+	{"image_before_fold", "catch_up,power_loss", []substitution{
+		{"core/ledger/checkpoint/image.go", "case !f.IsCurrent() || f.accounts.IsFolding() ||", "case !f.IsCurrent() ||"},
+		{"core/ledger/checkpoint/files.go", "	if f.accounts.IsFolding() {\n", "	if f.accounts.IsFolding() {\n		if f.canContinueImage() { _ = f.continueImage() }\n"},
+	}},
+	{"cut_splits_net_change", "catch_up", []substitution{
+		{"core/cut/planner.go", "adopted[origin] >= netChange.GetFloor()", "netChange.GetFloor() >= 0"},
+		{"core/ledger/history/net_change.go", "if limit < floor {", "if false {"},
+	}},
+	{"one_region_sets_time", "clock_partition", []substitution{
+		{"core/walltime/agreement.go", "len(a.regions)/2+1", "len(known)/2+1"},
+	}},
+	{"time_stops_without_agreement", "clock_partition", []substitution{
+		{"core/walltime/agreement.go", "max(a.floor, majority.low)", "0"},
+		{"core/walltime/shard_clock.go", "continued := c.timestamp + uint64(reading.Elapsed)", "continued := c.timestamp"},
+	}},
+	{"ignore_round_trip", "link_delay", []substitution{
+		{"core/walltime/exchange.go", "time.Duration(a.origin+uint64(now)-exchange.EchoTime).Abs()", "time.Duration(0)"},
+	}},
+	{"expire_without_postponement", "clock_partition", []substitution{
+		{"core/ledger/hold.go", "		l.Holds.Clock.ObserveHold(open)\n", ""},
+	}},
+	{"order_freezes_by_time", "partition", []substitution{
+		{"core/ledger/freezes/resolver.go", "return freeze == lifted", "return freeze.Timestamp < record.Timestamp"},
+	}},
+	{"unfreeze_ignores_freeze_id", "partition", []substitution{
+		{"core/ledger/freeze.go", "return freeze.Origin != named.Origin || freeze.Name != named.Name", "return named.Name == \"\""},
+	}},
+	{"unfreeze_skips_barrier", "partition", []substitution{
+		{"core/shard/freeze.go", `if freezeID != "" {`, "if false {"},
+	}},
+	{"image_drops_freezes", "kill,power_loss", []substitution{
+		{"core/ledger/accounts/freeze.go", "codec.AppendBytes(block, t.freezeLists[key])", "codec.AppendBytes(block, postings.EncodeFreezeList(nil))"},
+	}},
+	{"audit_is_final_early", "partition", []substitution{
+		{"core/router/snapshot.go", "component < cutOff.Timestamp", "component+1e9 < cutOff.Timestamp"},
+	}},
+	{"time_mark_lags", "partition", []substitution{
+		{"core/ledger/history/receive.go", "timeMark{s.GetArrivalCount(), clock}", "timeMark{s.GetArrivalCount(), next.Vector[0]}"},
+	}},
+	{"keep_net_overlap", "catch_up", []substitution{
+		{"core/ledger/netchange/builder.go", "b.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n", "if sign > 0 {\nb.scans = b.source.streams.AppendScans(b.scans, b.origin, cursor.Offset, offset, sign)\n}\n"},
+	}},
+}

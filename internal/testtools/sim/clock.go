@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+)
+
+const (
+	// maxTimeError is the promised limit on a date that is ahead and on an early expiry. It also bounds the lag of the
+	// dates of a region with right clocks, once its processes have had an agreed time.
+	maxTimeError = time.Second
+	// restartServiceTime lets a region that restarts in a partition take payments before the heal.
+	restartServiceTime = 3 * time.Second
+)
+
+func (i *injector) stepClocks(nodes []*node) {
+	offset := drawLogUniform(i.s.random, 10*time.Millisecond, 1000*time.Hour) * drawElement[time.Duration](i.s.random, -1, 1)
+	for _, target := range nodes {
+		i.s.logger.Info("clock step", "node", target.name, "offset", offset)
+		i.s.clockMonitor.steppedNodes = append(i.s.clockMonitor.steppedNodes, target)
+		if target.clockOffset += offset; i.s.random.drawChance(0.7) {
+			i.undoAfter(i.drawDuration(), func() { target.clockOffset -= offset })
+		}
+	}
+}
+
+// isolateWithWrongClocks cuts a region off and steps its clocks. Once per run, minutes may pass first, so that no
+// earlier message counts, and the region may be down during those.
+func (i *injector) isolateWithWrongClocks() {
+	s, home, duration := i.s, i.drawRegion(), 2*i.drawDuration()
+	if !i.hadClockSuspension && s.random.drawChance(0.5) {
+		i.hadClockSuspension = true
+		i.suspendCluster()
+		if s.random.drawChance(0.5) {
+			for _, target := range home.nodes {
+				target.cutPower()
+				target.startProcess()
+			}
+			duration, i.loadEnd = duration+restartServiceTime, max(i.loadEnd, s.now+restartServiceTime)
+		}
+	}
+	for _, peer := range s.regions {
+		if peer != home {
+			i.raiseCounts(s.listLinksBetween(home, peer), duration, getBlockedCount)
+		}
+	}
+	// A wrong majority ends the checks of checkTimes, so only every second seed may reach one here.
+	wrongRegions := s.listWrongRegions()
+	keepsRightMajority := slices.Contains(wrongRegions, home) || len(wrongRegions) < len(s.regions)/2
+	if s.random.drawChance(0.75) && (keepsRightMajority || s.options.Seed%2 == 0) {
+		i.stepClocks(home.nodes)
+	}
+}
+
+// clockMonitor checks the dates and expiries in the feeds against the true time, while fewer than a majority of the
+// regions have had a wrong clock.
+type clockMonitor struct {
+	steppedNodes []*node
+	writes       map[string]timedWrite
+}
+
+type timedWrite struct {
+	sentAt, timeout time.Duration
+	// processes lists the servers of the write's region if each had learned the agreed time.
+	processes []*process
+	// extensionIDs lists the adjustments of a hold that have a timeout. date is set in each once a feed has listed it.
+	extensionIDs []string
+	date         time.Time
+}
+
+// getEarliestDeadline returns the earliest true time at which hold may expire. A feed may list an adjustment after the expiry.
+func (m *clockMonitor) getEarliestDeadline(hold timedWrite) time.Duration {
+	last, unlisted := hold, time.Duration(math.MaxInt64)
+	for _, id := range hold.extensionIDs {
+		if extension := m.writes[id]; extension.date.IsZero() {
+			unlisted = min(unlisted, extension.sentAt+extension.timeout)
+		} else if extension.date.After(last.date) {
+			last = extension
+		}
+	}
+	return min(unlisted, last.sentAt+last.timeout)
+}
+
+func (m *clockMonitor) countSteppedServers(home *region) int {
+	return countClockVoters(home, func(target *node) bool { return slices.Contains(m.steppedNodes, target) })
+}
+
+// countClockVoters counts the nodes of home, except witnesses, that satisfy predicate.
+func countClockVoters(home *region, predicate func(*node) bool) (count int) {
+	for _, target := range home.nodes {
+		settings := target.s.cluster.GetNode(target.id)
+		if predicate(target) && (settings == nil || !settings.Witness) {
+			count++
+		}
+	}
+	return count
+}
+
+// listWrongRegions returns the regions in which more than one server has had a wrong clock.
+func (s *simulation) listWrongRegions() []*region {
+	return slices.DeleteFunc(slices.Clone(s.regions), func(home *region) bool { return s.clockMonitor.countSteppedServers(home) <= 1 })
+}
+
+// hasRightClockMajority reports whether a majority of the regions now have at most one server with a wrong clock.
+func (s *simulation) hasRightClockMajority() bool {
+	rightRegions := slices.DeleteFunc(slices.Clone(s.regions), func(home *region) bool {
+		return countClockVoters(home, func(target *node) bool { return target.clockOffset != 0 }) > 1
+	})
+	return len(rightRegions) > len(s.regions)/2
+}
+
+// listInformedProcesses returns the processes of the servers of home, or nil if one has never had an agreed time.
+func listInformedProcesses(home *region) (processes []*process) {
+	for _, target := range home.servers {
+		if target.process == nil || target.process.host.GetCounters()["clock_agreements"] == 0 {
+			return nil
+		}
+		processes = append(processes, target.process)
+	}
+	return processes
+}
+
+// recordTimedWrite takes a write with a unique ID that is being sent.
+func (s *simulation) recordTimedWrite(write checker.Write) {
+	timed := timedWrite{sentAt: s.now, processes: listInformedProcesses(s.regions[s.getOwner(write.ID)])}
+	if write.Kind == pb.PaymentKind_hold {
+		timed.timeout = write.Terms.Timeout
+	} else if write.Kind == pb.PaymentKind_hold_adjustment && write.Terms.Timeout > 0 {
+		hold := s.clockMonitor.writes[write.Terms.RelatedID]
+		timed.timeout, hold.extensionIDs = write.Terms.Timeout, append(hold.extensionIDs, write.ID)
+		s.clockMonitor.writes[write.Terms.RelatedID] = hold
+	}
+	s.clockMonitor.writes[write.ID] = timed
+}
+
+// checkTimes takes changes that a feed has just returned.
+func (s *simulation) checkTimes(changes []*pb.Payment) {
+	m, wrongRegions := &s.clockMonitor, s.listWrongRegions()
+	if len(wrongRegions) > len(s.regions)/2 {
+		return
+	}
+	for _, change := range changes {
+		if len(wrongRegions) > 0 {
+			s.counters["sim_times_checked_with_wrong_region"]++
+		}
+		date := change.GetTime().AsTime().Sub(epoch)
+		if date > s.now+maxTimeError {
+			failRun("{%v} is dated %v ahead", change, date-s.now)
+		}
+		if adjustment := m.writes[change.GetId()]; change.GetKind() == pb.PaymentKind_hold_adjustment && adjustment.timeout > 0 {
+			adjustment.date = change.GetTime().AsTime()
+			m.writes[change.GetId()] = adjustment
+		}
+		if remaining := m.getEarliestDeadline(m.writes[change.GetRelatedId()]) - s.now; change.GetKind() == pb.PaymentKind_hold_expiry && remaining > maxTimeError {
+			failRun("hold %s expired at least %v early", change.GetRelatedId(), remaining)
+		}
+		if write := m.writes[change.GetId()]; write.processes != nil && date < write.sentAt-maxTimeError {
+			home := s.regions[s.getOwner(change.GetId())]
+			if m.countSteppedServers(home) == 0 && slices.Equal(write.processes, listInformedProcesses(home)) {
+				failRun("{%v} is dated %v before it was sent", change, write.sentAt-date)
+			}
+		}
+	}
+}
+
+// findLastLateExpiry returns the latest due time, up to limit, of an expired hold that was dated ahead, or 0.
+func (s *simulation) findLastLateExpiry(limit time.Duration) (lastDueTime time.Duration) {
+	for _, feed := range s.client.feedReaders {
+		feed.readToEnd()
+		// deadlineChanges has, by hold ID, the change that has set its deadline.
+		deadlineChanges := map[string]*pb.Payment{}
+		for _, change := range feed.changes {
+			holdID := cmp.Or(change.GetRelatedId(), change.GetId())
+			if s.clockMonitor.writes[change.GetId()].timeout > 0 {
+				deadlineChanges[holdID] = change
+			} else if dated := deadlineChanges[holdID]; dated != nil && change.GetKind() == pb.PaymentKind_hold_expiry {
+				date, write := dated.GetTime().AsTime().Sub(epoch), s.clockMonitor.writes[dated.GetId()]
+				if dueTime := date + write.timeout; date > write.sentAt+maxTimeError && dueTime <= limit {
+					lastDueTime = max(lastDueTime, dueTime)
+				}
+			}
+		}
+	}
+	return lastDueTime
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/testtools/workload"
+)
+
+func TestProcessorQueuesWorkAndFreezesAfterItsQuota(t *testing.T) {
+	p := &processor{slowdown: 2, periodEnd: quotaPeriod}
+	require.Equal(t, quota/2, p.addWork(0, quota/4))
+	require.Equal(t, quota, p.addWork(0, quota/4))
+	require.Equal(t, quotaPeriod-quota+2*time.Millisecond, p.addWork(quota, time.Millisecond))
+}
+
+func runWithCPUCosts(t *testing.T, rate float64, clientCount int) Result {
+	spec, err := workload.Load("retail")
+	require.NoError(t, err)
+	result := Run(Options{
+		Seed: 1, Workload: spec, AccountCount: 2000, Rate: rate, NodeCount: 6, ShardCount: 2, IsSingleCore: true, ChargesCPU: true,
+		ClientCount: clientCount, RouteToLeaders: clientCount > 0, Duration: 2 * time.Second, WarmUp: time.Second,
+	})
+	require.NoError(t, result.Err)
+	return result
+}
+
+func TestUnaryWritesBypassTheProxies(t *testing.T) {
+	result := runWithCPUCosts(t, 1500, 0)
+	require.Positive(t, result.Counters["envelopes_proxied"])
+	require.Less(t, result.Metrics.LocalP50Millis, 12.0)
+}
+
+func TestManyClientsAreRedirected(t *testing.T) {
+	result := runWithCPUCosts(t, 8000, 16)
+	require.Positive(t, result.Counters["sim_redirects"])
+	require.Less(t, result.Metrics.LocalP99Millis, 40.0)
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/storage/archive"
+)
+
+// archiveFault makes odd seeds archive tiny segments, in stores that fail and lose objects. It draws from a generator of its own.
+const archiveFault = "archive"
+
+// storeTimeout ends a request that hangs.
+const storeTimeout = time.Second
+
+var errStoreFault = errors.New("injected fault of the object store")
+
+type storeFault int
+
+const (
+	storeHealthy storeFault = iota
+	storeDown
+	// storeHanging executes a request, but answers only with a timeout.
+	storeHanging
+	// storeLosingWrites acknowledges objects that it drops, truncates or damages.
+	storeLosingWrites
+	storeDamagingReads
+	storeFaultCount
+)
+
+// objectStore is the archive of one region.
+type objectStore struct {
+	random   source
+	objects  map[string][]byte
+	maxDelay time.Duration
+	fault    storeFault
+	damage   objectDamage
+}
+
+// enableArchive gives every region an object store. It must precede the start of the nodes' processes.
+func (s *simulation) enableArchive(localHistory uint64, random source) {
+	s.scenario.tuning.LocalHistory = localHistory
+	for _, home := range s.regions {
+		home.store = &objectStore{random: random, objects: map[string][]byte{}, maxDelay: drawLogUniform(random, 200*time.Microsecond, 20*time.Millisecond)}
+		home.store.damage = objectDamage{spared: map[string]bool{}, originals: map[string][]byte{}}
+	}
+	s.logger.Info("archive", "local_history", localHistory)
+}
+
+// drawArchive enables the archive if the options ask for that, and changes the faults of its stores during the load.
+func (s *simulation) drawArchive() {
+	if !slices.Contains(s.options.Faults, archiveFault) || s.options.Seed%2 == 0 {
+		return
+	}
+	random := source{rand.New(rand.NewPCG(s.options.Seed, 1))}
+	s.enableArchive(drawLogUniform[uint64](random, 8<<10, 512<<10), random)
+	for index, home := range s.regions {
+		var changeFault func()
+		changeFault = func() {
+			if home.store.fault = storeHealthy; s.client.isLoading && random.drawChance(0.3) {
+				home.store.fault = storeFault(1 + random.IntN(int(storeFaultCount)-1))
+				s.logger.Info("fault", "kind", archiveFault, "region", index, "store_fault", home.store.fault)
+				s.counters["sim_fault_"+archiveFault]++
+			}
+			if s.client.isLoading {
+				// Only one region depends on the others, so that no two lose the same bytes.
+				home.store.damageUpload(index == 0 && len(s.regions) > 1 && random.drawChance(0.5))
+			}
+			s.scheduleAfter(max(drawLogUniform(random, 50*time.Millisecond, 2*time.Second), s.client.suspendedUntil-s.now), changeFault)
+		}
+		changeFault()
+	}
+}
+
+// storeClient is the archive.Store of one process.
+type storeClient struct {
+	process *process
+	store   *objectStore
+}
+
+// getArchive returns nil if the region has no object store.
+func (p *process) getArchive() archive.Store {
+	if store := p.s.regions[p.id.Region()].store; store != nil {
+		return storeClient{p, store}
+	}
+	return nil
+}
+
+// runRequest calls execute at the store, even if the process has ended by then, and passes its error to done.
+func (c storeClient) runRequest(execute func(fault storeFault) error, done func(err error)) {
+	s, store := c.process.s, c.store
+	s.scheduleAfter(store.random.drawUniform(store.maxDelay), func() {
+		err, delay := errStoreFault, time.Duration(0)
+		if !s.client.isLoading {
+			store.fault = storeHealthy
+		}
+		if store.fault != storeDown {
+			err = execute(store.fault)
+		}
+		if store.fault == storeHanging {
+			err, delay = errStoreFault, storeTimeout
+		}
+		s.scheduleAfter(delay, func() {
+			if c.process.isAlive() {
+				c.process.enqueueInput(func() { done(err) })
+			}
+		})
+	})
+}
+
+func (o *objectStore) damageCopy(data []byte) []byte {
+	if len(data) == 0 || o.random.drawChance(0.5) {
+		return data[:len(data)/2]
+	}
+	data = slices.Clone(data)
+	data[o.random.IntN(len(data))] ^= 1
+	return data
+}
+
+// PutObject implements archive.Store.
+func (c storeClient) PutObject(name string, data []byte, done func(err error)) {
+	c.runRequest(func(fault storeFault) error {
+		if c.store.observePut(name); fault != storeLosingWrites {
+			c.store.objects[name] = slices.Clone(data)
+		} else if c.store.random.drawChance(0.5) {
+			c.store.objects[name] = c.store.damageCopy(data)
+		}
+		return nil
+	}, done)
+}
+
+// GetRange implements archive.Store.
+func (c storeClient) GetRange(name string, offset, length int, done func(data []byte, err error)) {
+	var data []byte
+	c.runRequest(func(fault storeFault) error {
+		object, exists := c.store.objects[name]
+		if !exists {
+			return os.ErrNotExist
+		}
+		if data = object[min(offset, len(object)):min(offset+length, len(object))]; fault == storeDamagingReads {
+			data = c.store.damageCopy(data)
+		}
+		return nil
+	}, func(err error) {
+		if err != nil {
+			data = nil
+		}
+		done(data, err)
+	})
+}
+
+// DeleteObject implements archive.Store.
+func (c storeClient) DeleteObject(name string, done func(err error)) {
+	c.runRequest(func(storeFault) error {
+		delete(c.store.objects, name)
+		return nil
+	}, done)
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+)
+
+const wholeBalance = 1_000_000
+
+// The stall stands for the transfer of a net change on this shard or another, during which no cut covers the peer.
+func TestCatchUpAfterAHealCausesNoRefusal(t *testing.T) {
+	const debitCount = 2 * defaultRegionCount
+	run := startIdleAccounts(t, 1, debitCount, wholeBalance)
+	run.isolateRegion(regionAP)
+	run.runFor(20 * time.Second)
+	run.unblockLinks()
+	run.stallBulkTraffic(regionAP, 8*time.Second)
+	run.runFor(300 * time.Millisecond)
+	for account := range debitCount {
+		run.sendPayment(pb.PaymentKind_withdrawal, account, account%defaultRegionCount, wholeBalance)
+		run.runFor(400 * time.Millisecond)
+	}
+	run.runFor(10 * time.Second)
+	run.requireNoRefusal()
+}
+
+// The delay stands for the time that the transport takes to reconnect.
+func TestDebitRightAfterAHealIsNotRefused(t *testing.T) {
+	const debitCount = 2 * defaultRegionCount
+	run := startIdleAccounts(t, 1, debitCount, wholeBalance)
+	run.isolateRegion(regionAP)
+	run.runFor(6 * time.Second)
+	run.scheduleAfter(850*time.Millisecond, run.unblockLinks)
+	for account := range debitCount {
+		run.sendPayment(pb.PaymentKind_withdrawal, account, account%defaultRegionCount, wholeBalance)
+		run.runFor(100 * time.Millisecond)
+	}
+	run.requireNoRefusal()
+}
+
+// requireNoRefusal retries the payments that timed out, and requires that all are confirmed.
+func (r *scriptedRun) requireNoRefusal() {
+	r.client.waitForCalls()
+	for _, sample := range r.samples {
+		r.client.sendPayment(sample.payment, sample.region, 5*time.Second, func(checker.Outcome) {})
+	}
+	r.finishRun()
+	require.Equal(r.t, len(r.samples), r.countClass(checker.ClassConfirmed))
+}
+
+// preventElections blocks the links inside region.
+func (r *scriptedRun) preventElections(region int) {
+	for _, from := range r.regions[region].nodes {
+		for _, to := range r.regions[region].nodes {
+			r.network.links[from.index][to.index].blocked++
+		}
+	}
+}
+
+func TestSlowElectionAtAPeerCausesNoRefusal(t *testing.T) {
+	run := startIdleAccounts(t, 1, 6, wholeBalance)
+	run.preventElections(regionUS)
+	for account := range 6 {
+		run.runFor(550 * time.Millisecond)
+		run.sendPayment(pb.PaymentKind_withdrawal, account, regionAP, wholeBalance)
+	}
+	run.unblockLinks()
+	run.requireNoRefusal()
+}
+
+func TestPeerThatStaysWithoutALeaderBecomesUnreachable(t *testing.T) {
+	run := startIdleAccounts(t, 1, 1, wholeBalance)
+	run.preventElections(regionUS)
+	run.runFor(7 * time.Second)
+	run.sendPayment(pb.PaymentKind_withdrawal, 0, regionAP, wholeBalance)
+	run.client.waitForCalls()
+	require.Equal(t, checker.RightsUnavailable, run.checker.GetOutcome(run.samples[0].index))
+}

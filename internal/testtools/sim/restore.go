@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// restorePeers implements backup.Peers.
+type restorePeers struct{ s *simulation }
+
+func (p restorePeers) readStream(region int, request *pb.ReadStreamRequest) *pb.ReadStreamResponse {
+	for deadline := p.s.now + recoveryTimeout; p.s.now < deadline; p.s.runFor(statusPollInterval) {
+		response := p.s.callNode(p.s.drawServer(region), &wire.Request{Operation: wire.Operation_READ_STREAM, Stream: request})
+		if response.GetStream() != nil {
+			return response.GetStream()
+		}
+	}
+	failRun("region %d did not answer {%v} within %v", region, request, recoveryTimeout)
+	return nil
+}
+
+func (p restorePeers) ReadChunk(region int, request *pb.ReadStreamRequest) ([]byte, error) {
+	return p.readStream(region, request).GetData(), nil
+}
+
+// FetchStream copies a stream up to its end at the first answer.
+func (p restorePeers) FetchStream(archive *backup.Archive, from backup.StreamCopy) (backup.StreamEnd, error) {
+	end := backup.StreamEnd{Offset: math.MaxUint64}
+	err := archive.Extend(from.Shard, from.Origin, func(offset uint64) ([]byte, error) {
+		if offset >= end.Offset {
+			return nil, nil
+		}
+		response := p.readStream(from.Region, from.NewRequest(offset))
+		end.Offset, end.HasStagedNetChange = min(end.Offset, response.GetEndOffset()), end.HasStagedNetChange || response.GetHasStagedNetChange()
+		return response.GetData()[:min(uint64(len(response.GetData())), end.Offset-offset)], nil
+	})
+	return end, err
+}
+
+func requireRestoreStep(err error) {
+	if err != nil {
+		failRun("restore: %w", err)
+	}
+}
+
+// getObjectReader returns nil if the regions have no object stores.
+func (s *simulation) getObjectReader() backup.ObjectReader {
+	if s.regions[0].store == nil {
+		return nil
+	}
+	return func(region int, name string, offset, length int) ([]byte, error) {
+		object, exists := s.regions[region].store.objects[name]
+		if !exists {
+			return nil, os.ErrNotExist
+		}
+		return object[min(offset, len(object)):min(offset+length, len(object))], nil
+	}
+}
+
+func (s *simulation) loadRestorePoints(gatherer *backup.Gatherer, regions ...int) {
+	if read := s.getObjectReader(); read != nil {
+		count, err := gatherer.LoadRestorePoints(s.cluster, regions, read)
+		requireRestoreStep(err)
+		s.counters["sim_restore_points_used"] += uint64(count)
+	}
+}
+
+// openArchive returns an empty archive on the real file system.
+func (s *simulation) openArchive() (archive *backup.Archive, remove func()) {
+	directory, err := os.MkdirTemp("", "escrowsim-")
+	requireRestoreStep(err)
+	archive, err = backup.Open(filepath.Join(directory, "archive"), s.cluster, true)
+	requireRestoreStep(err)
+	return archive, func() { _, _ = archive.Close(), os.RemoveAll(directory) }
+}
+
+// restoreRegion fences a region whose nodes are stopped, rebuilds it from its peers and sources, and starts it.
+func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup.RegionReport, []string) {
+	merged, remove := s.openArchive()
+	defer remove()
+	gatherer := s.gatherAndFence(merged, sources, lost)
+	return s.rebuildRegion(merged, lost, gatherer.GetResumeTimestamp(s.cluster, lost)), gatherer.Warnings
+}
+
+// gatherAndFence fills merged with all that survives of the lost regions.
+func (s *simulation) gatherAndFence(merged *backup.Archive, sources []*backup.Archive, lost ...int) *backup.Gatherer {
+	s.cluster = s.cluster.Clone()
+	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V4)
+	gatherer, stopTime := &backup.Gatherer{Archive: merged, Peers: restorePeers{s}, Sources: sources}, epoch.Add(s.now+s.operator.clockError)
+	for region := range s.regions {
+		if !slices.Contains(lost, region) {
+			gatherer.PeerRegions = append(gatherer.PeerRegions, region)
+		}
+	}
+	s.loadRestorePoints(gatherer, lost...)
+	_, err := gatherer.GatherStreams()
+	requireRestoreStep(err)
+	next := gatherer.NewFence(s.cluster, lost, stopTime)
+	s.cluster = next
+	for _, peer := range s.nodes {
+		if running := peer.process; running != nil {
+			running.enqueueInput(func() { running.host.SetCluster(next); peer.cluster = next })
+		}
+	}
+	for deadline := s.now + recoveryTimeout; ; {
+		s.runFor(10 * statusPollInterval)
+		unmetCondition, err := gatherer.GatherStreams()
+		if requireRestoreStep(err); unmetCondition == "" {
+			return gatherer
+		}
+		if s.counters["sim_restore_waits"]++; s.now > deadline {
+			failRun("restore: %v after the fence, %s", recoveryTimeout, unmetCondition)
+		}
+	}
+}
+
+func (s *simulation) rebuildRegion(merged *backup.Archive, region int, resumeTimestamp uint64) *backup.RegionReport {
+	report, err := merged.Rebuild(s.cluster, region, resumeTimestamp, epoch.Add(s.now), memfs.New(), func(id config.NodeID) (storage.FS, error) {
+		target := s.regions[region].nodes[id.Index()]
+		target.replaceDisk(memfs.New())
+		target.cluster = s.cluster
+		s.scheduleAfter(s.random.drawUniform(100*time.Millisecond), target.startProcess)
+		return target.disk, nil
+	})
+	requireRestoreStep(err)
+	return report
+}

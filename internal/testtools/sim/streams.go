@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/core/pace"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// responseHandler takes the response to one request.
+type responseHandler = func(*wire.Response)
+
+// sendUnary models a JSON or unary gRPC call, which has a packet each way.
+func (p *process) sendUnary(request *wire.Request, done responseHandler) {
+	s := p.s
+	s.scheduleAfter(s.drawHopDelay(), func() {
+		p.runAfterWork(packetCost+unaryOperationCost, func() {
+			p.submitRequest(request, func(response *wire.Response) {
+				s.scheduleAfter(p.processor.addWork(s.now, packetCost)+s.drawHopDelay(), func() { done(response) })
+			})
+		})
+	})
+}
+
+func (s *simulation) drawHopDelay() time.Duration {
+	return s.scenario.localDelay/2 + s.random.drawUniform(s.scenario.localDelay/2)
+}
+
+// executeStream models both ends of one SDK client's stream to one node, with the production rules of package pace.
+type executeStream struct {
+	*process
+	clientIndex int
+
+	// The client's end.
+	unsent                      []streamOperation
+	batchInterval, nextSendTime time.Duration
+	redirect                    *node
+	redirectUntil               time.Duration
+
+	// The node's end.
+	activity      pace.Stream
+	advice        pace.Advice
+	completed     []func()
+	inFlightCount int
+	answerTime    time.Duration
+}
+
+type streamOperation struct {
+	request *wire.Request
+	done    responseHandler
+}
+
+func (p *process) getStream(clientIndex int) *executeStream {
+	for len(p.streams) <= clientIndex {
+		p.streams = append(p.streams, &executeStream{process: p, clientIndex: len(p.streams)})
+	}
+	return p.streams[clientIndex]
+}
+
+// sendOnStream sends request through a random client.
+func (p *process) sendOnStream(request *wire.Request, done responseHandler) {
+	s := p.s
+	stream := p.getStream(s.random.IntN(s.options.ClientCount))
+	if s.now < stream.redirectUntil {
+		stream = stream.redirect.process.getStream(stream.clientIndex)
+	}
+	if stream.unsent = append(stream.unsent, streamOperation{request, done}); len(stream.unsent) == 1 {
+		s.scheduleAfter(max(0, stream.nextSendTime-s.now)+s.random.drawUniform(s.scenario.batchDelay), stream.sendBatch)
+	}
+}
+
+func (e *executeStream) sendBatch() {
+	batch := e.unsent
+	e.unsent, e.nextSendTime = nil, e.s.now+e.batchInterval
+	e.s.scheduleAfter(e.s.drawHopDelay(), func() {
+		e.runAfterWork(packetCost+time.Duration(len(batch))*streamOperationCost, func() { e.receiveBatch(batch) })
+	})
+}
+
+func (e *executeStream) receiveBatch(batch []streamOperation) {
+	e.s.counters["sim_batches"]++
+	e.advice, e.inFlightCount = e.pacer.ObserveBatch(&e.activity, e.s.now), e.inFlightCount+len(batch)
+	isFirst := true
+	for _, operation := range batch {
+		e.submitRequest(operation.request, func(response *wire.Response) {
+			e.completed = append(e.completed, func() { operation.done(response) })
+			if pace.IsUrgent(operation.request, response, isFirst) || len(e.completed) == e.inFlightCount {
+				e.scheduleAnswer(e.s.now)
+			} else if len(e.completed) == 1 {
+				e.scheduleAnswer(e.answerTime + pace.GetAnswerTimeout(e.advice.BatchInterval))
+			}
+			isFirst = false
+		})
+	}
+}
+
+// scheduleAnswer sends the completed results at sendTime, unless another message has taken them.
+func (e *executeStream) scheduleAnswer(sendTime time.Duration) {
+	s, previousTime := e.s, e.answerTime
+	s.scheduleAfter(sendTime-s.now, func() {
+		if e.answerTime != previousTime || len(e.completed) == 0 {
+			return
+		}
+		s.counters["sim_answers"]++
+		completed, advice := e.completed, e.advice
+		e.completed, e.inFlightCount, e.answerTime, e.advice.Redirect = nil, e.inFlightCount-len(completed), s.now, ""
+		s.scheduleAfter(e.processor.addWork(s.now, packetCost)+s.drawHopDelay(), func() {
+			e.followAdvice(advice)
+			for _, deliver := range completed {
+				deliver()
+			}
+		})
+	})
+}
+
+func (e *executeStream) followAdvice(advice pace.Advice) {
+	e.batchInterval = advice.BatchInterval
+	for _, target := range e.s.regions[e.id.Region()].servers {
+		if target.name == advice.Redirect {
+			e.redirect, e.redirectUntil = target, e.s.now+pace.RedirectDuration
+			e.s.counters["sim_redirects"]++
+		}
+	}
+}

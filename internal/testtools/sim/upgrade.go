@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+// upgradeSeedInterval selects the seeds that start at version.Oldest.
+const upgradeSeedInterval = 3
+
+// selectClusterVersion must precede startCluster.
+func (s *simulation) selectClusterVersion() {
+	if s.options.Workload == nil && s.options.Seed%upgradeSeedInterval == 0 {
+		s.scenario.cluster.ClusterVersion = version.Oldest
+	}
+}
+
+// scheduleUpgrade raises the cluster version, if it is not version.Latest, in the middle half of the load.
+func (o *operator) scheduleUpgrade() {
+	if s := o.s; s.cluster.GetClusterVersion() < version.Latest {
+		o.isUpgrading = true
+		s.scheduleAfter(s.scenario.duration/4+s.random.drawUniform(s.scenario.duration/2), o.raiseClusterVersion)
+	}
+}
+
+// raiseClusterVersion sends version.Latest to one node at a time, until one has stored it. The others learn it from
+// their peers, so a partition leaves the regions at different versions.
+func (o *operator) raiseClusterVersion() {
+	s := o.s
+	if s.cluster.GetClusterVersion() == version.Latest {
+		o.isUpgrading = false
+		s.counters["sim_upgrades"]++
+		return
+	}
+	s.scheduleAfter(operatorInterval, o.raiseClusterVersion)
+	target := s.drawServer(s.random.IntN(len(s.regions)))
+	if p := target.process; p != nil {
+		p.enqueueInput(func() {
+			next := p.host.Cluster.NewSuccessor()
+			next.ClusterVersion = version.Latest
+			o.applySettings(p, next)
+		})
+	}
+}

@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+func TestClusterVersionRisesUnderLoad(t *testing.T) {
+	for index, faults := range [][]string{nil, {"partition", "power_loss"}} {
+		t.Run(fmt.Sprint(faults), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(Options{Seed: uint64(index+1) * upgradeSeedInterval, Faults: faults})
+			require.NoError(t, s.catchFailure(s.runPhases))
+			require.Empty(t, s.checker.Check().Violations)
+			require.Equal(t, version.Oldest, s.scenario.cluster.GetClusterVersion())
+			for _, target := range s.nodes {
+				require.Equal(t, version.Latest, target.process.host.ClusterVersion, target.name)
+			}
+		})
+	}
+}
