@@ -54,28 +54,40 @@ type NodeReport struct {
 // GetStatus asks every node of the region once, concurrently, and returns the answers in the order of the endpoints.
 // If ctx has no deadline, it waits for at most [Options.AttemptTimeout].
 func (c *Client) GetStatus(ctx context.Context) []NodeReport {
+	nodes := c.listCurrentNodes()
+	reports := make([]NodeReport, len(nodes))
+	c.requestStatuses(ctx, nodes, func(index int, report NodeReport) { reports[index] = report })
+	return reports
+}
+
+// VisitStatuses is [Client.GetStatus] for monitoring: it calls visit, concurrently, as each answer arrives, so that a silent
+// node delays no other node's answer. It returns after the last call.
+func (c *Client) VisitStatuses(ctx context.Context, visit func(NodeReport)) {
+	c.requestStatuses(ctx, c.listCurrentNodes(), func(_ int, report NodeReport) { visit(report) })
+}
+
+func (c *Client) listCurrentNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(c.getNodes()), func(n *node) bool { return n.isRemoved.Load() })
+}
+
+func (c *Client) requestStatuses(ctx context.Context, nodes []*node, visit func(index int, report NodeReport)) {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.options.AttemptTimeout)
 		defer cancel()
 	}
-	return getStatuses(ctx, slices.DeleteFunc(slices.Clone(c.getNodes()), func(n *node) bool { return n.isRemoved.Load() }))
-}
-
-func getStatuses(ctx context.Context, nodes []*node) []NodeReport {
-	reports := make([]NodeReport, len(nodes))
 	var group sync.WaitGroup
 	for index, target := range nodes {
 		group.Go(func() {
 			status, err := target.connection.GetStatus(ctx, &pb.GetStatusRequest{})
-			reports[index] = NodeReport{Name: target.name, Status: status}
+			report := NodeReport{Name: target.name, Status: status}
 			if err != nil {
-				reports[index].Err = newAttemptError(target.name, err)
+				report.Err = newAttemptError(target.name, err)
 			}
+			visit(index, report)
 		})
 	}
 	group.Wait()
-	return reports
 }
 
 // callUnary runs a read that the Execute stream does not carry, with the same retry policy. An attemptTimeout of 0

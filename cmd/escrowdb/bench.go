@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -56,9 +57,9 @@ func newBenchCommand() *cobra.Command {
 				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), generatorThreadCount))
 			}
 			defer runtime.KeepAlive(bench.ConfigureGC())
-			report, err := bench.Run(command.Context(), options)
-			if err != nil || report == nil {
-				return err
+			report, runErr := bench.Run(command.Context(), options)
+			if report == nil {
+				return runErr
 			}
 			if printJSON {
 				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
@@ -68,7 +69,7 @@ func newBenchCommand() *cobra.Command {
 			if err == nil && report.ViolationCount > 0 {
 				err = fmt.Errorf("violation_count is %d, the first is %s", report.ViolationCount, report.Violations[0])
 			}
-			return err
+			return errors.Join(runErr, err)
 		},
 	}
 	flags := command.Flags()
@@ -84,6 +85,10 @@ func newBenchCommand() *cobra.Command {
 		"resolve payments that time out after the load, instead of retrying them during it")
 	flags.Float64Var(&options.RandomIDShare, "random-id-share", 0, "share of the payments, 0 to 1, whose ID is a random UUID instead of a time-ordered one")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the accounts and operations (default: random)")
+	flags.Uint64Var(&options.AccountSeed, "account-seed", 0, "seed of the accounts' homes and opening balances (default: --seed)")
+	flags.StringVar(&options.AccountPrefix, "account-prefix", "", "start of every account's name (default: random)")
+	flags.BoolVar(&options.ReuseAccounts, "reuse-accounts", false,
+		"continue with the accounts of an earlier run that had the same --accounts, --account-prefix and --account-seed")
 	flags.StringVar((*string)(&options.Interface), "interface", string(bench.InterfaceSDK), "sdk (batched), grpc (unary) or json (HTTP)")
 	flags.IntVar(&options.Concurrency, "concurrency", 0,
 		"outstanding operations of a closed-loop workload (default: 40000 for sdk, else 512)")

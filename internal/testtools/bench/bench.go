@@ -53,6 +53,12 @@ type Options struct {
 	Spec      *workload.Spec
 	Interface Interface
 	Seed      uint64
+	// AccountSeed, unless it is 0, replaces Seed for the accounts' homes and opening balances.
+	AccountSeed uint64
+	// AccountPrefix starts the name of every account. It is random if empty.
+	AccountPrefix string
+	// ReuseAccounts continues with the accounts and balances of an earlier run with the same AccountPrefix and AccountSeed.
+	ReuseAccounts bool
 	// AccountCount and Rate override the Spec unless they are 0.
 	AccountCount int
 	Rate         float64
@@ -113,6 +119,9 @@ func (o *Options) validate() error {
 		return fmt.Errorf("batch interval is %v, expected 0 to %v", o.BatchInterval, client.MaxBatchInterval)
 	case !(o.RandomIDShare >= 0 && o.RandomIDShare <= 1):
 		return fmt.Errorf("random ID share is %v, expected 0 to 1", o.RandomIDShare)
+	case o.ReuseAccounts && (o.AccountPrefix == "" || o.Exclusive):
+		return fmt.Errorf("reuse-accounts is set with account-prefix %q and exclusive %t, expected an earlier run's prefix and false",
+			o.AccountPrefix, o.Exclusive)
 	case o.AuditInterval < 0:
 		return fmt.Errorf("audit interval is %v, expected at least 0", o.AuditInterval)
 	case len(o.Endpoints.Regions) > config.MaxRegions:
@@ -152,7 +161,8 @@ type clock struct{ epoch time.Time }
 func (c clock) Now() time.Duration { return time.Since(c.epoch) }
 
 // Run opens the accounts, applies the load, verifies the cluster and returns the report. A broken promise is part of
-// the report; an error means that the run could not be completed. Only part 0 returns a report.
+// the report; an error means that the run could not be completed. A part other than 0, and any part that fails after
+// its load, returns an unchecked report of its own payments, so that one failure does not lose all measurements.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -161,7 +171,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	r := &run{Options: options, clock: clock{time.Now()}, regions: options.Endpoints.ListRegions()}
 	r.progress = progress.NewDisplay(options.Progress)
 	defer r.progress.FinishPhase()
-	err := r.acceptAssignment(assignment{Seed: options.Seed, AccountPrefix: rand.Text()[:accountPrefixLength]})
+	err := r.acceptAssignment(assignment{
+		Seed: options.Seed, AccountSeed: options.AccountSeed, AccountPrefix: cmp.Or(options.AccountPrefix, rand.Text()[:accountPrefixLength]),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +190,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	r.Concurrency = cmp.Or(r.Concurrency, defaultBatchedConcurrency)
 
 	if r.Part.Index > 0 {
-		return nil, r.runMember(ctx)
+		return r.runMember(ctx)
 	}
 	peers, err := r.acceptPeers(ctx)
 	if err != nil {
@@ -193,7 +205,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 // acceptAssignment builds the workload and an empty record.
 func (r *run) acceptAssignment(assigned assignment) (err error) {
 	r.workload, err = workload.New(r.Spec, workload.Options{
-		Regions: r.regions, Seed: assigned.Seed, AccountCount: r.AccountCount, Rate: r.Rate, AccountPrefix: assigned.AccountPrefix,
+		Regions: r.regions, Seed: assigned.Seed, AccountCount: r.AccountCount, Rate: r.Rate,
+		AccountSeed: assigned.AccountSeed, AccountPrefix: assigned.AccountPrefix,
 	})
 	r.part, r.shardCount, r.checker = assigned.Part, assigned.ShardCount, r.newChecker()
 	return err
@@ -231,38 +244,35 @@ func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, e
 	if err := r.applyAndDrainLoad(ctx, dispatch); err != nil {
 		return nil, err
 	}
-	if err := peers.visitPeers((*peerConnection).receiveSignal); err != nil {
-		return nil, err
-	}
+	err = peers.visitPeers((*peerConnection).receiveSignal)
 	drainedAt := r.Now()
 	var counters map[string]uint64
 	var finalPoll sync.WaitGroup // The poll of a paused node must not add to convergence_seconds.
 	finalPoll.Go(func() { counters = statuses.pollAllNodes(ctx) })
 
-	verified, err := r.verifyCluster(ctx, peers, statuses)
-	if err != nil {
-		return nil, err
+	var verified verification
+	if err == nil {
+		verified, err = r.verifyCluster(ctx, peers, statuses)
 	}
 	finalPoll.Wait()
 	stopBackground()
 	background.Wait()
-	if err := dispatch.processEvents(ctx, 0); err != nil { // Records the last snapshot and audit.
-		return nil, err
-	}
-	if r.AssumeHealthy {
-		r.checker.RecordHealthyPeriod(0, r.Now())
-	}
 
-	r.progress.StartPhase("checking the record", progress.UnknownTotal)
-	report := r.buildReport(append(verified.peerMetrics, dispatch.metrics), r.checker.Check())
-	report.addCosts(counters, statuses.countersBySecond)
-	report.addNodeUsage(statuses, r.Duration)
-	report.LoadStartUnixSeconds = float64(r.epoch.Add(start).UnixMilli()) / 1000
-	report.ClockErrorMs = peers.getClockError().Seconds() * 1000
-	report.CatchUpSeconds = statuses.getSecondsSinceHeal(statuses.caughtUpAt)
-	report.HistoryCatchUpSeconds = statuses.getSecondsSinceHeal(statuses.backfilledAt)
-	if convergedAt := verified.convergedAt; verified.converged {
-		report.ConvergenceSeconds = new(max(convergedAt-max(drainedAt, statuses.getLastHeal(convergedAt)), 0).Seconds())
+	var report *Report
+	if err = cmp.Or(err, dispatch.processEvents(ctx, 0)); err != nil { // processEvents records the last snapshot and audit.
+		report = r.buildReport([]*loadMetrics{dispatch.metrics}, nil)
+	} else {
+		if r.AssumeHealthy {
+			r.checker.RecordHealthyPeriod(0, r.Now())
+		}
+		r.progress.StartPhase("checking the record", progress.UnknownTotal)
+		report = r.buildReport(append(verified.peerMetrics, dispatch.metrics), new(r.checker.Check()))
 	}
-	return report, nil
+	report.addCosts(counters, statuses)
+	report.addNodeUsage(statuses, r.Duration)
+	report.Recovery = statuses.buildRecovery(start)
+	if convergedAt := verified.convergedAt; verified.converged {
+		report.ConvergenceSeconds = new(max(convergedAt-max(drainedAt, statuses.recovery.getLastHeal(convergedAt)), 0).Seconds())
+	}
+	return report, err
 }

@@ -152,7 +152,7 @@ func TestOnlyTheCustomersReadInAnotherRegionCarriesAToken(t *testing.T) {
 func TestLagCountsAsLatencyAndInvalidatesTheRun(t *testing.T) {
 	dispatch := newTestDispatcher(t, &recordingSender{})
 	executeOperation(t, dispatch, workload.Operation{Kind: workload.Deposit, Amount: 1})
-	report := dispatch.buildReport([]*loadMetrics{dispatch.metrics}, checker.Report{})
+	report := dispatch.buildReport([]*loadMetrics{dispatch.metrics}, &checker.Report{})
 	require.False(t, report.Valid)
 	require.Equal(t, 1, report.ConfirmedCount)
 	require.Zero(t, report.OnTimeShare)
@@ -163,6 +163,7 @@ func TestMonitorSurvivesRestartsAndFindsTheHeal(t *testing.T) {
 	monitor := newStatusMonitor(nil, clock{})
 	newStatus := func(cpu uint64, link string, lagSeconds float64) *pb.NodeStatus {
 		return &pb.NodeStatus{
+			Name: "us-1", ShardLeaders: []string{"us-1"},
 			Counters: map[string]uint64{cpuCounter: cpu, "grants": cpu / 10, heapGauge: cpu},
 			Peers:    []*pb.PeerRegionStatus{{Link: link, LagSeconds: lagSeconds}},
 		}
@@ -174,13 +175,12 @@ func TestMonitorSurvivesRestartsAndFindsTheHeal(t *testing.T) {
 		if second == 6 {
 			status.Peers[0].HistoryBacklogBytes = 1000
 		}
-		monitor.addSample(nodeKey{}, status, second, time.Duration(second)*time.Second)
+		monitor.addSample("us-1", status, second, time.Duration(second)*time.Second)
 	}
 	require.Equal(t, map[string]uint64{cpuCounter: 170, "grants": 17}, monitor.counters)
 	require.EqualValues(t, 30, monitor.countersBySecond[3][cpuCounter])
-	require.Equal(t, 4*time.Second, monitor.getLastHeal(time.Hour))
-	require.Equal(t, new(2.0), monitor.getSecondsSinceHeal(monitor.caughtUpAt))
-	require.Equal(t, new(3.0), monitor.getSecondsSinceHeal(monitor.backfilledAt))
+	require.Equal(t, 4*time.Second, monitor.recovery.getLastHeal(time.Hour))
+	require.Equal(t, Recovery{HealSeconds: new(4.0), CatchUpSeconds: new(2.0), HistoryCatchUpSeconds: new(3.0)}, monitor.buildRecovery(0))
 }
 
 func TestInvalidOptionsAndCancellationAreErrors(t *testing.T) {

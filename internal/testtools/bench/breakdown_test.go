@@ -42,11 +42,11 @@ func TestReportNamesTheSlowShardAndItsLeader(t *testing.T) {
 				}
 				status.Counters[counter] = rate * uptime * uint64(index+1)
 			}
-			monitor.addSample(nodeKey{1, index}, status, int(second), time.Duration(second)*time.Second)
+			monitor.addSample(name, status, int(second), time.Duration(second)*time.Second)
 		}
 	}
-	report := dispatch.buildReport([]*loadMetrics{dispatch.metrics}, checker.Report{})
-	report.addCosts(monitor.counters, monitor.countersBySecond)
+	report := dispatch.buildReport([]*loadMetrics{dispatch.metrics}, &checker.Report{})
+	report.addCosts(monitor.counters, monitor)
 	report.addNodeUsage(monitor, dispatch.Duration)
 
 	require.Len(t, report.PerShard, 2)
@@ -67,6 +67,23 @@ func TestReportNamesTheSlowShardAndItsLeader(t *testing.T) {
 	encoded, err := json.Marshal(node)
 	require.NoError(t, err)
 	require.Contains(t, string(encoded), `"cpu_share":0.2,`)
+}
+
+func TestSummariesCoverAllWindows(t *testing.T) {
+	dispatch := newTestDispatcher(t, &recordingSender{})
+	for _, second := range []time.Duration{1, 2, 7, 30, 31} {
+		item := dispatch.buildRequest(workload.Operation{Kind: workload.Deposit, Amount: 1, At: second * time.Second}, 0)
+		item.writeIndex = dispatch.checker.RecordWrite(item.write, item.schedule.At)
+		item.record, item.attempt.AnsweredAt = dispatch.metrics.addPayment(item, item.schedule.At), item.schedule.At+second*time.Millisecond
+		dispatch.checker.RecordAnswer(item.writeIndex, item.attempt, checker.Confirmed)
+		dispatch.metrics.addAnswer(item, checker.Confirmed)
+	}
+	report := dispatch.buildReport([]*loadMetrics{dispatch.metrics}, &checker.Report{})
+	require.Equal(t, 0.8, report.OnTimeShare)
+	require.InDelta(t, 31, report.WorstWindowLocalP99Ms, 0.1)
+	require.InDelta(t, 7, report.PerSecond[7].MaxMs, 0.1)
+	expected := ShardTimeline{LongestGapMs: 23_023, LongestGapStartSeconds: 7.007, WindowOnTimeShares: []float64{1, 1, 0, 0, 0, 0, 0.5}}
+	require.Equal(t, expected, report.PerShard[0].ShardTimeline)
 }
 
 type countingSender struct{ operationCount int }

@@ -55,7 +55,7 @@ func (r *run) acceptPeers(ctx context.Context) (peerGroup, error) {
 		case err != nil:
 		case peer.Fingerprint != fingerprint:
 			err = errors.New("its version, API token, regions, workload, accounts, rate, surge, duration, interface, " +
-				"--allow-pending-credits or part count differs from part 0's")
+				"--allow-pending-credits, --reuse-accounts or part count differs from part 0's")
 		case peer.Index < 1 || peer.Index > len(peers) || peers[peer.Index-1] != nil:
 			err = fmt.Errorf("part %d has already joined or is out of range", peer.Index)
 		default:

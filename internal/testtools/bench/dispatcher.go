@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -39,7 +40,8 @@ type sender interface {
 	sendOperations(region int, operations []*pb.Operation, consistencyToken string, done func(index int, result *pb.Result))
 }
 
-// request is an opening, a payment, a duplicate or a read. The write's Kind is unspecified for a read.
+// request is an opening, a payment, a duplicate or a read. The write's Kind is unspecified for a read, unless
+// that read takes the place of an opening.
 type request struct {
 	schedule workload.Operation
 	write    checker.Write
@@ -100,7 +102,7 @@ type dispatcher struct {
 	// followed holds, by sequence number, the payments whose capture, void or refund has not been sent yet.
 	followed   map[uint64]*request
 	lastWrites []lastWrite
-	// failedOpening is the last result of an opening that was not confirmed, and openedCount counts the others.
+	// failedOpening is the first final failure of an opening, which ends the run, or else the last unknown outcome.
 	failedOpening *pb.Result
 	openedCount   int
 }
@@ -121,6 +123,7 @@ func (d *dispatcher) startRequest(item *request) {
 	now, consistencyToken := d.Now(), ""
 	item.attempt.Region = item.schedule.Region
 	switch {
+	case item.isOpening() && d.ReuseAccounts: // Its amount is not known yet.
 	case item.isOpening():
 		item.writeIndex = d.checker.RecordWrite(item.write, now)
 	case item.schedule.Kind == workload.Read:
@@ -222,7 +225,9 @@ func (r *run) buildOperation(item *request) *pb.Operation {
 	if item.schedule.Kind != workload.Read {
 		return r.checker.BuildOperation(item.write)
 	}
-	read := &pb.GetAccountRequest{Id: r.workload.GetAccountID(item.schedule.Account), AllowPendingCredits: r.AllowPendingCredits}
+	read := &pb.GetAccountRequest{
+		Id: r.workload.GetAccountID(item.schedule.Account), AllowPendingCredits: r.AllowPendingCredits && !item.isOpening(),
+	}
 	return &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: read}}
 }
 
@@ -290,6 +295,10 @@ func (d *dispatcher) handleAnswer(item *request) {
 		d.metrics.unsentAttemptCount++
 	}
 	outcome := checker.ParseResult(item.result)
+	if item.isOpening() {
+		d.handleOpening(item, outcome)
+		return
+	}
 	if item.schedule.Kind == workload.Read {
 		state := item.result.GetAccount()
 		switch {
@@ -308,26 +317,41 @@ func (d *dispatcher) handleAnswer(item *request) {
 	d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome)
 	if outcome != checker.Unknown {
 		d.lastFinalAt = item.attempt.AnsweredAt
-	} else if !item.schedule.IsRetry && (len(d.retryQueue) < maxRetryQueueLength && !d.DeferRetries || item.isOpening()) {
+	} else if !item.schedule.IsRetry && len(d.retryQueue) < maxRetryQueueLength && !d.DeferRetries {
 		d.retryQueue = append(d.retryQueue, item)
 	}
-	switch {
-	case item.isOpening() && outcome == checker.Confirmed:
-		d.openedCount++
-	case item.isOpening():
-		d.failedOpening = item.result
-	default:
-		d.metrics.addAnswer(item, outcome)
-		if outcome == checker.Confirmed {
-			d.notifyObserver(item)
-			if hasPendingReaction {
-				d.startReaction(&item.schedule)
-			}
-			d.lastWrites[item.write.Account%tokenSlotCount] = lastWrite{
-				item.result.GetWrite().GetConsistencyToken(), item.write.Account, item.writeIndex, item.attempt.Region,
-			}
+	d.metrics.addAnswer(item, outcome)
+	if outcome == checker.Confirmed {
+		d.notifyObserver(item)
+		if hasPendingReaction {
+			d.startReaction(&item.schedule)
+		}
+		d.lastWrites[item.write.Account%tokenSlotCount] = lastWrite{
+			item.result.GetWrite().GetConsistencyToken(), item.write.Account, item.writeIndex, item.attempt.Region,
 		}
 	}
+}
+
+// handleOpening records the answer to an opening. The record has a reused account as opened with the balance that was read.
+func (d *dispatcher) handleOpening(item *request, outcome checker.Outcome) {
+	if d.ReuseAccounts && outcome == checker.Confirmed {
+		state := item.result.GetAccount()
+		var err error
+		if item.write.Amount, err = strconv.ParseInt(state.GetBalance(), 10, 64); err != nil || state.GetHeld() != "0" {
+			outcome = checker.Invalid
+		}
+		item.writeIndex = d.checker.RecordWrite(item.write, item.attempt.SentAt)
+	}
+	if outcome != checker.Confirmed {
+		if checker.ParseResult(d.failedOpening) == checker.Unknown {
+			d.failedOpening = item.result
+		}
+		d.retryQueue = append(d.retryQueue, item)
+		return
+	}
+	d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome)
+	d.lastFinalAt = item.attempt.AnsweredAt
+	d.openedCount++
 }
 
 // isStalled reports whether no write has been decided for SettleTimeout.

@@ -140,6 +140,12 @@ func (n *fakeNode) Transfer(_ context.Context, request *pb.TransferRequest) (*pb
 	return n.executeWrite(pb.PaymentKind_transfer, request.GetAccountId(), request.GetId(), request.GetTo(), -request.GetAmount())
 }
 
+func (n *fakeNode) hasAccount(id string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.accounts[id] != nil
+}
+
 func (n *fakeNode) readAccounts(consistencyToken string, ids ...string) (accounts []*pb.Account) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -149,12 +155,15 @@ func (n *fakeNode) readAccounts(consistencyToken string, ids ...string) (account
 		n.redundantTokenCount++
 	}
 	for _, id := range ids {
-		balance := strconv.FormatInt(n.accounts[id].balance, 10)
-		accounts = append(accounts, &pb.Account{
-			Id: id, Balance: balance, Held: "0", Available: balance, Rights: map[string]string{n.region: balance},
-		})
+		accounts = append(accounts, newFakeAccountState(id, n.region, n.accounts[id].balance))
 	}
 	return accounts
+}
+
+// newFakeAccountState returns an account whose rights are all in region.
+func newFakeAccountState(id, region string, balance int64) *pb.Account {
+	text := strconv.FormatInt(balance, 10)
+	return &pb.Account{Id: id, Balance: text, Held: "0", Available: text, Rights: map[string]string{region: text}}
 }
 
 func (n *fakeNode) GetAccount(ctx context.Context, request *pb.GetAccountRequest) (*pb.Account, error) {
@@ -220,6 +229,9 @@ func (n *fakeNode) executeOperation(ctx context.Context, operation *pb.Operation
 	case *pb.Operation_Transfer:
 		write, err = n.Transfer(ctx, request.Transfer)
 	default:
+		if !n.hasAccount(operation.GetGetAccount().GetId()) {
+			return newErrorResult(codes.NotFound, client.ErrNotFound)
+		}
 		return &pb.Result{Response: &pb.Result_Account{Account: n.readAccounts(consistencyToken, operation.GetGetAccount().GetId())[0]}}
 	}
 	if err != nil {

@@ -96,6 +96,9 @@ func (r *run) openAllAccounts(ctx context.Context, peers peerGroup) error {
 	if r.Exclusive && existingCount > 0 {
 		return fmt.Errorf("exclusive is set, but the cluster already has %d accounts", existingCount)
 	}
+	if r.ReuseAccounts && r.checker.WaitForConvergence(&verificationCluster{ctx: ctx, run: r}, r.newVerifyOptions()) == nil {
+		return fmt.Errorf("reuse-accounts is set, but the regions' audits still differ after %v", r.SettleTimeout)
+	}
 
 	if r.shardCount, err = r.fetchShardCount(ctx); err != nil {
 		return err
@@ -104,7 +107,8 @@ func (r *run) openAllAccounts(ctx context.Context, peers peerGroup) error {
 	r.part = parts[0]
 	if err := peers.visitPeers(func(peer *peerConnection) error {
 		return peer.sendMessage(assignment{
-			Seed: options.Seed, AccountPrefix: options.AccountPrefix, ShardCount: r.shardCount, Part: parts[peer.Index],
+			Seed: options.Seed, AccountSeed: options.AccountSeed, AccountPrefix: options.AccountPrefix,
+			ShardCount: r.shardCount, Part: parts[peer.Index],
 		})
 	}); err != nil {
 		return err
@@ -117,12 +121,17 @@ func (r *run) openAllAccounts(ctx context.Context, peers peerGroup) error {
 	}
 	r.openDuration = r.Now() - startedAt
 
-	r.progress.StartPhase("waiting for replication", progress.UnknownTotal)
-	_, err = r.waitForAccountCount(ctx, existingCount+uint64(options.AccountCount))
-	return err
+	if !r.ReuseAccounts {
+		r.progress.StartPhase("waiting for replication", progress.UnknownTotal)
+		if _, err = r.waitForAccountCount(ctx, existingCount+uint64(options.AccountCount)); err != nil {
+			return err
+		}
+	}
+	r.waitForPayeeTables(ctx)
+	return nil
 }
 
-// openAccounts opens this part's accounts, each in its home region.
+// openAccounts opens this part's accounts, each in its home region. With ReuseAccounts, it reads them there instead.
 func (r *run) openAccounts(ctx context.Context) error {
 	if r.Part.CollectOnly {
 		return nil
@@ -147,8 +156,12 @@ func (r *run) openAccounts(ctx context.Context) error {
 			Kind: pb.PaymentKind_opening, ID: account.ID, Account: checker.AccountIndex(nextIndex),
 			Amount: account.OpeningBalance, Currency: r.Spec.Currency,
 		}
+		item := &request{schedule: workload.Operation{Region: account.Home, Account: nextIndex}, write: write}
+		if r.ReuseAccounts {
+			item.schedule.Kind = workload.Read
+		}
 		nextIndex++
-		return &request{schedule: workload.Operation{Region: account.Home}, write: write}
+		return item
 	})
 	dispatch := r.newDispatcher(r.cluster)
 	if r.Interface == InterfaceSDK { // Every client connects and finds the leaders before the load.

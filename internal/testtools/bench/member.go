@@ -12,31 +12,35 @@ import (
 const redialInterval = 200 * time.Millisecond
 
 // runMember is the run of a part other than the collector.
-func (r *run) runMember(ctx context.Context) error {
+func (r *run) runMember(ctx context.Context) (*Report, error) {
 	collector, assigned, err := r.joinCollector(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.acceptAssignment(assigned); err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.openAccounts(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	r.progress.StartPhase("waiting for the other parts", progress.UnknownTotal)
 	if err := r.finishStep(collector); err != nil {
-		return err
+		return nil, err
 	}
 	var start time.Duration
 	if err := collector.receiveMessage(&start); err != nil {
-		return err
+		return nil, err
 	}
 	dispatch := r.newDispatcher(r.loadSender)
 	dispatch.metrics = newLoadMetrics(start, r.Duration)
 	if err := r.applyAndDrainLoad(ctx, dispatch); err != nil {
-		return err
+		return nil, err
 	}
+	err = r.sendRecord(collector, dispatch.metrics)
+	return r.buildReport([]*loadMetrics{dispatch.metrics}, nil), err
+}
 
+func (r *run) sendRecord(collector *peerConnection, metrics *loadMetrics) error {
 	r.progress.StartPhase("sending the record to part 0", progress.UnknownTotal)
 	if err := r.finishStep(collector); err != nil {
 		return err
@@ -44,7 +48,7 @@ func (r *run) runMember(ctx context.Context) error {
 	if err := collector.sendMessage(r.checker.ExportHeader()); err != nil {
 		return err
 	}
-	if err := collector.sendMetrics(dispatch.metrics); err != nil {
+	if err := collector.sendMetrics(metrics); err != nil {
 		return err
 	}
 	if err := r.checker.ExportChunks(func(chunk []byte) error { return collector.sendMessage(chunk) }); err != nil {

@@ -35,17 +35,17 @@ type recordIndex struct{ second, offset int32 }
 
 // secondMetrics holds the payments that were scheduled in one second, and counts the confirmations that arrived in it.
 type secondMetrics struct {
-	payments       []paymentRecord
+	payments []paymentRecord
+	// The payments have consecutive write indexes from firstWrite.
+	firstWrite     checker.WriteIndex
 	confirmedCount int
 }
 
 // loadMetrics collects the measurements of the load. Payments are summarised after the run, because only the checker's
 // final pass tells justified refusals from false ones.
 type loadMetrics struct {
-	start, duration time.Duration
-	seconds         []secondMetrics
-	// The payments have consecutive write indexes from firstWrite, in the order of seconds.
-	firstWrite                               checker.WriteIndex
+	start, duration                          time.Duration
+	seconds                                  []secondMetrics
 	paymentCount, lastSecond                 int
 	answeredCount, onTimeCount, refusedCount int
 	unknownAttemptCount, readErrorCount      int
@@ -64,9 +64,6 @@ func newLoadMetrics(start, duration time.Duration) *loadMetrics {
 
 func (m *loadMetrics) addPayment(item *request, sentAt time.Duration) recordIndex {
 	operation := &item.schedule
-	if m.paymentCount == 0 {
-		m.firstWrite = item.writeIndex
-	}
 	m.paymentCount++
 	lag := sentAt - m.start - operation.At
 	m.generatorLag.recordLatency(lag)
@@ -74,6 +71,9 @@ func (m *loadMetrics) addPayment(item *request, sentAt time.Duration) recordInde
 	second := max(int(operation.At/time.Second), m.lastSecond)
 	m.lastSecond = second
 	payments := &m.seconds[second].payments
+	if len(*payments) == 0 {
+		m.seconds[second].firstWrite = item.writeIndex
+	}
 	*payments = append(*payments, paymentRecord{
 		latencyMicroseconds: convertToMicroseconds(lag), class: uint16(operation.Class), shard: item.shard,
 		startMillisecond: uint16(max(0, operation.At-time.Duration(second)*time.Second).Milliseconds()),
@@ -122,8 +122,9 @@ func (m *loadMetrics) formatProgress(elapsed time.Duration, outstandingCount int
 	if second := min(int(elapsed/time.Second), len(m.seconds)); second > 0 {
 		confirmedCount = m.seconds[second-1].confirmedCount
 	}
-	return fmt.Sprintf("%d confirmed/s, %.2f%% on time, %d refused, %d outstanding", confirmedCount,
-		100*computeRatio(float64(m.onTimeCount), float64(m.answeredCount-m.refusedCount)), m.refusedCount, outstandingCount)
+	return fmt.Sprintf("%d confirmed/s, %.2f%% on time, %d refused, %d outstanding, lag p99 %.1f ms", confirmedCount,
+		100*computeRatio(float64(m.onTimeCount), float64(m.answeredCount-m.refusedCount)), m.refusedCount, outstandingCount,
+		m.generatorLag.getMilliseconds(99))
 }
 
 // convertToMicroseconds saturates at 71 minutes.

@@ -21,7 +21,7 @@ import (
 const (
 	maxPartCount = 1000
 	// protocolVersion changes with the messages below and with the checker's export format.
-	protocolVersion  = 4
+	protocolVersion  = 5
 	clockSampleCount = 8
 )
 
@@ -76,7 +76,7 @@ type introduction struct {
 func (r *run) computeFingerprint() ([sha256.Size]byte, error) {
 	encoded, err := json.Marshal([]any{
 		protocolVersion, r.Endpoints.Token, r.regions, r.Spec, r.AccountCount, r.Rate, r.Surge, r.Duration, r.Interface, r.Part.Count,
-		r.AllowPendingCredits,
+		r.AllowPendingCredits, r.ReuseAccounts,
 	})
 	return sha256.Sum256(encoded), err
 }
@@ -84,17 +84,16 @@ func (r *run) computeFingerprint() ([sha256.Size]byte, error) {
 // assignment is a part's share of the run.
 type assignment struct {
 	// Rejection, if not empty, is why the part cannot join.
-	Rejection     string
-	Seed          uint64
-	AccountPrefix string
-	ShardCount    int
+	Rejection         string
+	Seed, AccountSeed uint64
+	AccountPrefix     string
+	ShardCount        int
 	// Part has a Count of 0 for a process without load.
 	Part workload.Part
 }
 
 // measurements is a part's loadMetrics, without the payments.
 type measurements struct {
-	FirstWrite                          checker.WriteIndex
 	UnknownAttemptCount, ReadErrorCount int
 	UnsentAttemptCount                  int
 	GeneratorLag, ReadLatency           *hdrhistogram.Snapshot
@@ -106,6 +105,7 @@ type encodedSecond struct {
 	Payments []uint64
 	// Shards has the startMillisecond of each payment above its shard.
 	Shards         []uint32
+	FirstWrite     checker.WriteIndex
 	ConfirmedCount int
 }
 
@@ -176,7 +176,7 @@ func (p *peerConnection) answerClockSamples(local clock) error {
 
 func (p *peerConnection) sendMetrics(metrics *loadMetrics) error {
 	err := p.sendMessage(measurements{
-		FirstWrite: metrics.firstWrite, UnknownAttemptCount: metrics.unknownAttemptCount, ReadErrorCount: metrics.readErrorCount,
+		UnknownAttemptCount: metrics.unknownAttemptCount, ReadErrorCount: metrics.readErrorCount,
 		GeneratorLag: metrics.generatorLag.Export(), ReadLatency: metrics.readLatency.Export(), CPUTime: metrics.cpuTime,
 		UnsentAttemptCount: metrics.unsentAttemptCount,
 	})
@@ -188,7 +188,7 @@ func (p *peerConnection) sendMetrics(metrics *loadMetrics) error {
 			packed = append(packed, uint64(payment.latencyMicroseconds)<<24|uint64(payment.class)<<8|uint64(payment.flags))
 			shards = append(shards, uint32(payment.startMillisecond)<<16|uint32(payment.shard))
 		}
-		err = p.sendMessage(encodedSecond{packed, shards, metrics.seconds[index].confirmedCount})
+		err = p.sendMessage(encodedSecond{packed, shards, metrics.seconds[index].firstWrite, metrics.seconds[index].confirmedCount})
 	}
 	return err
 }
@@ -199,7 +199,7 @@ func (p *peerConnection) receiveMetrics(duration time.Duration, importer *checke
 		return nil, err
 	}
 	metrics := newLoadMetrics(0, duration)
-	metrics.firstWrite, metrics.cpuTime = importer.TranslateIndex(received.FirstWrite), received.CPUTime
+	metrics.cpuTime = received.CPUTime
 	metrics.unknownAttemptCount, metrics.readErrorCount = received.UnknownAttemptCount, received.ReadErrorCount
 	metrics.unsentAttemptCount = received.UnsentAttemptCount
 	metrics.generatorLag.Merge(hdrhistogram.Import(received.GeneratorLag))
@@ -217,7 +217,7 @@ func (p *peerConnection) receiveMetrics(duration time.Duration, importer *checke
 			shard := second.Shards[offset]
 			payments[offset] = paymentRecord{uint32(packed >> 24), uint16(packed >> 8), shardIndex(shard), uint16(shard >> 16), uint8(packed)}
 		}
-		metrics.seconds[index] = secondMetrics{payments, second.ConfirmedCount}
+		metrics.seconds[index] = secondMetrics{payments, importer.TranslateIndex(second.FirstWrite), second.ConfirmedCount}
 	}
 	return metrics, nil
 }

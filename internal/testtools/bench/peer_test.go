@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"sync"
@@ -66,6 +67,37 @@ func TestCollectorFindsViolationsInOtherPartsRecords(t *testing.T) {
 	report, errs := runParts(t, options, PartOptions{CollectOnly: true}, PartOptions{}, PartOptions{})
 	require.NoError(t, errs[0])
 	require.Positive(t, report.ViolationCount)
+}
+
+// cancelingObserver cancels its run at the start of the load.
+type cancelingObserver struct{ cancel context.CancelFunc }
+
+func (o cancelingObserver) ObserveLoadStart()              { o.cancel() }
+func (cancelingObserver) ObserveConfirmation(Confirmation) {}
+
+func TestPartsReportTheirOwnPaymentsWhenAnotherFails(t *testing.T) {
+	t.Parallel()
+	options, address := newTestOptions(t, &fakeLedger{}, "retail"), findFreeAddress(t)
+	var reports [3]*Report
+	var errs [3]error
+	var group sync.WaitGroup
+	for index := range reports {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		partOptions := options
+		if partOptions.Part = (PartOptions{Index: index, Count: len(reports), CollectorAddress: address}); index == 2 {
+			partOptions.Observer = cancelingObserver{cancel}
+		}
+		group.Go(func() { reports[index], errs[index] = Run(ctx, partOptions) })
+	}
+	group.Wait()
+	require.ErrorContains(t, errs[0], "part 2")
+	for index, report := range reports[:2] {
+		require.Error(t, errs[index])
+		require.Positive(t, report.ConfirmedCount)
+		require.False(t, report.Checked)
+		require.False(t, report.Valid)
+	}
 }
 
 func TestRegionWithoutAPartFailsEveryPart(t *testing.T) {

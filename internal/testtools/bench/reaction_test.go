@@ -39,7 +39,7 @@ func reactToTransfers(t *testing.T, ledger *fakeLedger, configure func(*Options)
 		dispatch.startRequest(r.buildRequest(generator.GenerateOperation(), 0))
 	}
 	require.NoError(t, dispatch.drainRequests(t.Context()))
-	return r.buildReport([]*loadMetrics{dispatch.metrics}, r.checker.Check())
+	return r.buildReport([]*loadMetrics{dispatch.metrics}, new(r.checker.Check()))
 }
 
 func TestEveryConfirmedCreditIsSpentOnce(t *testing.T) {

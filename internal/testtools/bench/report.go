@@ -52,9 +52,10 @@ type SecondReport struct {
 	Summary
 	Costs
 	// These are the maxima over the nodes that were polled in the second.
-	MaxDiskUsedBytes uint64 `json:"max_disk_used_bytes"`
-	MaxHeapBytes     uint64 `json:"max_heap_bytes"`
-	MaxResidentBytes uint64 `json:"max_resident_bytes"`
+	MaxDiskUsedBytes uint64  `json:"max_disk_used_bytes"`
+	MaxHeapBytes     uint64  `json:"max_heap_bytes"`
+	MaxResidentBytes uint64  `json:"max_resident_bytes"`
+	MaxLagSeconds    float64 `json:"max_lag_seconds"`
 }
 
 // Report is the result of a run. docs/benchmarking.md defines its fields.
@@ -66,7 +67,9 @@ type Report struct {
 	AccountPrefix   string    `json:"account_prefix"`
 	Rate            float64   `json:"rate"`
 	DurationSeconds float64   `json:"duration_seconds"`
-	// Valid is false if the generator lagged behind its schedule.
+	// Checked is false in a report of only one part's payments, whose refusals all count as justified.
+	Checked bool `json:"checked"`
+	// Valid is false if Checked is, or if the generator lagged behind its schedule.
 	Valid                              bool    `json:"valid"`
 	GeneratorLagP99Ms                  float64 `json:"generator_lag_p99_ms"`
 	GeneratorLagMaxMs                  float64 `json:"generator_lag_max_ms"`
@@ -91,19 +94,16 @@ type Report struct {
 	ReadP99Ms           float64 `json:"read_p99_ms"`
 	// ConvergenceSeconds is nil if the regions did not converge, which is also a violation.
 	ConvergenceSeconds *float64 `json:"convergence_seconds"`
-	// CatchUpSeconds is nil unless a heal and the catch-up after it were both observed.
-	CatchUpSeconds *float64 `json:"catch_up_seconds"`
-	// HistoryCatchUpSeconds is CatchUpSeconds for the history, which follows the balances.
-	HistoryCatchUpSeconds *float64             `json:"history_catch_up_seconds"`
-	ViolationCount        int                  `json:"violation_count"`
-	ViolationCountByRule  map[checker.Rule]int `json:"violation_count_by_rule"`
-	Violations            []checker.Violation  `json:"violations"`
-	Counters              map[string]uint64    `json:"counters"`
-	PerClass              map[string]Summary   `json:"per_class"`
-	StageMeanMs           map[string]float64   `json:"stage_mean_ms"`
-	PerShard              []ShardReport        `json:"per_shard"`
-	PerNode               []NodeUsage          `json:"per_node"`
-	PerSecond             []SecondReport       `json:"per_second"`
+	Recovery
+	ViolationCount       int                  `json:"violation_count"`
+	ViolationCountByRule map[checker.Rule]int `json:"violation_count_by_rule"`
+	Violations           []checker.Violation  `json:"violations"`
+	Counters             map[string]uint64    `json:"counters"`
+	PerClass             map[string]Summary   `json:"per_class"`
+	StageMeanMs          map[string]float64   `json:"stage_mean_ms"`
+	PerShard             []ShardReport        `json:"per_shard"`
+	PerNode              []NodeUsage          `json:"per_node"`
+	PerSecond            []SecondReport       `json:"per_second"`
 
 	classNames []string
 }
@@ -163,16 +163,20 @@ func (a *accumulator) buildSummary(duration time.Duration) Summary {
 	}
 }
 
-// buildReport merges the metrics of all parts.
-func (r *run) buildReport(parts []*loadMetrics, findings checker.Report) *Report {
+// buildReport merges the metrics of parts, of which the last is this process's. findings is nil if the record was not checked.
+func (r *run) buildReport(parts []*loadMetrics, findings *checker.Report) *Report {
 	options := r.workload.GetOptions()
 	report := &Report{
-		Workload: r.Spec.Name, Interface: r.Interface, Seed: r.Seed, AccountCount: options.AccountCount,
+		Workload: r.Spec.Name, Interface: r.Interface, Seed: options.Seed, AccountCount: options.AccountCount,
 		AccountPrefix: options.AccountPrefix, DurationSeconds: r.Duration.Seconds(), PartCount: len(parts),
 		OpenSeconds: r.openDuration.Seconds(), AuditCount: len(r.auditSeconds), AuditErrorCount: r.auditErrorCount,
-		MaxAuditSeconds: slices.Max(append(r.auditSeconds, 0)),
-		ViolationCount:  findings.ViolationCount, Violations: append([]checker.Violation{}, findings.Violations...),
-		ViolationCountByRule: findings.ViolationCountByRule, PerClass: map[string]Summary{}, classNames: r.workload.ListClassNames(),
+		MaxAuditSeconds:      slices.Max(append(r.auditSeconds, 0)),
+		LoadStartUnixSeconds: float64(r.epoch.Add(parts[len(parts)-1].start).UnixMilli()) / 1000,
+		PerClass:             map[string]Summary{}, classNames: r.workload.ListClassNames(),
+	}
+	if findings != nil {
+		report.Checked, report.ViolationCount, report.ViolationCountByRule = true, findings.ViolationCount, findings.ViolationCountByRule
+		report.Violations = append([]checker.Violation{}, findings.Violations...)
 	}
 	r.summarizePayments(report, parts)
 	readLatency := newLatencyHistogram()
@@ -188,68 +192,22 @@ func (r *run) buildReport(parts []*loadMetrics, findings checker.Report) *Report
 			report.GeneratorLagMaxMs = max(report.GeneratorLagMaxMs, part.generatorLag.getMilliseconds(100))
 		}
 	}
-	report.Valid = report.GeneratorLagP99Ms <= maxGeneratorLagMilliseconds
+	report.Valid = report.Checked && report.GeneratorLagP99Ms <= maxGeneratorLagMilliseconds
 	report.ReadCount = int(readLatency.TotalCount()) + report.ReadErrorCount
 	report.ReadP50Ms, report.ReadP99Ms = readLatency.getMilliseconds(50), readLatency.getMilliseconds(99)
 	return report
 }
 
-// summarizePayments fills the summaries of the run, and of its classes, seconds and windows.
-func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
-	byClass, nextWrites := make([]*accumulator, len(report.classNames)), make([]checker.WriteIndex, len(parts))
-	for class := range byClass {
-		byClass[class] = newAccumulator()
-	}
-	for index, part := range parts {
-		nextWrites[index] = part.firstWrite
-	}
-	window, byShard := newLatencyHistogram(), new(shardAccumulators)
-	timelines := make([]timelineBuilder, len(byShard))
-	for second, secondCount := 0, len(parts[0].seconds); second < secondCount; second++ {
-		current, confirmedCount := newAccumulator(), 0
-		for index, part := range parts {
-			confirmedCount += part.seconds[second].confirmedCount
-			for _, payment := range part.seconds[second].payments {
-				latency := time.Duration(payment.latencyMicroseconds) * time.Microsecond
-				if payment.flags&flagAnswered == 0 { // The final verification may have resolved it.
-					sinceFirstAttempt, _ := r.checker.GetLatency(nextWrites[index])
-					latency += sinceFirstAttempt
-				}
-				class := r.checker.GetClass(nextWrites[index])
-				current.addPayment(class, payment.flags, latency)
-				byClass[payment.class].addPayment(class, payment.flags, latency)
-				byShard.getAccumulator(payment.shard).addPayment(class, payment.flags, latency)
-				start := time.Duration(second)*time.Second + time.Duration(payment.startMillisecond)*time.Millisecond
-				timelines[payment.shard].addPayment(class, payment.flags, start, latency)
-				nextWrites[index]++
-			}
-		}
-		current.confirmedDuringLoadCount = confirmedCount
-		length := min(time.Second, r.Duration-time.Duration(second)*time.Second)
-		report.PerSecond = append(report.PerSecond, SecondReport{Second: second, Summary: current.buildSummary(length)})
-		window.Merge(current.localLatency.Histogram)
-		if (second+1)%windowSeconds == 0 || second+1 == secondCount {
-			report.WorstWindowLocalP99Ms = max(report.WorstWindowLocalP99Ms, window.getMilliseconds(99))
-			window.Reset()
-		}
-	}
-	total := newAccumulator()
-	for class, name := range report.classNames {
-		report.PerClass[name] = byClass[class].buildSummary(r.Duration)
-		total.merge(byClass[class])
-	}
-	report.Summary, report.PerShard = total.buildSummary(r.Duration), r.buildShardReports(byShard, timelines)
-}
-
-// addCosts adds the increase of the nodes' counters, over the whole load and in each second.
-func (r *Report) addCosts(counters map[string]uint64, countersBySecond map[int]map[string]uint64) {
+// addCosts adds the increase of the nodes' counters, over the whole load and in each second. Polling must have stopped.
+func (r *Report) addCosts(counters map[string]uint64, monitor *statusMonitor) {
 	r.Counters, r.Costs = counters, computeCosts(counters, r.PaymentCount-r.UnknownCount, r.DurationSeconds)
 	r.StageMeanMs = computeStageMeans(counters)
 	for index := range r.PerSecond {
 		second := &r.PerSecond[index]
-		second.Costs = computeCosts(countersBySecond[index], second.PaymentCount-second.UnknownCount, 1)
-		gauges := countersBySecond[index]
+		second.Costs = computeCosts(monitor.countersBySecond[index], second.PaymentCount-second.UnknownCount, 1)
+		gauges := monitor.countersBySecond[index]
 		second.MaxDiskUsedBytes, second.MaxHeapBytes, second.MaxResidentBytes = gauges[diskGauge], gauges[heapGauge], gauges[residentGauge]
+		second.MaxLagSeconds = monitor.maxLagBySecond[index]
 	}
 }
 
@@ -280,7 +238,12 @@ func (r *Report) WriteTable(output io.Writer) error {
 	if r.CatchUpSeconds != nil && r.HistoryCatchUpSeconds != nil {
 		text += fmt.Sprintf("catch-up\t%.2f s for the balances, %.2f s for the history\n", *r.CatchUpSeconds, *r.HistoryCatchUpSeconds)
 	}
-	text += fmt.Sprintf("valid\t%t (generator lag p99 %.2f ms)\nviolations\t%d\n", r.Valid, r.GeneratorLagP99Ms, r.ViolationCount)
+	text += fmt.Sprintf("valid\t%t (generator lag p99 %.2f ms)\n", r.Valid, r.GeneratorLagP99Ms)
+	if r.Checked {
+		text += fmt.Sprintf("violations\t%d\n", r.ViolationCount)
+	} else {
+		text += "violations\tnot checked; this report has only one part's payments\n"
+	}
 	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCountByRule)) {
 		text += fmt.Sprintf("  %s\t%d\n", rule, r.ViolationCountByRule[rule])
 	}

@@ -13,15 +13,20 @@ import (
 )
 
 const (
-	heapGauge     = "heap_bytes"
-	residentGauge = "resident_bytes"
-	diskGauge     = "disk_used_bytes"
+	heapGauge        = "heap_bytes"
+	residentGauge    = "resident_bytes"
+	diskGauge        = "disk_used_bytes"
+	payeeTableGauge  = "payee_table_entries"
+	deadReplicaGauge = "dead_replicas"
+	recreationGauge  = "recreating_groups"
 	// machinePrefix marks the counters that a restart of the process does not reset.
 	machinePrefix = "machine_"
 )
 
 // isGauge tells a size, such as heap_bytes, from a total, such as wan_bytes_sent.
-func isGauge(counterName string) bool { return strings.HasSuffix(counterName, "_bytes") }
+func isGauge(counterName string) bool {
+	return strings.HasSuffix(counterName, "_bytes") || slices.Contains([]string{payeeTableGauge, deadReplicaGauge, recreationGauge}, counterName)
+}
 
 // NodeUsage describes one node from its last sample before the load to its last sample during the load.
 type NodeUsage struct {
@@ -87,10 +92,8 @@ func (u *NodeUsage) addSample(status *pb.NodeStatus, now time.Duration) {
 		TickIntervalMs:          computeRatio(1000*float64(len(status.GetReplicas())), getRate("replica_ticks")),
 		LateCommitShare:         computeRatio(getRate("late_commits"), getRate("entries_proposed")), SpeedHandoverCount: u.increases["speed_handovers"],
 	}
-	for shard, leader := range status.GetShardLeaders() {
-		if leader == u.Name {
-			u.leaderSampleCounts[shard]++
-		}
+	for _, shard := range listLedShards(status) {
+		u.leaderSampleCounts[shard]++
 	}
 }
 

@@ -7,10 +7,12 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/progress"
 )
 
 const (
@@ -20,8 +22,8 @@ const (
 	largeRegionStatusInterval = time.Second
 	statusTimeout             = time.Second
 	cpuCounter                = "cpu_microseconds"
-	// caughtUpLagSeconds is the replication lag of a region that has caught up. An idle region cuts once a second.
-	caughtUpLagSeconds = 2
+	// payeeTableInterval is the time without growth after which the payee tables count as full. A node polls every 100 ms.
+	payeeTableInterval = 500 * time.Millisecond
 )
 
 // statusMonitor polls every node for its counters and the state of its links.
@@ -30,45 +32,40 @@ type statusMonitor struct {
 	regions []*monitoredRegion
 
 	mutex sync.Mutex
-	nodes map[nodeKey]*monitoredNode
+	// nodes is keyed by name.
+	nodes map[string]*monitoredNode
 	// counters and countersBySecond hold increases since each node's first answer, summed over the nodes.
 	// countersBySecond also has the maximum of each gauge.
 	counters         map[string]uint64
 	countersBySecond map[int]map[string]uint64
-	// heals holds the times at which a node stopped reporting an unreachable region, in ascending order.
-	heals []time.Duration
-	// caughtUpAt is the first time after the last heal at which no node lagged, or 0.
-	caughtUpAt time.Duration
-	// backfilledAt is the first time from caughtUpAt at which no node lacked history, or 0.
-	backfilledAt time.Duration
-	// historyBacklog is the sum of the nodes' missing history, in bytes.
-	historyBacklog uint64
-	// unsettledCount is the number of nodes that are partitioned or lag.
-	unsettledCount int
+	maxLagBySecond   map[int]float64
+	recovery         recoveryTracker
+	// lastMissingReplicaAt is the time of the last sample that set reportsMissingReplica, or 0.
+	lastMissingReplicaAt time.Duration
 	// loadEnd is when the nodes' usage stops being updated.
 	loadEnd time.Duration
 }
 
 type monitoredRegion struct {
 	client *client.Client
+	// nodeCount is the number of nodes in the last poll.
+	nodeCount atomic.Int64
 	// pollMutex orders a node's samples, since a sample out of order would look like a restart.
 	pollMutex sync.Mutex
 }
 
 // monitoredNode is a node's last sample.
 type monitoredNode struct {
-	counters                 map[string]uint64
-	isPartitioned, isLagging bool
-	historyBacklog           uint64
-	usage                    NodeUsage
+	counters map[string]uint64
+	usage    NodeUsage
+	// reportsMissingReplica means that a replica in the node's region is on a dead node, or is being re-created.
+	reportsMissingReplica bool
 }
-
-// nodeKey holds the indexes of a region and of one of its nodes.
-type nodeKey struct{ region, node int }
 
 func newStatusMonitor(clients []*client.Client, clock clock) *statusMonitor {
 	monitor := &statusMonitor{
-		clock: clock, nodes: map[nodeKey]*monitoredNode{}, counters: map[string]uint64{}, countersBySecond: map[int]map[string]uint64{},
+		clock: clock, nodes: map[string]*monitoredNode{}, counters: map[string]uint64{}, countersBySecond: map[int]map[string]uint64{},
+		maxLagBySecond: map[int]float64{}, recovery: recoveryTracker{shards: map[shardKey]shardHealth{}},
 	}
 	for _, regionClient := range clients {
 		monitor.regions = append(monitor.regions, &monitoredRegion{client: regionClient})
@@ -91,7 +88,8 @@ func (m *statusMonitor) pollAllNodes(ctx context.Context) map[string]uint64 {
 	return maps.Clone(m.counters)
 }
 
-// startPolling polls each node at multiples of the interval after start, until ctx ends.
+// startPolling polls each node at multiples of the interval after start, until ctx ends. A poll that a silent node has
+// delayed starts at once.
 func (m *statusMonitor) startPolling(ctx context.Context, group *sync.WaitGroup, start, duration time.Duration) {
 	m.loadEnd = start + duration + statusInterval/2
 	for _, node := range m.nodes {
@@ -99,16 +97,13 @@ func (m *statusMonitor) startPolling(ctx context.Context, group *sync.WaitGroup,
 	}
 	for region := range m.regions {
 		interval := statusInterval
-		if _, isLarge := m.nodes[nodeKey{region, largeRegionSize}]; isLarge {
+		if m.regions[region].nodeCount.Load() > largeRegionSize {
 			interval = largeRegionStatusInterval
 		}
 		group.Go(func() {
-			for {
-				intervalStart := max(m.Now()-start, 0).Truncate(interval)
-				if !sleepFor(ctx, start+intervalStart+interval-m.Now()) {
-					return
-				}
-				m.pollRegion(ctx, region, int(intervalStart/time.Second))
+			for dueAt := interval; sleepFor(ctx, start+dueAt-m.Now()); dueAt += interval {
+				dueAt = (m.Now() - start).Truncate(interval)
+				m.pollRegion(ctx, region, int((dueAt-interval)/time.Second))
 			}
 		})
 	}
@@ -120,60 +115,44 @@ func (m *statusMonitor) pollRegion(ctx context.Context, index, second int) {
 	defer region.pollMutex.Unlock()
 	pollCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	reports := region.client.GetStatus(pollCtx)
-	if ctx.Err() != nil {
+	var nodeCount atomic.Int64
+	region.client.VisitStatuses(pollCtx, func(report client.NodeReport) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if nodeCount.Add(1); ctx.Err() == nil {
+			m.addSample(report.Name, report.Status, second, m.Now())
+		}
+	})
+	region.nodeCount.Store(nodeCount.Load())
+}
+
+// addSample requires mutex. It takes a nil status for a node that did not answer.
+func (m *statusMonitor) addSample(name string, status *pb.NodeStatus, second int, now time.Duration) {
+	if m.nodes[name] == nil {
+		m.nodes[name] = &monitoredNode{}
+	}
+	node := m.nodes[name]
+	if node.reportsMissingReplica = status.GetCounters()[deadReplicaGauge]+status.GetCounters()[recreationGauge] > 0; node.reportsMissingReplica {
+		m.lastMissingReplicaAt = now
+	}
+	if status == nil {
 		return
 	}
-	for nodeIndex, report := range reports {
-		m.addSample(nodeKey{index, nodeIndex}, report.Status, second, m.Now())
-	}
-}
-
-// addSample takes a nil status for a node that did not answer.
-func (m *statusMonitor) addSample(key nodeKey, status *pb.NodeStatus, second int, now time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.nodes[key] == nil {
-		m.nodes[key] = &monitoredNode{}
-	}
-	node := m.nodes[key]
-	if status != nil {
-		m.addCounters(node, status, second, now)
-	}
-	wasPartitioned := node.isPartitioned
-	if node.isPartitioned || node.isLagging {
-		m.unsettledCount--
-	}
-	m.historyBacklog -= node.historyBacklog
-	node.isPartitioned, node.isLagging, node.historyBacklog = false, false, 0
+	m.addCounters(node, status, second, now)
+	m.recovery.addSample(status, now)
 	for _, peer := range status.GetPeers() {
-		node.isPartitioned = node.isPartitioned || peer.GetLink() == "unreachable"
-		node.isLagging = node.isLagging || peer.GetLagSeconds() > caughtUpLagSeconds
-		node.historyBacklog += peer.GetHistoryBacklogBytes()
-	}
-	m.historyBacklog += node.historyBacklog
-	if node.isPartitioned || node.isLagging {
-		m.unsettledCount++
-	}
-	// A node that is down or leads no shard reports no peers, which is not a heal.
-	if wasPartitioned && !node.isPartitioned && len(status.GetPeers()) > 0 {
-		m.heals, m.caughtUpAt, m.backfilledAt = append(m.heals, now), 0, 0
-	}
-	if len(m.heals) > 0 && m.caughtUpAt == 0 && m.unsettledCount == 0 {
-		m.caughtUpAt = now
-	}
-	if m.caughtUpAt != 0 && m.backfilledAt == 0 && m.historyBacklog == 0 {
-		m.backfilledAt = now
+		m.maxLagBySecond[second] = max(m.maxLagBySecond[second], peer.GetLagSeconds())
 	}
 }
 
-// waitForHistory returns once no node lacks history, or once the backlog has not shrunk for timeout.
-func (m *statusMonitor) waitForHistory(ctx context.Context, timeout time.Duration) {
-	lowest, progressAt := uint64(math.MaxUint64), m.Now()
+// waitForHistory returns once no shard lacks history, or once the backlog has not shrunk for timeout.
+func (m *statusMonitor) waitForHistory(ctx context.Context, timeout time.Duration, display *progress.Display) {
+	lowest, progressAt := int64(math.MaxInt64), m.Now()
+	var initial int64
 	for {
 		m.pollAllNodes(ctx)
 		m.mutex.Lock()
-		backlog := m.historyBacklog
+		backlog := m.recovery.total.historyBacklogBytes
 		m.mutex.Unlock()
 		if backlog < lowest {
 			lowest, progressAt = backlog, m.Now()
@@ -181,6 +160,31 @@ func (m *statusMonitor) waitForHistory(ctx context.Context, timeout time.Duratio
 		if backlog == 0 || m.Now()-progressAt >= timeout || !sleepFor(ctx, statusInterval) {
 			return
 		}
+		if initial == 0 {
+			initial = backlog
+			display.StartPhase("waiting for the history", initial)
+		}
+		display.UpdatePhase(initial-backlog, nil)
+	}
+}
+
+// waitForPayeeTables returns once the nodes' payee tables have stopped growing, or after SettleTimeout. Many shards open
+// accounts faster than each node copies them, and under load the copy would take minutes.
+func (r *run) waitForPayeeTables(ctx context.Context) {
+	monitor := newStatusMonitor(r.cluster.clients, r.clock)
+	r.progress.StartPhase("waiting for the payee tables", int64(r.workload.GetOptions().AccountCount))
+	var previousCount uint64
+	for deadline := r.Now() + r.SettleTimeout; r.Now() < deadline; {
+		monitor.pollAllNodes(ctx)
+		var entryCount uint64
+		for _, node := range monitor.nodes {
+			entryCount += node.counters[payeeTableGauge]
+		}
+		if entryCount == previousCount || !sleepFor(ctx, payeeTableInterval) {
+			return
+		}
+		previousCount = entryCount
+		r.progress.UpdatePhase(int64(entryCount)/int64(len(monitor.nodes)), nil)
 	}
 }
 
@@ -235,22 +239,4 @@ func (r *run) fetchShardCount(ctx context.Context) (int, error) {
 			return 0, fmt.Errorf("no node has reported its shard_count within %v", r.SettleTimeout)
 		}
 	}
-}
-
-// getLastHeal returns the last heal that was observed up to the given time, or 0. Polling must have stopped.
-func (m *statusMonitor) getLastHeal(until time.Duration) (last time.Duration) {
-	for _, heal := range m.heals {
-		if heal <= until {
-			last = heal
-		}
-	}
-	return last
-}
-
-// getSecondsSinceHeal returns the time from the last heal to event, or nil if event is 0. Polling must have stopped.
-func (m *statusMonitor) getSecondsSinceHeal(event time.Duration) *float64 {
-	if event == 0 {
-		return nil
-	}
-	return new((event - m.getLastHeal(event)).Seconds())
 }

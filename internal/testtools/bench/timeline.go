@@ -44,6 +44,19 @@ func (b *timelineBuilder) addPayment(class checker.Class, flags uint8, start, la
 	}
 }
 
+func (b *timelineBuilder) merge(other *timelineBuilder) {
+	for millisecond, hasConfirmation := range other.hasConfirmation {
+		if hasConfirmation {
+			*extendToIndex(&b.hasConfirmation, millisecond) = true
+		}
+	}
+	for index, counts := range other.windows {
+		window := extendToIndex(&b.windows, index)
+		window.onTimeCount += counts.onTimeCount
+		window.fundedCount += counts.fundedCount
+	}
+}
+
 // buildTimeline ignores the gaps that begin after loadDuration.
 func (b *timelineBuilder) buildTimeline(loadDuration time.Duration) (timeline ShardTimeline) {
 	previous := -1

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -21,8 +22,8 @@ const (
 	sampledOperationCount = 32
 	// The verification sends one batch or page at a time, and each can take a round trip between regions.
 	verifiedBatchSize = 20_000
-	// dividedRunHistoryCount limits the listed accounts in a run of several parts.
-	dividedRunHistoryCount = 20
+	// verifiedHistoryCount limits the accounts that are listed in every region.
+	verifiedHistoryCount = 20
 )
 
 func (r *run) chooseSnapshotAccounts() ([]checker.AccountIndex, error) {
@@ -94,22 +95,23 @@ type verification struct {
 	peerMetrics []*loadMetrics
 }
 
+func (r *run) newVerifyOptions() checker.VerifyOptions {
+	return checker.VerifyOptions{
+		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
+		BatchSize: verifiedBatchSize, HistoryCount: verifiedHistoryCount, IsConcurrent: true, HasEarlierHistory: r.ReuseAccounts,
+	}
+}
+
 // verifyCluster collects the other parts' records and compares the cluster with the whole record.
 func (r *run) verifyCluster(ctx context.Context, peers peerGroup, statuses *statusMonitor) (result verification, err error) {
-	cluster := &verificationCluster{ctx: ctx, run: r}
-	options := checker.VerifyOptions{
-		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
-		BatchSize: verifiedBatchSize, AuditsConcurrently: true,
-	}
+	cluster, options := &verificationCluster{ctx: ctx, run: r}, r.newVerifyOptions()
 	r.progress.StartPhase("verifying", progress.UnknownTotal)
-	options.HistoryCount = dividedRunHistoryCount
 	// Convergence is timed first, because the history and the other parts' records can take minutes to arrive.
 	result.converged = r.checker.WaitForEqualBalances(cluster, options)
 	result.convergedAt = r.Now()
-	r.progress.StartPhase("waiting for the history", progress.UnknownTotal)
-	statuses.waitForHistory(ctx, r.SettleTimeout)
 	r.progress.StartPhase("collecting the other parts' records", progress.UnknownTotal)
 	if result.peerMetrics, err = r.collectRecords(peers); err == nil && result.converged {
+		statuses.waitForHistory(ctx, r.SettleTimeout, r.progress)
 		r.progress.StartPhase("verifying balances and history", progress.UnknownTotal)
 		_, result.converged = r.checker.Verify(cluster, options)
 	}
@@ -121,7 +123,7 @@ type verificationCluster struct {
 	ctx context.Context
 	run *run
 	// skippedTime advances the clock once ctx has ended, so that every step of the verification times out at once.
-	skippedTime time.Duration
+	skippedTime atomic.Int64
 }
 
 func (c *verificationCluster) Execute(region int, operations []*pb.Operation) []*pb.Result {
@@ -144,10 +146,12 @@ func (c *verificationCluster) GetAudit(region int) (*pb.Audit, error) {
 	return c.run.cluster.getAudit(c.ctx, region, c.run.SettleTimeout)
 }
 
-func (c *verificationCluster) Now() time.Duration { return c.run.Now() + c.skippedTime }
+func (c *verificationCluster) Now() time.Duration {
+	return c.run.Now() + time.Duration(c.skippedTime.Load())
+}
 
 func (c *verificationCluster) Sleep(duration time.Duration) {
 	if !sleepFor(c.ctx, duration) {
-		c.skippedTime += c.run.SettleTimeout
+		c.skippedTime.Add(int64(c.run.SettleTimeout))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -18,14 +17,20 @@ func (c *Checker) Check() Report {
 	for index := range c.writes.length {
 		c.writes.get(index).flags &^= flagFalseRefusal
 	}
-	pass.writesByAccount = groupByAccount(len(c.openings), func(add func(AccountIndex, int)) {
+	pass.writesByAccount = c.groupByAccount(func(accounts accountRange, add func(AccountIndex, int)) {
 		for index := range c.writes.length {
-			c.visitPostings(c.writes.get(index), func(account AccountIndex, _ int64) { add(account, index+1) })
+			c.visitPostings(c.writes.get(index), func(account AccountIndex, _ int64) {
+				if accounts.contains(account) {
+					add(account, index+1)
+				}
+			})
 		}
 	})
-	pass.readsByAccount = groupByAccount(len(c.openings), func(add func(AccountIndex, int)) {
+	pass.readsByAccount = c.groupByAccount(func(accounts accountRange, add func(AccountIndex, int)) {
 		for index := range c.reads.length {
-			add(c.reads.get(index).account, index)
+			if account := c.reads.get(index).account; accounts.contains(account) {
+				add(account, index)
+			}
 		}
 	})
 	pass.followUps = c.groupFollowUps()
@@ -68,24 +73,18 @@ type checkPass struct {
 // runSteps calls step for each index below stepCount. Each worker takes every nth index, since busy accounts are
 // adjacent. A step may change only its worker, whose findings are merged in a fixed order.
 func (p *checkPass) runSteps(stepCount int, step func(worker *checkPass, index int)) {
-	workers := make([]*checkPass, max(p.options.WorkerCount, 1))
+	workers := make([]*checkPass, p.getWorkerCount())
 	for index := range workers {
 		workers[index] = &checkPass{
 			Checker: p.Checker, writesByAccount: p.writesByAccount, readsByAccount: p.readsByAccount, followUps: p.followUps,
 			found: newViolationList(),
 		}
 	}
-	runWorker := func(first int) {
+	runConcurrently(len(workers), func(first int) {
 		for index := first; index < stepCount; index += len(workers) {
 			step(workers[first], index)
 		}
-	}
-	var group sync.WaitGroup
-	for index := 1; index < len(workers); index++ {
-		group.Go(func() { runWorker(index) })
-	}
-	runWorker(0)
-	group.Wait()
+	})
 	for _, worker := range workers {
 		p.found.merge(worker.found)
 		for _, index := range worker.falseRefusals {
@@ -97,8 +96,12 @@ func (p *checkPass) runSteps(stepCount int, step func(worker *checkPass, index i
 // accountGroups lists record indexes per account, in ascending order.
 type accountGroups struct{ starts, indexes []uint32 }
 
-// groupByAccount is a counting sort. It calls enumerate twice.
-func groupByAccount(accountCount int, enumerate func(add func(account AccountIndex, index int))) accountGroups {
+// groupByAccount is a counting sort. It calls enumerateRange twice for each worker's range of accounts.
+func (c *Checker) groupByAccount(enumerateRange func(accounts accountRange, add func(account AccountIndex, index int))) accountGroups {
+	enumerate := func(add func(AccountIndex, int)) {
+		c.divideAccounts(func(accounts accountRange) { enumerateRange(accounts, add) })
+	}
+	accountCount := len(c.openings)
 	starts := make([]uint32, accountCount+2)
 	enumerate(func(account AccountIndex, _ int) { starts[account+2]++ })
 	for index := 1; index < len(starts); index++ {

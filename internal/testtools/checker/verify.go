@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -53,8 +52,10 @@ type VerifyOptions struct {
 	// StepTimeout bounds the retries of one request, and the wait for convergence. Default 30 s.
 	StepTimeout time.Duration
 	Seed        uint64
-	// AuditsConcurrently audits all regions at once. Cluster.GetAudit and Cluster.Now must then be safe for concurrent use.
-	AuditsConcurrently bool
+	// IsConcurrent overlaps the requests to different regions, and the listings. Cluster must then be safe for concurrent use.
+	IsConcurrent bool
+	// HasEarlierHistory states that each recorded opening stands for the entries that its account had before the run.
+	HasEarlierHistory bool
 }
 
 type verifier struct {
@@ -84,18 +85,14 @@ func (c *Checker) Verify(cluster Cluster, options VerifyOptions) (convergedAt ti
 	if audit == nil {
 		return 0, false
 	}
-	v.replayRecord(audit)
+	v.verifyAuditCounts(audit)
+	v.replayRecord()
 	sample := v.drawSample()
 	v.verifyAllBalances()
-	for region := range c.options.Regions {
-		v.verifyBalances(region, sample)
-		for _, account := range sample[:min(len(sample), cmp.Or(options.HistoryCount, len(sample)))] {
-			v.verifyHistory(region, account)
-		}
-	}
+	v.verifySample(sample)
 	v.verifyRights(sample)
 	if audit = v.waitForConvergence(); audit != nil {
-		v.replayRecord(audit)
+		v.verifyAuditCounts(audit)
 	}
 	return convergedAt, true
 }
@@ -213,11 +210,7 @@ func (v *verifier) requestAudit(region int) auditAnswer {
 
 func (v *verifier) requestAllAudits() []auditAnswer {
 	answers := make([]auditAnswer, len(v.options.Regions))
-	var requests sync.WaitGroup
-	for region := range answers {
-		requests.Go(func() { answers[region] = v.requestAudit(region) })
-	}
-	requests.Wait()
+	v.runTasks(len(answers), func(region int) { answers[region] = v.requestAudit(region) })
 	return answers
 }
 
@@ -226,7 +219,7 @@ func (v *verifier) waitForAudits(areEqual func(a, b *pb.Audit) bool) *pb.Audit {
 	var difference string
 	converged := v.retryUntil(func() bool {
 		getAnswer := v.requestAudit
-		if v.AuditsConcurrently {
+		if v.IsConcurrent {
 			answers := v.requestAllAudits()
 			getAnswer = func(region int) auditAnswer { return answers[region] }
 		}
@@ -253,9 +246,24 @@ func (v *verifier) waitForAudits(areEqual func(a, b *pb.Audit) bool) *pb.Audit {
 	return first
 }
 
-// replayRecord computes the expected state, and compares the converged audit with it.
-func (v *verifier) replayRecord(audit *pb.Audit) {
+// replayRecord computes the expected state.
+func (v *verifier) replayRecord() {
 	v.balances, v.entryCounts = make([]int64, len(v.openings)), make([]uint32, len(v.openings))
+	v.divideAccounts(func(accounts accountRange) {
+		for index := range v.writes.length {
+			write := v.writes.get(index)
+			v.visitPostings(write, func(account AccountIndex, amount int64) {
+				if accounts.contains(account) && amount != 0 && write.outcome == Confirmed {
+					v.balances[account] += amount
+					v.entryCounts[account]++
+				}
+			})
+		}
+	})
+}
+
+// verifyAuditCounts compares the converged audit with the record.
+func (v *verifier) verifyAuditCounts(audit *pb.Audit) {
 	var accountCount, paymentCount uint64
 	for index := range v.writes.length {
 		write := v.writes.get(index)
@@ -267,12 +275,6 @@ func (v *verifier) replayRecord(audit *pb.Audit) {
 		} else if write.isCounted() {
 			paymentCount++
 		}
-		v.visitPostings(write, func(account AccountIndex, amount int64) {
-			v.balances[account] += amount
-			if amount != 0 {
-				v.entryCounts[account]++
-			}
-		})
 	}
 	tooFew := audit.GetAccountCount() < accountCount || audit.GetPaymentCount() < paymentCount
 	tooMany := audit.GetAccountCount() > accountCount || audit.GetPaymentCount() > paymentCount
@@ -313,7 +315,7 @@ func (v *verifier) verifyAllBalances() {
 	if v.BalanceCount > 0 {
 		stride = max(1, len(v.openings)/v.BalanceCount)
 	}
-	for region := range v.options.Regions {
+	v.runTasks(len(v.options.Regions), func(region int) {
 		var accounts []AccountIndex
 		for index := region * stride; index < len(v.openings); index += stride * len(v.options.Regions) {
 			if v.isOpen(AccountIndex(index)) {
@@ -321,7 +323,19 @@ func (v *verifier) verifyAllBalances() {
 			}
 		}
 		v.verifyBalances(region, accounts)
+	})
+}
+
+// verifySample reads the accounts in every region, and lists the first HistoryCount there.
+func (v *verifier) verifySample(sample []AccountIndex) {
+	var tasks []func()
+	for region := range v.options.Regions {
+		tasks = append(tasks, func() { v.verifyBalances(region, sample) })
+		for _, account := range sample[:min(len(sample), cmp.Or(v.HistoryCount, len(sample)))] {
+			tasks = append(tasks, func() { v.verifyHistory(region, account) })
+		}
 	}
+	v.runTasks(len(tasks), func(index int) { tasks[index]() })
 }
 
 func (v *verifier) verifyBalances(region int, accounts []AccountIndex) {
@@ -351,7 +365,10 @@ func (v *verifier) verifyHistory(region int, account AccountIndex) {
 	attempt := Attempt{Region: region, SentAt: v.cluster.Now()}
 	request := &pb.ListEntriesRequest{AccountId: v.options.GetAccountID(account), PageSize: entryPageSize}
 	var entries []*pb.Entry
-	for len(entries) <= expectedCount {
+	for len(entries) <= expectedCount || v.HasEarlierHistory {
+		if v.MaxHistoryLength > 0 && len(entries) > v.MaxHistoryLength {
+			return
+		}
 		var page *pb.ListEntriesResponse
 		var err error
 		if !v.retryUntil(func() bool { page, err = v.cluster.ListEntries(region, request); return err == nil }) {
@@ -368,11 +385,31 @@ func (v *verifier) verifyHistory(region int, account AccountIndex) {
 		}
 	}
 	attempt.AnsweredAt = v.cluster.Now()
+	if v.HasEarlierHistory {
+		entries = v.mergeEarlierEntries(account, entries)
+	}
 	v.RecordEntries(account, attempt, entries)
 	if len(entries) != expectedCount {
 		v.violations.addViolation(RuleHistory, "%s has %d entries in %s, expected %d",
 			request.GetAccountId(), len(entries), v.options.Regions[region], expectedCount)
 	}
+}
+
+// mergeEarlierEntries replaces the entries that precede the expected number of this run's by one opening with their sum.
+// A missing or repeated entry of this run moves that boundary, so the opening then differs from the recorded one.
+func (v *verifier) mergeEarlierEntries(account AccountIndex, entries []*pb.Entry) []*pb.Entry {
+	ownCount := int(v.entryCounts[account])
+	if v.getOpening(account).amount != 0 {
+		ownCount--
+	}
+	opening := &pb.Entry{Kind: pb.PaymentKind_opening, PaymentId: v.options.GetAccountID(account)}
+	for ; len(entries) > ownCount; entries = entries[1:] {
+		opening.Amount += entries[0].GetAmount()
+	}
+	if opening.GetAmount() == 0 {
+		return entries
+	}
+	return append([]*pb.Entry{opening}, entries...)
 }
 
 func (v *verifier) verifyRights(sample []AccountIndex) {
@@ -409,6 +446,9 @@ func (v *verifier) verifyRights(sample []AccountIndex) {
 
 func (v *verifier) newWithdrawal(region int, purpose string, account AccountIndex, amount int64) Write {
 	id := fmt.Sprintf("%s.verify-%s-%d", v.options.Regions[region], purpose, v.writes.length)
+	if v.HasEarlierHistory { // An earlier run with the same seed has used that ID on the same account.
+		id += fmt.Sprintf("-%d", v.cluster.Now())
+	}
 	return Write{Kind: pb.PaymentKind_withdrawal, ID: id, Account: account, Amount: amount}
 }
 

@@ -18,6 +18,8 @@ type Options struct {
 	// Regions names the cluster's regions. Accounts and operations refer to them by index.
 	Regions []string
 	Seed    uint64
+	// AccountSeed, unless it is 0, replaces Seed for the homes and opening balances, so that other traffic can use the same accounts.
+	AccountSeed uint64
 	// AccountCount and Rate override the Spec unless they are 0.
 	AccountCount int
 	Rate         float64
@@ -66,10 +68,10 @@ func New(spec *Spec, options Options) (*Workload, error) {
 	if len(options.Regions) == 0 {
 		return nil, errors.New("regions is empty, expected at least one region name")
 	}
-	seed := source(options.Seed)
+	seed, accountSeed := source(options.Seed), source(cmp.Or(options.AccountSeed, options.Seed))
 	w := &Workload{
 		spec: spec, options: options, classRate: options.Rate,
-		homeSeed: deriveSource(seed, homeDomain), balanceSeed: deriveSource(seed, balanceDomain),
+		homeSeed: deriveSource(accountSeed, homeDomain), balanceSeed: deriveSource(accountSeed, balanceDomain),
 		travelSeed: deriveSource(seed, travelDomain), driftSeed: deriveSource(seed, driftDomain),
 		trafficSeed: deriveSource(seed, trafficDomain),
 	}
