@@ -9,6 +9,9 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
+// partyBatchSize is the number of writes whose openings are loaded together.
+const partyBatchSize = 64
+
 // Check checks the whole record, in O(n log n). It may be called again after more recording.
 func (c *Checker) Check() Report {
 	pass := checkPass{Checker: c, found: newViolationList()}
@@ -34,11 +37,9 @@ func (c *Checker) Check() Report {
 		}
 	})
 	pass.followUps = c.groupFollowUps()
-	pass.runSteps(c.writes.length, func(worker *checkPass, index int) { worker.checkParties(WriteIndex(index + 1)) })
+	pass.runSteps((c.writes.length+partyBatchSize-1)/partyBatchSize, (*checkPass).checkPartyBatch)
 	pass.runSteps(len(c.openings), func(worker *checkPass, index int) { worker.checkAccount(AccountIndex(index)) })
-	for index := range c.accountSets {
-		pass.checkAccountSet(&c.accountSets[index])
-	}
+	pass.runSteps(len(c.accountSets), func(worker *checkPass, index int) { worker.checkAccountSet(&c.accountSets[index]) })
 	for index := range c.listings {
 		pass.checkListing(&c.listings[index])
 	}
@@ -68,6 +69,8 @@ type checkPass struct {
 	followUps                       map[WriteIndex][]WriteIndex
 	// falseRefusals holds the writes to flag once no worker reads the record.
 	falseRefusals []WriteIndex
+	// prefetchSum keeps the compiler from removing loads whose only purpose is that their cache misses overlap.
+	prefetchSum time.Duration
 }
 
 // runSteps calls step for each index below stepCount. Each worker takes every nth index, since busy accounts are
@@ -117,6 +120,20 @@ func (c *Checker) groupByAccount(enumerateRange func(accounts accountRange, add 
 
 func (g accountGroups) get(account AccountIndex) []uint32 {
 	return g.indexes[g.starts[account]:g.starts[account+1]]
+}
+
+func (p *checkPass) checkPartyBatch(batch int) {
+	first, end := batch*partyBatchSize, min((batch+1)*partyBatchSize, p.writes.length)
+	openings := make([]WriteIndex, 0, 2*partyBatchSize)
+	for index := first; index < end; index++ {
+		p.visitPostings(p.writes.get(index), func(account AccountIndex, _ int64) { openings = append(openings, p.openings[account]) })
+	}
+	for _, opening := range openings {
+		p.prefetchSum += p.getWrite(max(opening, 1)).answeredAt
+	}
+	for index := first; index < end; index++ {
+		p.checkParties(WriteIndex(index + 1))
+	}
 }
 
 // checkParties checks a payment's outcome against the existence and currencies of its accounts.

@@ -141,7 +141,22 @@ func (p *checkPass) addWrite(index WriteIndex, account AccountIndex) {
 	}
 }
 
+// prefetchRecords loads an account's first writes and reads, which are scattered over the record.
+func (p *checkPass) prefetchRecords(account AccountIndex) {
+	const maxCount = 4096
+	writes, reads := p.writesByAccount.get(account), p.readsByAccount.get(account)
+	for _, index := range writes[:min(len(writes), maxCount)] {
+		write := p.getWrite(WriteIndex(index))
+		p.prefetchSum += time.Duration(write.amount) + time.Duration(write.flags) // A record can span two cache lines.
+	}
+	for _, index := range reads[:min(len(reads), maxCount)] {
+		read := p.reads.get(int(index))
+		p.prefetchSum += read.sentAt + time.Duration(read.kind)
+	}
+}
+
 func (p *checkPass) checkAccount(account AccountIndex) {
+	p.prefetchRecords(account)
 	reads := p.readsByAccount.get(account)
 	p.timeline.reset(scopeAccount, len(p.writesByAccount.get(account)), len(reads))
 	for _, index := range p.writesByAccount.get(account) {
