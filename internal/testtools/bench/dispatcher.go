@@ -66,7 +66,8 @@ func (r *request) isOpening() bool { return r.write.Kind == pb.PaymentKind_openi
 
 // lastWrite is a customer's last confirmed write.
 type lastWrite struct {
-	consistencyToken string
+	// consistencyToken is a reused copy. The result's string would keep that result alive, for the garbage collector to mark.
+	consistencyToken []byte
 	account          checker.AccountIndex
 	writeIndex       checker.WriteIndex
 	region           int
@@ -135,7 +136,7 @@ func (d *dispatcher) startRequest(item *request) {
 		// when the collector widens the intervals.
 		item.attempt.Token = last.writeIndex
 		if last.region != item.schedule.Region {
-			consistencyToken = last.consistencyToken
+			consistencyToken = string(last.consistencyToken)
 		}
 	case item.schedule.IsRetry:
 		original := d.originals[item.schedule.Sequence]
@@ -326,9 +327,9 @@ func (d *dispatcher) handleAnswer(item *request) {
 		if hasPendingReaction {
 			d.startReaction(&item.schedule)
 		}
-		d.lastWrites[item.write.Account%tokenSlotCount] = lastWrite{
-			item.result.GetWrite().GetConsistencyToken(), item.write.Account, item.writeIndex, item.attempt.Region,
-		}
+		last := &d.lastWrites[item.write.Account%tokenSlotCount]
+		last.consistencyToken = append(last.consistencyToken[:0], item.result.GetWrite().GetConsistencyToken()...)
+		last.account, last.writeIndex, last.region = item.write.Account, item.writeIndex, item.attempt.Region
 	}
 }
 

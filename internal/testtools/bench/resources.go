@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -139,14 +140,15 @@ func (r *Report) addNodeUsage(monitor *statusMonitor, duration time.Duration) {
 
 // ConfigureGC paces the process's garbage collector unless GOGC or GOMEMLIMIT is set. The record is pointer-free and
 // can fill most of the memory, so the heap may grow only a little beyond it. The returned ballast, which the caller
-// keeps alive and which is never resident, keeps a small heap from being collected constantly.
+// keeps alive and which is never resident, keeps a small heap from being collected constantly: a collection takes all cores,
+// so it must run for well under 1% of the time to stay out of the lag's 99th percentile. See journal/load-generator.md.
 func ConfigureGC() (ballast []byte) {
-	const gcPercent, ballastSize = 25, 1 << 30
+	const gcPercent, ballastSizePerCore, maxCoreCount = 25, 512 << 20, 8
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
 	debug.SetGCPercent(gcPercent)
-	return make([]byte, ballastSize)
+	return make([]byte, ballastSizePerCore*min(runtime.GOMAXPROCS(0), maxCoreCount))
 }
 
 // getProcessCPUTime returns 0 if the system call fails.
