@@ -1422,8 +1422,10 @@ type OriginState struct {
 	OffsetBounds []*OffsetBound `protobuf:"bytes,12,rep,name=offset_bounds,json=offsetBounds,proto3" json:"offset_bounds,omitempty"`
 	// The timestamp of the last summary of lost postings.
 	SummaryTimestamp uint64 `protobuf:"fixed64,15,opt,name=summary_timestamp,json=summaryTimestamp,proto3" json:"summary_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The periods of those summaries, without counts. They decide no outcome, and an earlier release stores none.
+	SummarizedPeriods []*SummarizedPeriod `protobuf:"bytes,16,rep,name=summarized_periods,json=summarizedPeriods,proto3" json:"summarized_periods,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OriginState) Reset() {
@@ -1545,6 +1547,13 @@ func (x *OriginState) GetSummaryTimestamp() uint64 {
 		return x.SummaryTimestamp
 	}
 	return 0
+}
+
+func (x *OriginState) GetSummarizedPeriods() []*SummarizedPeriod {
+	if x != nil {
+		return x.SummarizedPeriods
+	}
+	return nil
 }
 
 // OffsetBound is a lower bound on a peer's offset in the stream of a third region.
@@ -2667,7 +2676,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x12#\n" +
 	"\rlast_deadline\x18\x03 \x01(\x06R\flastDeadline\x12\x14\n" +
-	"\x05delay\x18\x04 \x01(\x04R\x05delay\"\xe9\x04\n" +
+	"\x05delay\x18\x04 \x01(\x04R\x05delay\"\xb9\x05\n" +
 	"\vOriginState\x12'\n" +
 	"\x03end\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12#\n" +
 	"\rstaged_offset\x18\x02 \x01(\x04R\fstagedOffset\x12\x16\n" +
@@ -2683,7 +2692,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\vpeer_offset\x18\v \x01(\x04R\n" +
 	"peerOffset\x12?\n" +
 	"\roffset_bounds\x18\f \x03(\v2\x1a.escrowdb.wire.OffsetBoundR\foffsetBounds\x12+\n" +
-	"\x11summary_timestamp\x18\x0f \x01(\x06R\x10summaryTimestamp\"m\n" +
+	"\x11summary_timestamp\x18\x0f \x01(\x06R\x10summaryTimestamp\x12N\n" +
+	"\x12summarized_periods\x18\x10 \x03(\v2\x1f.escrowdb.wire.SummarizedPeriodR\x11summarizedPeriods\"m\n" +
 	"\vOffsetBound\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -2840,27 +2850,28 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	21, // 24: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
 	22, // 25: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
 	20, // 26: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	0,  // 27: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 28: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 29: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 30: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
-	0,  // 31: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 32: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	26, // 33: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	27, // 34: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	12, // 35: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
-	26, // 36: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
-	26, // 37: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	28, // 38: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	31, // 39: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	30, // 40: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	33, // 41: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	28, // 42: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	15, // 27: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
+	0,  // 28: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 29: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 30: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 31: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
+	0,  // 32: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 33: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	26, // 34: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	27, // 35: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	12, // 36: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	26, // 37: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	26, // 38: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	28, // 39: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	31, // 40: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	30, // 41: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	33, // 42: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	28, // 43: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }

@@ -22,7 +22,7 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 	state := l.buildState()
 	state.TimeMarks = nil
 	for _, origin := range state.Origins {
-		origin.OffsetBounds = nil // They decide no outcome, and a checkpoint may lack them.
+		origin.OffsetBounds, origin.SummarizedPeriods = nil, nil // They decide no outcome, and a checkpoint may lack them.
 	}
 	digest, buffer := xxhash.New(), wire.Marshal(state)
 	_, _ = digest.Write(buffer)

@@ -82,6 +82,7 @@ func (s *simulation) loseAndRestoreRegion() {
 		l.checkAccount(s.random.IntN(len(s.regions)), accountID, expiryDeadline)
 	}
 	s.checkFeedsAfterRestore(l.region)
+	l.checkCutOffs()
 }
 
 // changeIsolation adds 1 or -1 to the faults that block the links between the region and the others.

@@ -50,6 +50,11 @@ func TestFeedAndHoldsAreExactAfterASummary(t *testing.T) {
 	require.Len(t, report.SummarizedPeriods, 1)
 	f.waitUntilRecovered()
 	f.checkFeedsAfterRestore(regionUS)
+	period := report.SummarizedPeriods[0]
+	for _, cutOff := range []time.Time{period.After, period.After.Add(1), period.Until.Add(-1), period.Until} {
+		f.checkCutOffAfterRestore(report, cutOff)
+	}
+	require.EqualValues(t, 2, f.counters["sim_restore_summarized_cut_offs"])
 
 	for _, region := range []int{regionUS, survivor} {
 		for holdID, expected := range map[string]pb.HoldState{

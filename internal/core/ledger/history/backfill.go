@@ -60,7 +60,9 @@ func (s *Store) ReceiveBackfill(origin int, batch stream.Batch, apply func(recor
 			} else if err := record.DecodeStreamRecord(records); err != nil {
 				return err
 			} else if record.Origin, record.Offset = origin, offset; record.IsSummable() {
-				count++
+				if count++; record.IsSummary() {
+					log.summaries.addSummary(log.historyTimestamp, record.Timestamp)
+				}
 			}
 			records, offset = records[size:], offset+uint64(size)
 		}

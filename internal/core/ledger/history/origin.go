@@ -21,8 +21,7 @@ type OriginLog struct {
 	streamEnd
 	// stagedOffset is where the first posting that no applied cut covers starts.
 	stagedOffset uint64
-	// summaryTimestamp is that of the last summary that has been received.
-	summaryTimestamp cut.Timestamp
+	summaries    summaryLog
 
 	// ranges is in ascending order. The first filledCount of them are in the backfill log.
 	ranges       []NettedRange
@@ -206,11 +205,6 @@ func (s *Store) GetSpan(origin int, offset uint64) Span { return s.origins[origi
 
 // GetOwnLength returns the offset of the next record of this region's stream.
 func (s *Store) GetOwnLength() uint64 { return s.origins[s.region].Length }
-
-// RaiseSummaryTimestamp is called with each summary of origin.
-func (s *Store) RaiseSummaryTimestamp(origin int, timestamp cut.Timestamp) {
-	s.origins[origin].summaryTimestamp = max(s.origins[origin].summaryTimestamp, timestamp)
-}
 
 // HasCursor reports whether the stored records of origin reach cursor, and have its running hash there.
 func (s *Store) HasCursor(origin int, cursor stream.Cursor) bool {

@@ -11,8 +11,9 @@ func (o *OriginLog) encodeState(regionCount int) *wire.OriginState {
 	state := &wire.OriginState{
 		End: o.end.Encode(), StagedOffset: o.stagedOffset, Latest: o.latest, Marker: o.marker.Encode(regionCount),
 		BackfillLength: o.backfill.Length, BackfillHash: o.backfillHash, HistoryTimestamp: o.historyTimestamp,
-		NetChangeLogLength: o.netChanges.Length, PeerOffset: o.peerOffset, SummaryTimestamp: o.summaryTimestamp,
+		NetChangeLogLength: o.netChanges.Length, PeerOffset: o.peerOffset,
 	}
+	o.summaries.encodeState(state)
 	for _, bound := range o.offsetBounds[:regionCount] {
 		state.OffsetBounds = append(state.OffsetBounds, &wire.OffsetBound{
 			Offset: bound.offset, NextOffset: bound.nextOffset, NextTimestamp: bound.nextTimestamp,
@@ -46,7 +47,7 @@ func getStreamLogLength(state *wire.OriginState) uint64 {
 // the account table lacks.
 func (s *Store) restoreOrigin(log *OriginLog, state *wire.OriginState) error {
 	log.streamEnd = streamEnd{end: stream.DecodeCursor(state.End), latest: state.Latest, marker: cut.Decode(state.Marker)}
-	log.stagedOffset, log.peerOffset, log.summaryTimestamp = state.StagedOffset, state.PeerOffset, state.SummaryTimestamp
+	log.stagedOffset, log.peerOffset, log.summaries = state.StagedOffset, state.PeerOffset, decodeSummaryLog(state)
 	log.backfillHash, log.historyTimestamp = state.BackfillHash, state.HistoryTimestamp
 	clear(log.offsetBounds[:])
 	for origin, stored := range state.OffsetBounds[:min(len(state.OffsetBounds), len(s.origins))] {

@@ -34,7 +34,7 @@ func (s *Store) ReceivePostings(origin int, batch stream.Batch) error {
 			tail.marker, err = postings.DecodeMarker(payload, len(s.origins))
 		default:
 			if tail.latest = max(tail.latest, postings.GetTimestamp(payload)); postings.IsEncodedSummary(payload) {
-				log.summaryTimestamp = max(log.summaryTimestamp, postings.GetTimestamp(payload))
+				log.summaries.addSummary(tail.marker.Vector[origin], postings.GetTimestamp(payload))
 			}
 		}
 		return err

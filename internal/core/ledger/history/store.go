@@ -74,12 +74,6 @@ func (s *Store) GetHistoryFloor(origin int) cut.Timestamp {
 	return s.cut.Vector[origin]
 }
 
-// GetSummaryTimestamp returns the timestamp of the last summary in the stream of origin, or 0. No cut of origin between
-// the start of the lost postings and that timestamp is a consistent state.
-func (s *Store) GetSummaryTimestamp(origin int) cut.Timestamp {
-	return s.origins[origin].summaryTimestamp
-}
-
 // AppendOwnPosting appends payload, the encoded posting of record, to this region's stream, and sets the position of record.
 func (s *Store) AppendOwnPosting(record *postings.Record, payload []byte) {
 	own := &s.origins[s.region]

@@ -27,8 +27,8 @@ func NewState(region int, store *history.Store) State {
 
 // ObservePosting updates the replicated state that follows from the postings of restores.
 func (s *State) ObservePosting(record *postings.Record) {
-	if record.IsSummary() {
-		s.history.RaiseSummaryTimestamp(record.Origin, record.Timestamp)
+	if record.IsSummary() && record.Origin == s.region {
+		s.history.AddOwnSummary(record.Timestamp)
 	}
 	if s.replay != nil && record.Origin == s.region && (record.IsSummary() || record.Kind == postings.KindRecorded) {
 		s.updateSummarizedPeriods(&record.Posting)

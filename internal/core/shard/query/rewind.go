@@ -2,10 +2,13 @@ package query
 
 import (
 	"slices"
+	"time"
 
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/audit"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // continueRewinds is a background.Step for the audits with a cut-off, in round-robin order. Unlike the sum of the accounts, a
@@ -15,6 +18,11 @@ func (a *Auditor) continueRewinds() (hasMore bool) {
 	a.rewinding = slices.Delete(a.rewinding, 0, 1)
 	if failure := checkHistory(a.turn, a.ledger); failure != nil {
 		a.reply(operation, failure)
+		return len(a.rewinding) > 0
+	}
+	if period, found := a.ledger.History.FindSummarizedPeriod(operation.CutOff.Timestamp); found {
+		a.reply.SendFailure(operation, wire.Code_RESTORED, "time is between %s and %s, and a restore kept only the sums of that period's payments on shard %d; "+
+			"choose a time outside it", formatTimestamp(period.After), formatTimestamp(period.Until), a.ledger.GetShard())
 		return len(a.rewinding) > 0
 	}
 	audit, err := a.getRewind(operation).RunStep(getSnapshot(operation), audit.AuditStepSize)
@@ -38,4 +46,8 @@ func (a *Auditor) getRewind(operation *call.Operation) *audit.Rewind {
 	}
 	a.rewinds = slices.Insert(a.rewinds[:min(len(a.rewinds), maxAuditCount)], 0, rewind)
 	return rewind
+}
+
+func formatTimestamp(timestamp cut.Timestamp) string {
+	return time.Unix(0, int64(timestamp)).UTC().Format(time.RFC3339Nano)
 }
