@@ -70,6 +70,7 @@ func (c *Client) executeCapture(ctx context.Context, request *pb.CaptureHoldRequ
 }
 
 // WithAllowMissing confirms a void whose hold has not arrived. That hold is then refused with hold_closed.
+// It also voids a hold that has expired or has nothing left, so that no capture with [WithAllowExcess] can follow.
 func WithAllowMissing() CallOption { return func(o *callOptions) { o.allowMissing = true } }
 
 // VoidHold releases the rest of a hold. The void's ID must have the prefix of holdID, as a minted one does.

@@ -140,7 +140,7 @@ func newHoldVoidCommand() *cobra.Command {
 		},
 	}
 	flags.registerPaymentFlags(command)
-	command.Flags().BoolVar(&allowMissing, "allow-missing", false, "confirm the void although the hold has not arrived, and refuse that hold")
+	command.Flags().BoolVar(&allowMissing, "allow-missing", false, "also void a hold that has expired or has not arrived, and refuse a late hold or capture")
 	return command
 }
 

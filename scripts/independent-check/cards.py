@@ -176,8 +176,9 @@ class Client:
                 self.balances[account] += change
 
     def send_void(self, route: str, hold: Hold, body: Json) -> None:
-        if self.send_write(route + "/voids", body | {"allow_missing": self.rng.random() < 0.5}, [hold.get_refusal()]):
-            hold.remaining, hold.is_ended = 0, True
+        body["allow_missing"] = self.rng.random() < 0.5
+        if self.send_write(route + "/voids", body, ["" if body["allow_missing"] and not hold.is_ended else hold.get_refusal()]):
+            hold.remaining, hold.is_ended, hold.is_expired = 0, True, False
 
     def change_freezes(self) -> None:
         body = {"id": self.mint_id()}

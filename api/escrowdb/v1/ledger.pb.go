@@ -1158,6 +1158,7 @@ type VoidHoldRequest struct {
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Confirm the void although the account has no confirmed hold with hold_id. A later hold with that ID is refused with hold_closed.
+	// It also voids a hold that has expired or has nothing left, so that no capture with allow_excess can follow.
 	AllowMissing  bool `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -137,6 +138,51 @@ func TestVoidOfAMissingHoldRefusesIt(t *testing.T) {
 	require.Equal(t, ledger.Conflict, c.ApplyWrites(US, NewHold(Payer, "hold", FarPayee, 101))[0].Outcome)
 	c.RequireOutcome(US, NewExcessCapture("capture", 1, 0), pb.Reason_hold_not_found)
 	require.Equal(t, []string{Payer + ": balance 1000, held 0"}, c.DescribeAccounts(Payer))
+}
+
+func TestVoidWithAllowMissingEndsAnExpiredOrExhaustedHold(t *testing.T) {
+	for reason, captured := range map[pb.Reason]int64{pb.Reason_hold_expired: 30, pb.Reason_hold_closed: 100} {
+		c := newHeldCluster(t)
+		c.RequireConfirmed(US, NewCapture(Payer, "first", "hold", captured, true))
+		c.Now += cut.Timestamp(2 * HoldTimeout)
+		c.RequireOutcome(US, NewVoid(Payer, "plain", "hold"), reason)
+		c.RequireConfirmed(US, newEarlyVoid("void"))
+		c.RequireOutcome(US, newEarlyVoid("second-void"), pb.Reason_hold_closed)
+		c.RequireOutcome(US, NewExcessCapture("late", 1, 0), pb.Reason_hold_closed)
+		require.Equal(t, []string{fmt.Sprintf("%s: balance %d, held 0", Payer, 1000-captured)}, c.DescribeAccounts(Payer))
+		requireHold(c, EU, fmt.Sprintf("voided: amount 100, captured %d, excess 0, remaining 0", captured))
+	}
+}
+
+func TestCapturedTotalCannotExceedTheLargestAmount(t *testing.T) {
+	c := newHeldCluster(t)
+	c.RequireConfirmed(US, NewWrite(postings.KindDeposit, Payer, "deposit", math.MaxInt64, nil), NewExcessCapture("first", math.MaxInt64-1, postings.KeepOpen))
+	c.RequireOutcome(US, NewExcessCapture("above", 2, 0), pb.Reason_amount_exceeds_hold)
+	c.RequireConfirmed(US, NewExcessCapture("last", 1, 0))
+	requireHold(c, US, fmt.Sprintf("captured: amount 100, captured %d, excess %d, remaining 0", int64(math.MaxInt64), int64(math.MaxInt64-100)))
+}
+
+func TestReplayedVoidEndsAHoldThatExpiredWithoutIt(t *testing.T) {
+	c := newHeldCluster(t)
+	answered := c.LoseWrites(NewVoid(Payer, "void", "hold"))
+	advanceAndExpire(c, 2*HoldTimeout)
+	c.RequireReplay(pb.ReplayOutcome_applied, answered...)
+	c.RequireOutcome(US, NewExcessCapture("late", 1, 0), pb.Reason_hold_closed)
+	requireHold(c, US, "voided: amount 100, captured 0, excess 0, remaining 0")
+}
+
+func TestSummarizedWriteEndsAHoldThatHadExpiredBefore(t *testing.T) {
+	for _, write := range []ledger.Write{newEarlyVoid("void"), NewExcessCapture("final", 20, 0)} {
+		c := newHeldCluster(t)
+		advanceAndExpire(c, 2*HoldTimeout)
+		c.Replicate()
+		answered := c.ExecuteWrites(NewWrite(postings.KindDeposit, Payer, "deposit", 5, nil), write)
+		c.ApplyCut(US)
+		c.RestoreFromNetChanges(c.SendAsNetChangesUntil(c.GetStreamLengths()), 0)
+		c.RequireReplay(pb.ReplayOutcome_recorded, answered...)
+		c.RequireOutcome(US, NewExcessCapture("late", 1, 0), pb.Reason_hold_closed)
+		c.RequireBalance(US, Payer, 1005-write.Amount, 0)
+	}
 }
 
 func TestCardOptionsNeedVersion4(t *testing.T) {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/ids"
@@ -41,7 +43,12 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	case err != nil:
 		return Result{}, err
 	case options&postings.AllowExcess != 0 && !l.Index.IsEnded(&hold):
+		if write.Amount > math.MaxInt64-hold.GetCaptured() {
+			return Result{Refusal: pb.Reason_amount_exceeds_hold, Remaining: last.Remaining}, nil
+		}
 		return l.prepareCapture(write, &hold, &last), nil
+	case options&postings.AllowMissing != 0 && !l.Index.IsEnded(&hold):
+		// The void may release nothing, but it prevents later captures with AllowExcess.
 	case last.Remaining == 0 && hold.GetState() == pb.HoldState_expired:
 		return Result{Refusal: pb.Reason_hold_expired}, nil
 	case last.Remaining == 0:

@@ -152,7 +152,9 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	case !exists && write.Kind != postings.KindOpening && (!write.Kind.FollowsHold() || write.HasHoldOption(postings.AllowMissing)):
 		result = l.checkWrite(write, write.Account, exists)
 	case isSummarized:
-		result, err = l.prepareRecord(write, isPartial)
+		if err = l.endOutdatedHold(write); err == nil {
+			result, err = l.prepareRecord(write, isPartial)
+		}
 	case write.Kind.FollowsHold():
 		result, isSummarized, err = l.prepareReplayedSettlement(write)
 	case write.Kind.ChangesFreezes():
@@ -261,7 +263,7 @@ func (l *Ledger) sumRefunds(refund *Write) (postings.Progress, error) {
 }
 
 // prepareReplayedSettlement is prepareSettlement for a lost write, whose hold may have been released since. A capture then takes
-// its amount from the share, and a void is only recorded. So is an adjustment, unless the hold has merely expired. The leader
+// its amount from the share. A void or an adjustment is only recorded, unless the hold has merely expired. The leader
 // resolves the capture's payee, whose key differs from that in the hold if its opening was lost.
 func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecorded bool, err error) {
 	var hold lookup.Hold
@@ -279,7 +281,7 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 	switch {
 	case err != nil:
 		return result, false, err
-	case (write.Kind == postings.KindVoid && last.Remaining == 0) || (write.Kind == postings.KindAdjustment && isEnded):
+	case write.Kind != postings.KindCapture && isEnded:
 		return result, true, nil
 	case write.Kind == postings.KindAdjustment:
 		return l.prepareAdjustment(write, &hold), false, nil

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -71,4 +73,25 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 	l.setProgress(&remainder.Posting, &progress)
 	l.Holds.Clock.ObserveHold(open)
 	return pb.ReplayOutcome_applied, l.postWrite(&remainder, result)
+}
+
+// endOutdatedHold gives the state unknown to the hold that the summarized write follows, if any. The restore has done that only for
+// open holds, but a capture with AllowExcess and a void with AllowMissing also change an expired or exhausted one.
+func (l *Ledger) endOutdatedHold(write *Write) error {
+	if !write.HasHoldOption(postings.AllowExcess | postings.AllowMissing) {
+		return nil
+	}
+	var hold lookup.Hold
+	found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	last := hold.Last.GetProgress()
+	if err != nil || !found || last.Remaining > 0 || hold.Last.Timestamp > write.Answer.Timestamp || l.Index.IsEnded(&hold) {
+		return err
+	}
+	l.clock++
+	void := postings.Posting{
+		Kind: postings.KindVoid, Timestamp: l.clock, Account: hold.Account, PaymentName: postings.NewName(fmt.Appendf(nil, "restore-void-%d", l.clock)),
+		Detail: postings.AppendVoidDetail(nil, hold.PaymentName.String(), 0),
+	}
+	l.setProgress(&void, new(last.GetNext(0, false)))
+	return l.AppendPosting(&void)
 }

@@ -173,7 +173,7 @@ func TestReplayedCaptureOutlivesItsHold(t *testing.T) {
 	c.RequireReplay(pb.ReplayOutcome_applied, lost[1])
 	c.RestoreRegion(lengths)
 	c.RequireReplay(pb.ReplayOutcome_applied, lost[1])
-	c.RequireReplay(pb.ReplayOutcome_recorded, lost[2])
+	c.RequireReplay(pb.ReplayOutcome_applied, lost[2])
 	c.RequireReplay(pb.ReplayOutcome_skipped, lost...)
 	c.DescribeAccounts()
 	c.RequireBalance(EU, Payer, 970, 0)

@@ -58,6 +58,12 @@ func (f *cardFixture) captureExcess(amount int64, outcome Outcome) {
 	f.send(us, write, outcome)
 }
 
+func (f *cardFixture) voidAllowingMissing(outcome Outcome) {
+	void := heldWrite.NewFollowUp(heldIndex, pb.PaymentKind_hold_void, "", 0)
+	void.Terms.AllowMissing = true
+	f.send(us, void, outcome)
+}
+
 // voidBeforeHold confirms a void with allow_missing, and then answers its hold.
 func (f *cardFixture) voidBeforeHold(outcome Outcome) {
 	void := heldWrite.NewFollowUp(heldIndex+2, pb.PaymentKind_hold_void, "", 0)
@@ -120,6 +126,11 @@ func TestCardRules(t *testing.T) {
 			f.send(us, newTransfer(alice, bob, 41), Confirmed)
 			f.capture(60, false, Confirmed)
 		}, RuleOverdraft},
+
+		"expired hold voided":       {func(f *cardFixture) { f.now += time.Hour; f.voidAllowingMissing(Confirmed) }, ""},
+		"expired hold not voided":   {func(f *cardFixture) { f.now += time.Hour; f.voidAllowingMissing(HoldExpired) }, RuleFalseRefusal},
+		"exhausted hold not voided": {func(f *cardFixture) { f.capture(60, true, Confirmed); f.voidAllowingMissing(HoldClosed) }, RuleFalseRefusal},
+		"hold voided twice":         {func(f *cardFixture) { f.voidAllowingMissing(Confirmed); f.voidAllowingMissing(Confirmed) }, RuleFollowUp},
 
 		"raised hold captured":   {func(f *cardFixture) { f.adjustHold(90, 0, Confirmed); f.capture(90, false, Confirmed) }, ""},
 		"raise ignored":          {func(f *cardFixture) { f.adjustHold(90, 0, Confirmed); f.capture(90, false, AmountExceedsHold) }, RuleFalseRefusal},

@@ -135,7 +135,7 @@ func (p *checkPass) findFalseConfirmation(index, parentIndex WriteIndex, b *foll
 		return "it does not pay the hold's payee"
 	case b.isEndedBefore || (b.isEndedByOther && p.closesHold(index)):
 		return "the hold was voided, or had a final capture"
-	case terms.AllowExcess:
+	case terms.AllowExcess, terms.AllowMissing:
 		return ""
 	case isAdjustment && write.amount < b.earlierSum:
 		return fmt.Sprintf("%d had been captured", b.earlierSum)
@@ -157,13 +157,14 @@ func (p *checkPass) findFalseRefusal(index WriteIndex, parent *writeRecord, b *f
 	write, terms := p.getWrite(index), p.terms[index]
 	isAdjustment := write.getKind() == pb.PaymentKind_hold_adjustment
 	switch outcome := write.outcome; {
-	case terms.AllowExcess && (outcome == HoldExpired || outcome == AmountExceedsHold), terms.AllowMissing && outcome == HoldNotFound:
+	case terms.AllowExcess && (outcome == HoldExpired || outcome == AmountExceedsHold),
+		terms.AllowMissing && (outcome == HoldExpired || outcome == HoldNotFound):
 		return "its option rules out that reason"
 	case outcome == HoldExpired && write.answeredAt < b.earliestDeadline-expirySlack:
 		return "the hold's timeout had not passed"
 	case (outcome == HoldNotFound || outcome == PaymentNotFound) && parent.isConfirmedBefore(write):
 		return "what it follows was confirmed before the request"
-	case outcome == HoldClosed && !b.isPossiblyEnded && (terms.AllowExcess || (!b.hasPossibleExcess && b.possibleSum < b.total.minimum)):
+	case outcome == HoldClosed && !b.isPossiblyEnded && (terms.AllowExcess || terms.AllowMissing || (!b.hasPossibleExcess && b.possibleSum < b.total.minimum)):
 		return "nothing can have closed the hold"
 	case (outcome == AmountExceedsHold || outcome == AmountExceedsPayment) && (isAdjustment || b.possibleSum+write.amount <= b.total.minimum):
 		return fmt.Sprintf("at least %d remained", b.total.minimum-b.possibleSum)

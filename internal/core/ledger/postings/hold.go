@@ -92,8 +92,7 @@ func (p *Posting) IsTombstone() bool {
 	return p.Kind == KindHold && p.IsRefused() && len(p.Detail) == 0
 }
 
-// IsRestoreVoid relies on the fact that any other void releases something. Earlier releases stored an estimate, under the name
-// of the repair.
+// IsRestoreVoid reports whether p is a void that a restore or a replay has posted, and no client.
 func (p *Posting) IsRestoreVoid() bool {
-	return p.Kind == KindVoid && (p.GetProgress().Released == 0 || strings.HasPrefix(p.PaymentName.String(), "restore-"))
+	return p.Kind == KindVoid && strings.HasPrefix(p.PaymentName.String(), "restore-")
 }
