@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // Defaults of [Options].
@@ -29,8 +30,8 @@ const (
 	DefaultBatchInterval        = time.Millisecond
 )
 
-// MaxBatchInterval is the limit on [Options.BatchInterval], which keeps it well below the silence timeout.
-const MaxBatchInterval = 20 * time.Millisecond
+// MaxBatchInterval is the limit of 20 ms on [Options.BatchInterval], which keeps it well below the silence timeout.
+const MaxBatchInterval = timing.MaxBatchInterval
 
 // Options configures a [Client]. The zero value of a field selects its default.
 type Options struct {

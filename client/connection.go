@@ -17,12 +17,11 @@ import (
 )
 
 const (
-	reconnectInterval    = 50 * time.Millisecond
-	maxReconnectInterval = 250 * time.Millisecond
-	connectTimeout       = 3 * time.Second
-	windowSize           = 16 << 20
-	socketBufferSize     = 256 << 10
-	maxResponseSize      = 64 << 20
+	// connectTimeout is how long a socket may give no answer, at its start or past the silence timeout, before it is replaced.
+	connectTimeout   = 3 * time.Second
+	windowSize       = 16 << 20
+	socketBufferSize = 256 << 10
+	maxResponseSize  = 64 << 20
 )
 
 // connection is the gRPC channel to one node.
@@ -45,7 +44,7 @@ func newConnection(address string, endpoints *Endpoints, revoked *revocationSet)
 		grpc.WithPerRPCCredentials(bearerToken(endpoints.Token)),
 		grpc.WithContextDialer(c.dialSocket),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: reconnectInterval, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectInterval},
+			Backoff:           backoff.Config{BaseDelay: initialBackoff, Multiplier: 2, Jitter: 0.2, MaxDelay: maxBackoff},
 			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithStaticStreamWindowSize(windowSize),

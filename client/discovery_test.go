@@ -46,3 +46,20 @@ func TestClientFollowsMembership(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.Confirmed, response.GetStatus())
 }
+
+func TestLeaderRefreshLeavesASilentNode(t *testing.T) {
+	var callCount atomic.Int32
+	nodes := []*clienttest.Node{{Name: "us-1"}, {Name: "us-2"}}
+	for _, node := range nodes {
+		node.HandleUnary = func(context.Context, any) (any, error) {
+			if callCount.Add(1) == 1 {
+				node.Pause()
+			}
+			return new(pb.NodeStatus), nil
+		}
+	}
+	ledger, err := client.New(clienttest.StartNodes(t, "us", nodes...), client.Options{})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, ledger.Close()) }()
+	require.Eventually(t, func() bool { return callCount.Load() > 1 }, time.Minute, 10*time.Millisecond)
+}

@@ -23,8 +23,6 @@ const (
 	// maxBatchBytes limits the operations of one message, and one operation. Exceeding the server's message size
 	// limit would break the stream for every call.
 	maxBatchBytes = 1 << 20
-	// maxBatchTimeout is the server's limit on timeout_ms.
-	maxBatchTimeout = time.Minute
 )
 
 // Field numbers of OperationBatch and Operation.

@@ -14,8 +14,6 @@ import (
 const (
 	// resultGracePeriod is how long after an attempt's timeout the client waits for the node to report it.
 	resultGracePeriod = time.Second
-	// resetTimeout is how long a node stays silent past the silence timeout before its socket is replaced.
-	resetTimeout = 3 * time.Second
 	// maxRoundTrip bounds the measured round trip, which is too high if the node stalled during the measurement.
 	maxRoundTrip = 500 * time.Millisecond
 	// An unsent operation joins the backlog once its call is older than the attempt timeout over backlogDivisor.
@@ -210,7 +208,7 @@ func (n *node) checkSilence() {
 	if n.silence >= timeout/4 && !n.isProbeActive {
 		n.requestProbeLocked()
 	}
-	isSilent, needsReset := n.silence >= timeout, n.silence >= timeout+resetTimeout
+	isSilent, needsReset := n.silence >= timeout, n.silence >= timeout+connectTimeout
 	if isSilent && n.roundTrip != 0 {
 		n.failure.Store(n.silent)
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 func TestBatchIntervalFollowsTheNodeWithinItsLimits(t *testing.T) {
@@ -27,13 +29,13 @@ func TestRedirectAppliesWhileItIsCurrentAndItsTargetWorks(t *testing.T) {
 	require.Same(t, leader, c.selectNode("us.a", nil, 0))
 
 	leader.followRedirect("us-2", now)
-	leader.expireRedirect(now.Add(redirectDuration - 1))
+	leader.expireRedirect(now.Add(timing.RedirectDuration - 1))
 	require.Same(t, follower, c.selectNode("us.a", nil, 0))
 	require.Same(t, leader, c.selectNode("us.a", follower, 0), "after a failed attempt on the follower")
 	follower.failure.Store(new(attemptError))
 	require.Same(t, leader, c.selectNode("us.a", nil, 0), "while the follower is silent")
 
 	follower.failure.Store(nil)
-	leader.expireRedirect(now.Add(redirectDuration))
+	leader.expireRedirect(now.Add(timing.RedirectDuration))
 	require.Same(t, leader, c.selectNode("us.a", nil, 0))
 }

@@ -1,9 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
 
-// redirectDuration is how long the client follows ResultBatch.redirect. The leader then repeats it if it is still needed.
-const redirectDuration = time.Second
+	"woodhaven.example/escrowdb/internal/base/timing"
+)
 
 // redirect sends the operations for a busy shard leader to one of its followers.
 type redirect struct {
@@ -15,7 +16,7 @@ type redirect struct {
 func (n *node) followRedirect(name string, now time.Time) {
 	for _, target := range n.client.getNodes() {
 		if target.name == name {
-			n.redirect.Store(&redirect{target, now.Add(redirectDuration)})
+			n.redirect.Store(&redirect{target, now.Add(timing.RedirectDuration)})
 		}
 	}
 }

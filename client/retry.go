@@ -27,12 +27,18 @@ const (
 // computeBackoff returns the delay after the failureCount-th failure of a call. The first failure is retried at
 // once, since another node probably works. Overload is not: the other nodes forward to the same shard leader.
 func computeBackoff(failureCount int, code codes.Code) time.Duration {
-	limit := maxBackoff
-	if code == codes.ResourceExhausted {
-		limit = maxOverloadBackoff
-	} else if failureCount--; failureCount == 0 {
+	switch {
+	case code == codes.ResourceExhausted:
+		return drawBackoff(failureCount, maxOverloadBackoff)
+	case failureCount == 1:
 		return 0
+	default:
+		return drawBackoff(failureCount-1, maxBackoff)
 	}
+}
+
+// drawBackoff returns a random delay that doubles with failureCount, up to limit.
+func drawBackoff(failureCount int, limit time.Duration) time.Duration {
 	ceiling := min(initialBackoff<<min(failureCount, 10), limit)
 	return ceiling/2 + rand.N(ceiling/2)
 }

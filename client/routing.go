@@ -15,7 +15,6 @@ const (
 	minLeaderRefreshInterval = 200 * time.Millisecond
 	// electionRefreshInterval replaces minLeaderRefreshInterval once a node has reported an election.
 	electionRefreshInterval = 20 * time.Millisecond
-	leaderRefreshTimeout    = time.Second
 )
 
 // selectNode returns the responsive node for the next attempt of a call on accountID, or nil. It prefers the leader
@@ -77,10 +76,11 @@ func (c *Client) trackLeaders() {
 }
 
 // refreshLeaders reports whether source named a leader for every shard. The other shards keep their last leader,
-// since source may be cut off from its region.
+// since source may be cut off from its region. The call ends at the node's default timeout, or when the node is silent.
 func (c *Client) refreshLeaders(source *node, nodesByName map[string]*node) bool {
-	ctx, cancel := context.WithTimeout(c.lifetime, leaderRefreshTimeout)
+	ctx, cancel := context.WithCancel(c.lifetime)
 	defer cancel()
+	defer source.watchUnaryCall(new(call), cancel)()
 	status, err := source.connection.GetStatus(ctx, &pb.GetStatusRequest{})
 	c.addRevocations(status.GetRevokedCertificates())
 	c.discoverNodes(status, nodesByName)

@@ -13,18 +13,18 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // maintainStream keeps one Execute stream open until the client is closed or the node is removed.
 func (n *node) maintainStream() {
-	for !n.isRemoved.Load() {
-		failure := newAttemptError(n.name, n.runStream())
-		n.handleStreamEnd(failure)
-		delay := reconnectInterval
-		if !failure.isRetryable() {
-			delay = maxReconnectInterval
+	for failureCount := 1; !n.isRemoved.Load(); failureCount++ {
+		startTime := time.Now()
+		n.handleStreamEnd(newAttemptError(n.name, n.runStream()))
+		if time.Since(startTime) > maxBackoff {
+			failureCount = 1
 		}
-		if !waitFor(n.client.lifetime, delay) {
+		if !timing.WaitFor(n.client.lifetime, drawBackoff(failureCount, maxBackoff)) {
 			return
 		}
 	}
@@ -115,7 +115,7 @@ func (n *node) sendAttempts(stream grpc.ClientStream, attempts []attempt) error 
 		latest := slices.MaxFunc(attempts[:count], func(a, b attempt) int {
 			return a.operation.call.deadline.Compare(b.operation.call.deadline)
 		}).operation.call
-		timeout := min(time.Until(latest.deadline), n.client.options.AttemptTimeout, maxBatchTimeout)
+		timeout := min(time.Until(latest.deadline), n.client.options.AttemptTimeout, timing.MaxRequestTimeout)
 		if err := stream.SendMsg(encodeBatch(attempts[:count], bodySize, n.client.resolveToken(latest.token), timeout)); err != nil {
 			return err
 		}

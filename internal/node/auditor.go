@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -32,10 +33,8 @@ type auditor struct {
 // auditContinuously runs until ctx ends.
 func (a *auditor) auditContinuously(ctx context.Context, backend server.Backend, logger *slog.Logger) {
 	for interval := minAuditInterval; ; {
-		select {
-		case <-ctx.Done():
+		if !timing.WaitFor(ctx, interval) {
 			return
-		case <-time.After(interval):
 		}
 		startTime := time.Now()
 		// A node that has raised the alarm keeps auditing, so that the alarm neither ends nor stays with a new leader.
@@ -49,7 +48,7 @@ func (a *auditor) auditContinuously(ctx context.Context, backend server.Backend,
 // callBackend returns nil if ctx ends first.
 func callBackend(ctx context.Context, backend server.Backend, operation wire.Operation) *wire.Response {
 	responses := make(chan *wire.Response, 1)
-	backend.Submit([]*wire.Request{{Operation: operation, RequireLeader: true, TimeoutMs: uint32(server.MaxTimeout.Milliseconds())}},
+	backend.Submit([]*wire.Request{{Operation: operation, RequireLeader: true, TimeoutMs: uint32(timing.MaxRequestTimeout.Milliseconds())}},
 		time.Now(), func(_ int, response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:

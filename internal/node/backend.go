@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -25,7 +26,7 @@ type backend struct {
 	reloader        *reloader
 	stages          stageTimes
 	auditor         auditor
-	quarantineAlarm quarantineAlarm
+	resources       resourceMonitor
 	// unavailableReason is non-nil while there is no host.
 	unavailableReason atomic.Pointer[string]
 	leaderVersion     atomic.Uint32
@@ -100,7 +101,7 @@ func (b *backend) completeStatus(status *pb.NodeStatus) {
 	b.describeProcess(status)
 	b.stages.addCounters(status.Counters)
 	b.auditor.describeAudits(status)
-	b.quarantineAlarm.describeQuarantines(status)
+	b.resources.describeDisk(status, b.reloader.current.Load().GetLocalHistory())
 	if alarm := b.reloader.alarm.Load(); alarm != nil {
 		status.Alarms = append(status.Alarms, *alarm)
 	}
@@ -127,15 +128,8 @@ func (s *submission) expireRequests(now time.Time) bool {
 
 // expireRequests enforces deadlines until ctx ends. A periodic scan is cheaper than a timer per request.
 func (b *backend) expireRequests(ctx context.Context) {
-	ticker := time.NewTicker(expiryInterval)
-	defer ticker.Stop()
 	var pending []*submission
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	timing.RunPeriodically(ctx, expiryInterval, func() {
 		b.mutex.Lock()
 		pending = append(pending, b.accepted...)
 		clear(b.accepted)
@@ -143,5 +137,5 @@ func (b *backend) expireRequests(ctx context.Context) {
 		b.mutex.Unlock()
 		now := time.Now()
 		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expireRequests(now) })
-	}
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const (
@@ -36,22 +38,16 @@ func configureGC(ctx context.Context) (ballast []byte) {
 }
 
 func adjustGCPercent(ctx context.Context) {
-	ticker := time.NewTicker(gcAdjustInterval)
-	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	for current := minGCPercent; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	current := minGCPercent
+	timing.RunPeriodically(ctx, gcAdjustInterval, func() {
 		metrics.Read(samples)
 		// SetGCPercent stops the world.
 		if percent := computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); percent != current {
 			current = percent
 			debug.SetGCPercent(percent)
 		}
-	}
+	})
 }
 
 func computeGCPercent(liveHeapSize, stackSize uint64) int {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const cpuProfileDuration = 10 * time.Second
@@ -69,10 +70,7 @@ func writeCPUProfile(ctx context.Context, path string) error {
 		return err
 	}
 	if err = pprof.StartCPUProfile(file); err == nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(cpuProfileDuration):
-		}
+		timing.WaitFor(ctx, cpuProfileDuration)
 		pprof.StopCPUProfile()
 	}
 	return errors.Join(err, file.Close())

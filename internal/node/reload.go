@@ -12,6 +12,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/rawio"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/replica"
 )
 
@@ -56,15 +57,8 @@ func newReloader(path string, cluster *config.Cluster, node config.NodeID, logge
 
 // watchFile polls the file until ctx ends. Polling, unlike inotify, also works for a replaced directory or symlink.
 func (r *reloader) watchFile(ctx context.Context) {
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
-	for r.path != "" {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			r.reloadFile()
-		}
+	if r.path != "" {
+		timing.RunPeriodically(ctx, reloadInterval, r.reloadFile)
 	}
 }
 
@@ -171,10 +165,8 @@ func (r *reloader) commitMembership(ctx context.Context, next *config.Cluster) e
 			return fmt.Errorf("region %s has committed another version %d: %w", running.Name, running.Version, config.ErrConcurrentChange)
 		}
 		r.proposal.Store(next)
-		select {
-		case <-ctx.Done():
+		if !timing.WaitFor(ctx, proposalInterval) {
 			return fmt.Errorf("the coordinator of region %s has not committed version %d: %w", proposed.Name, proposed.Version, ctx.Err())
-		case <-time.After(proposalInterval):
 		}
 	}
 }

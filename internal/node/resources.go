@@ -3,62 +3,117 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"os"
-	"sync/atomic"
+	"strings"
+	"sync"
 	"syscall"
 	"time"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/core/replica"
 )
 
 const (
-	resourceInterval = 2 * time.Second
+	resourceSampleInterval = 2 * time.Second
+	// maxDiskSampleCount makes the forecast follow the growth of the last hour.
+	maxDiskSampleCount = int(time.Hour/resourceSampleInterval) + 1
 	// A re-created replica must leave 1/reserveDivisor of the memory and of the file system free.
 	reserveDivisor = 10
 	// statBlockSize is the unit of Stat_t.Blocks.
 	statBlockSize = 512
 )
 
-// watchResources returns a function that returns the latest measurement. A stalled disk can block one, so none runs on
-// the event loop.
-func watchResources(ctx context.Context, dataDirectory string, memorySize int) func() replica.Resources {
-	var latest atomic.Pointer[replica.Resources]
-	latest.Store(new(replica.Resources))
-	go func() {
-		for ticks := time.Tick(resourceInterval); ; {
-			latest.Store(new(measureResources(dataDirectory, uint64(memorySize))))
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
-		}
-	}()
-	return func() replica.Resources { return *latest.Load() }
+// resourceMonitor samples the memory and the data directory on its own goroutine, so that neither the event loop nor a status
+// request waits for a stalled disk.
+type resourceMonitor struct {
+	memorySize uint64
+
+	mutex     sync.Mutex
+	resources replica.Resources
+	// usedSizes has the size of the shards' files per resourceSampleInterval, the oldest first.
+	usedSizes     []uint64
+	availableSize uint64
+	// quarantineNames lists the quarantined disks. Each raises an alarm until the operator deletes it.
+	quarantineNames []string
 }
 
-// measureResources reports no available disk space if dataDirectory cannot be read.
-func measureResources(dataDirectory string, memorySize uint64) replica.Resources {
+// watchResources takes samples until ctx ends.
+func (m *resourceMonitor) watchResources(ctx context.Context, dataDirectory string) {
+	m.takeSample(dataDirectory)
+	timing.RunPeriodically(ctx, resourceSampleInterval, func() { m.takeSample(dataDirectory) })
+}
+
+// takeSample counts allocated blocks, since history logs can be sparse. It omits the write-ahead log, which is bounded. If dataDirectory
+// cannot be read, no disk space is available for a replica.
+func (m *resourceMonitor) takeSample(dataDirectory string) {
 	counters := map[string]uint64{}
 	addProcessCounters(counters, nil)
-	usedMemory := min(memorySize, cmp.Or(counters["resident_bytes"], counters["heap_bytes"]))
-	resources := replica.Resources{AvailableMemory: subtractReserve(memorySize-usedMemory, memorySize), ShardDiskSizes: map[int]uint64{}}
+	usedMemory := min(m.memorySize, cmp.Or(counters["resident_bytes"], counters["heap_bytes"]))
+	resources := replica.Resources{AvailableMemory: subtractReserve(m.memorySize-usedMemory, m.memorySize), ShardDiskSizes: map[int]uint64{}}
+
 	var fileSystem syscall.Statfs_t
 	entries, err := os.ReadDir(dataDirectory)
-	if err != nil || syscall.Statfs(dataDirectory, &fileSystem) != nil {
-		return resources
-	}
-	resources.AvailableDisk = subtractReserve(fileSystem.Bavail, fileSystem.Blocks) * uint64(fileSystem.Bsize)
+	isReadable := err == nil && syscall.Statfs(dataDirectory, &fileSystem) == nil
+	var usedSize uint64
+	var quarantineNames []string
 	for _, entry := range entries {
+		if entry.IsDir() && strings.HasPrefix(entry.Name(), quarantinePrefix) {
+			quarantineNames = append(quarantineNames, entry.Name())
+		}
 		shard, _, isShardFile := checkpoint.ParseFileName(entry.Name())
 		if info, err := entry.Info(); isShardFile && err == nil {
-			resources.ShardDiskSizes[shard] += uint64(info.Sys().(*syscall.Stat_t).Blocks) * statBlockSize
+			size := uint64(info.Sys().(*syscall.Stat_t).Blocks) * statBlockSize
+			resources.ShardDiskSizes[shard] += size
+			usedSize += size
 		}
 	}
-	return resources
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.resources = resources; isReadable {
+		m.resources.AvailableDisk = subtractReserve(fileSystem.Bavail, fileSystem.Blocks) * uint64(fileSystem.Bsize)
+		m.quarantineNames = quarantineNames
+		m.addDiskSampleLocked(usedSize, fileSystem.Bavail*uint64(fileSystem.Bsize))
+	}
 }
 
 func subtractReserve(freeSize, totalSize uint64) uint64 {
 	return freeSize - min(freeSize, totalSize/reserveDivisor)
+}
+
+func (m *resourceMonitor) addDiskSampleLocked(usedSize, availableSize uint64) {
+	m.usedSizes = append(m.usedSizes[max(0, len(m.usedSizes)+1-maxDiskSampleCount):], usedSize)
+	m.availableSize = availableSize
+}
+
+func (m *resourceMonitor) getResources() replica.Resources {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.resources
+}
+
+// describeDisk sets disk_seconds_left to math.MaxUint32 if the files have not grown, or localHistory bounds them.
+func (m *resourceMonitor) describeDisk(status *pb.NodeStatus, localHistory uint64) {
+	counters := status.Counters
+	counters["local_history_bytes"] = localHistory
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	last := len(m.usedSizes) - 1
+	if last < 0 {
+		return
+	}
+	counters["disk_used_bytes"], counters["disk_available_bytes"] = m.usedSizes[last], m.availableSize
+	counters["disk_seconds_left"] = math.MaxUint32
+	if localHistory == 0 && m.usedSizes[last] > m.usedSizes[0] {
+		bytesPerSecond := float64(m.usedSizes[last]-m.usedSizes[0]) / (float64(last) * resourceSampleInterval.Seconds())
+		counters["disk_seconds_left"] = uint64(min(float64(m.availableSize)/bytesPerSecond, math.MaxUint32))
+	}
+	counters["quarantined_disks"] = uint64(len(m.quarantineNames))
+	for _, name := range m.quarantineNames {
+		status.Alarms = append(status.Alarms, fmt.Sprintf("the disk was unusable, and its files are in %s", name))
+	}
 }

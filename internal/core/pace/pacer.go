@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const (
@@ -14,12 +16,9 @@ const (
 	directStreamCount = 8
 	// maxLeaderInterval limits the square root rule, so that a payment has the time for its round and its commit.
 	maxLeaderInterval = 15 * time.Millisecond
-	// intervalPerStream limits a node to 1,333 packets per second for its streams, until maxBatchInterval applies.
+	// intervalPerStream limits a node to 1,333 packets per second for its streams, until timing.MaxBatchInterval applies.
 	intervalPerStream = 1500 * time.Microsecond
-	maxBatchInterval  = 20 * time.Millisecond
-	// RedirectDuration is how long a client follows a redirect.
-	RedirectDuration = time.Second
-	// A stream is busy if it sends busyBatchCount batches in one period, which maxBatchInterval still allows.
+	// A stream is busy if it sends busyBatchCount batches in one period, which timing.MaxBatchInterval still allows.
 	period         = 200 * time.Millisecond
 	busyBatchCount = 6
 )
@@ -37,7 +36,7 @@ type NodeState struct {
 type Advice struct {
 	// BatchInterval is the least time between two batches, or 0 for none.
 	BatchInterval time.Duration
-	// Redirect, if not empty, names the node that should get the stream's operations for RedirectDuration.
+	// Redirect, if not empty, names the node that should get the stream's operations for timing.RedirectDuration.
 	Redirect string
 }
 
@@ -98,7 +97,7 @@ func (p *Pacer) getBatchInterval() time.Duration {
 	if p.state.IsLeader {
 		interval = min(time.Duration(math.Sqrt(float64(streamCount))*float64(interval)), maxLeaderInterval)
 	}
-	return min(max(interval, time.Duration(streamCount)*intervalPerStream), maxBatchInterval)
+	return min(max(interval, time.Duration(streamCount)*intervalPerStream), timing.MaxBatchInterval)
 }
 
 func (p *Pacer) advancePeriod(index int64) {

@@ -6,15 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const roundInterval = 6 * time.Millisecond
 
-// sendBatches sends a batch on each stream every maxBatchInterval for one second from startTime, and returns the last advice for each.
+// sendBatches sends a batch on each stream every timing.MaxBatchInterval for one second from startTime, and returns the last advice for each.
 func sendBatches(pacer *Pacer, streams []Stream, startTime time.Duration) []Advice {
 	advice := make([]Advice, len(streams))
-	for now := startTime; now < startTime+time.Second; now += maxBatchInterval {
+	for now := startTime; now < startTime+time.Second; now += timing.MaxBatchInterval {
 		pacer.ObserveBatch(new(Stream), now) // A stream with one batch is not busy.
 		for index := range streams {
 			advice[index] = pacer.ObserveBatch(&streams[index], now)
@@ -28,7 +29,7 @@ func TestBatchIntervalGrowsWithTheBusyStreams(t *testing.T) {
 		1:   {roundInterval, roundInterval},
 		4:   {2 * roundInterval, roundInterval},
 		8:   {maxLeaderInterval, 8 * intervalPerStream},
-		100: {maxBatchInterval, maxBatchInterval},
+		100: {timing.MaxBatchInterval, timing.MaxBatchInterval},
 	} {
 		for isLeader, interval := range map[bool]time.Duration{true: expected.leader, false: expected.follower} {
 			pacer, streams := Pacer{state: NodeState{RoundInterval: roundInterval, IsLeader: isLeader}}, make([]Stream, streamCount)

@@ -2,17 +2,15 @@ package raftgroup
 
 import (
 	"slices"
-	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // A Raft ID is the sum of a node's incarnation and a replica's join version and rebuild count, followed by the NodeID.
 // The sum only rises, so neither a node that lost its disk nor one that deleted its replica reuses an ID.
 const nodeIDBits = 16
-
-const announcementInterval = 250 * time.Millisecond
 
 func newRaftID(node config.NodeID, incarnation, offset uint64) uint64 {
 	return (incarnation+offset)<<nodeIDBits | uint64(node)
@@ -22,8 +20,8 @@ func getNodeID(raftID uint64) config.NodeID { return config.NodeID(raftID) }
 
 // announcements spreads the Raft IDs that include a rebuild count, which only a replica's own node stores.
 type announcements struct {
-	ids      map[config.NodeID]uint64
-	sendTime time.Duration
+	ids       map[config.NodeID]uint64
+	sendTimer timing.Timer
 }
 
 func (a *announcements) recordID(id uint64) { a.ids[getNodeID(id)] = max(a.ids[getNodeID(id)], id) }
@@ -42,10 +40,9 @@ func (g *Group) getCurrentID(node config.NodeID) uint64 {
 }
 
 func (g *Group) announceID() {
-	if g.RebuildCount == 0 || g.now < g.announcements.sendTime {
+	if g.RebuildCount == 0 || !g.announcements.sendTimer.TryFire(g.now, timing.LocalResendInterval) {
 		return
 	}
-	g.announcements.sendTime = g.now + announcementInterval
 	// The leader removes the previous ID for good, so the node must not return to it after a power loss.
 	g.Node.AfterSync(func() {
 		for _, node := range g.Placement {

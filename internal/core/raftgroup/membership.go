@@ -10,11 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const (
-	// snapshotResendInterval is how often a leader repeats a snapshot that has not been acknowledged.
-	snapshotResendInterval = time.Second
 	// slowDiskTimeout is how long a leader's disk may trail both followers before it hands over. Meanwhile the
 	// followers commit without it, so a short lag costs less than a handover. A node stops serving after 1 s in one sync.
 	slowDiskTimeout = 600 * time.Millisecond
@@ -57,7 +56,7 @@ func (g *Group) superviseFollowers() {
 	state.previousCommit = g.log.hardState.GetCommit()
 	if len(awaitingSnapshot) == 0 {
 		state.snapshotTime = g.now
-	} else if g.now-state.snapshotTime >= snapshotResendInterval {
+	} else if g.now-state.snapshotTime >= timing.ReplyTimeout {
 		state.snapshotTime = g.now
 		for _, id := range awaitingSnapshot {
 			g.raft.ReportSnapshot(id, raft.SnapshotFailure)

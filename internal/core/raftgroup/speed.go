@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -23,9 +24,6 @@ const (
 	// reportPeriodCount is how long a follower's report is valid.
 	reportPeriodCount = 3
 )
-
-// nominalTickInterval equals turn.TickInterval.
-const nominalTickInterval = 5 * time.Millisecond
 
 // speedTracker decides whether a leader should move to a faster replica.
 //
@@ -59,7 +57,7 @@ type speedSample struct {
 
 // getCost returns nanoseconds per KiB. byteCount must not be 0.
 func (s speedSample) getCost() float64 {
-	tickFactor := 1 + float64(s.tickWait)/float64(time.Duration(s.tickCount)*nominalTickInterval)
+	tickFactor := 1 + float64(s.tickWait)/float64(time.Duration(s.tickCount)*timing.TickInterval)
 	return tickFactor * float64(s.applyTime) * 1024 / float64(s.byteCount)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func TestTransferThatSpansCheckpointsNeedsOneSnapshot(t *testing.T) {
 	c, leader, follower := startStalledTransfer(t)
 	for range 3 {
 		c.commitCheckpoints(leader, 3)
-		c.runFor(snapshotResendInterval)
+		c.runFor(timing.ReplyTimeout)
 	}
 	require.Greater(t, leader.counters["snapshots_sent"], 1)
 	follower.isStalled = false

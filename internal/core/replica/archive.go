@@ -2,20 +2,17 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
-// failureLogInterval is the least time between two log lines about failed requests to the archive.
-const failureLogInterval = 10 * time.Second
-
 // observedStore counts and logs the requests of a node to its archive.
 type observedStore struct {
-	store   archive.Store
-	turn    *turn.Context
-	logTime time.Duration
+	store    archive.Store
+	turn     *turn.Context
+	logTimer timing.Timer
 }
 
 // newArchiveCache returns nil if store is nil.
@@ -50,9 +47,8 @@ func (s *observedStore) observeResult(name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if s.turn.Counters["archive_failures"]++; s.turn.Now >= s.logTime {
+	if s.turn.Counters["archive_failures"]++; s.logTimer.TryFire(s.turn.Now, timing.AlarmLifetime) {
 		s.turn.Logger.Warn("a request to the archive failed", "object", name, "error", err)
-		s.logTime = s.turn.Now + failureLogInterval
 	}
 	return err
 }

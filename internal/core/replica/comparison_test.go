@@ -12,8 +12,8 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/replica"
-	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -64,7 +64,7 @@ func startLockstepRegion(t *testing.T) *lockstepRegion {
 }
 
 func (r *lockstepRegion) runFor(duration time.Duration) {
-	for end := r.now + duration; r.now < end; r.now += turn.TickInterval {
+	for end := r.now + duration; r.now < end; r.now += timing.TickInterval {
 		deliveries := r.inFlight
 		r.inFlight = nil
 		for _, deliver := range deliveries {

@@ -3,14 +3,11 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
-
-// configurationSendInterval is the least time between two messages to a peer that runs another configuration.
-const configurationSendInterval = 500 * time.Millisecond
 
 // configurationExchange is the state with which a node spreads its configuration.
 //
@@ -159,7 +156,7 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 		return false
 	}
 	if envelope.ConfigurationDigest != state.digest && h.Now >= state.sendTimes[from] {
-		state.sendTimes[from] = h.Now + configurationSendInterval
+		state.sendTimes[from] = h.Now + timing.RemoteResendInterval
 		// An empty envelope makes a peer with a higher version send first, which usually ends the difference.
 		if reply := h.outbox.GetEnvelope(from, false); envelope.ConfigurationVersion <= h.Cluster.Version {
 			if state.encoded == nil {

@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -69,7 +70,7 @@ func (c *fuzzCluster) startHosts(t testing.TB) {
 
 func (c *fuzzCluster) runTurns(t testing.TB, count int, observe func(fuzzMessage)) {
 	for range count {
-		c.now += 4 * turn.TickInterval
+		c.now += 4 * timing.TickInterval
 		require.NoError(t, c.scheduler.RunAll())
 		messages := c.messages
 		c.messages = nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
@@ -21,12 +22,9 @@ const (
 	// maxBlockingReplay is the most postings that a starting node replays for a shard before it runs. More remain after an
 	// interrupted rebuild, which must not delay the other replicas.
 	maxBlockingReplay = 16 << 20
-	// minRepairWait is how long a suspended replica waits for a peer's blocks before it tries to run without them.
-	minRepairWait = time.Second
-	// maxRepairWait bounds that wait, which grows with the age of the damage.
+	// A suspended replica waits for a peer's blocks before it tries to run without them. The wait grows with the age of the damage,
+	// up to maxRepairWait.
 	maxRepairWait = 10 * time.Second
-	// unrepairedAlarmDelay is how long damage may wait for a peer's blocks without an alarm.
-	unrepairedAlarmDelay = 5 * time.Second
 )
 
 // repairState is the state with which a node repairs damaged files (journal/disk-repair.md).
@@ -222,13 +220,13 @@ func (h *Host) offerScrubStep() {
 func (h *Host) tickRepair() {
 	for shard, suspended := range h.repair.suspended {
 		name, detectionTime, isPending := h.repair.fetcher.GetOldestDamage(shard)
-		if isPending && h.Now-detectionTime > unrepairedAlarmDelay {
+		if isPending && h.Now-detectionTime > timing.AlarmDelay {
 			h.RaiseAlarm(fmt.Sprintf("file %s is damaged, and its repair from another replica has not finished", name))
 		}
 		if suspended == nil || !suspended.isClosed {
 			continue
 		}
-		if wait := min(max(suspended.suspendTime-detectionTime, minRepairWait), maxRepairWait); !isPending || h.Now >= suspended.suspendTime+wait {
+		if wait := min(max(suspended.suspendTime-detectionTime, timing.ReplyTimeout), maxRepairWait); !isPending || h.Now >= suspended.suspendTime+wait {
 			h.RecordFailure(h.resumeReplica(shard, suspended.stored))
 		}
 	}

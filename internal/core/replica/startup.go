@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/coordinator"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
 	"woodhaven.example/escrowdb/internal/core/shard"
@@ -15,10 +16,6 @@ import (
 const (
 	// queryInterval is how often a starting node repeats its questions to silent witnesses.
 	queryInterval = 50 * time.Millisecond
-	// announceInterval is how often a running node tells all its witnesses its disk position.
-	announceInterval = 250 * time.Millisecond
-	// unvouchedAlarmDelay is how long a start may wait for witnesses without an alarm.
-	unvouchedAlarmDelay = 5 * time.Second
 )
 
 // startup is the state of a node's start: its disk is checked against its witnesses, the start is stored, and only
@@ -95,12 +92,13 @@ func (h *Host) tickStartup() {
 	})
 	if !startup.running {
 		startup.sendTime = h.Now + queryInterval
-		if h.Now-startup.beginTime > unvouchedAlarmDelay {
+		if h.Now-startup.beginTime > timing.AlarmDelay {
 			h.RaiseAlarm("no witness has vouched for the disk")
 		}
 		return
 	}
-	startup.sendTime = h.Now + announceInterval
+	// An empty envelope announces the disk position.
+	startup.sendTime = h.Now + timing.LocalResendInterval
 	for _, witness := range startup.witnesses {
 		h.outbox.GetEnvelope(witness, false)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
@@ -57,7 +58,7 @@ func (f *senderFixture) receiveGrant(peer int, offset uint64, windowSize uint32)
 
 func (f *senderFixture) runTicks(count int) {
 	for range count {
-		f.turn.Now += turn.TickInterval
+		f.turn.Now += timing.TickInterval
 		f.Tick()
 		f.backfill.Tick()
 		f.turn.Backfill.RunSlice(f.turn.Now, turn.NewSingleCoreTuning().BackgroundShare)
@@ -129,7 +130,7 @@ func TestSubscriptionMovesToTheNextReplicaOnlyIfItsSenderStalls(t *testing.T) {
 		require.Equal(t, expected[1], getSenderAfter(interval, false))
 	}
 	require.Len(t, f.backfill.subscriptions, 1)
-	f.runTicks(int(replicationLimits.ResendTimeout / turn.TickInterval))
+	f.runTicks(int(replicationLimits.ResendTimeout / timing.TickInterval))
 	require.Empty(t, f.backfill.subscriptions)
 }
 

@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/outbox"
-	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -152,7 +152,7 @@ func (r *Router) Tick() {
 	for slot := 0; slot < len(r.slots); slot++ {
 		switch call := &r.slots[slot]; {
 		case call.id == 0:
-		case call.deadline <= r.sweepTime+turn.TickInterval:
+		case call.deadline <= r.sweepTime+timing.TickInterval:
 			r.turn.Counters["timeouts"]++
 			r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
 		case call.resendTime <= now:

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -40,7 +41,6 @@ type cutTracker struct {
 	// dirtyReportCount is the number of reports sent for isDirty since the last cut was applied.
 	dirtyReportCount int
 	waiters          []cutWaiter
-	expiryTime       time.Duration
 }
 
 type cutWaiter struct {
@@ -89,12 +89,8 @@ func (t *cutTracker) pollWaiters() {
 	}
 }
 
-// handleTick drops expired waiters even while no cut arrives.
-func (t *cutTracker) handleTick() {
-	if t.clock.Now >= t.expiryTime {
-		t.expiryTime = t.clock.Now + time.Second
-		t.pollWaiters()
-	}
+func (t *cutTracker) dropExpiredWaiters() {
+	t.waiters = slices.DeleteFunc(t.waiters, func(waiter cutWaiter) bool { return waiter.operation.IsExpired(t.clock.Now) })
 }
 
 func (t *cutTracker) flush() {

@@ -4,18 +4,16 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/shard/borrow"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 )
 
-// deferredLifetime is the longest timeout of a request.
-const deferredLifetime = time.Minute
-
 // deferredWrites holds the hashes of the recent writes that the ledger could not decide without another region. Every
 // replica applies those attempts, so the next leader can report cross_region although its own attempt did not wait.
 //
-// The set is volatile. A generation ends after deferredLifetime, or at borrow.MaxWaitingDebits hashes.
+// The set is volatile. A generation ends after timing.MaxRequestTimeout, or at borrow.MaxWaitingDebits hashes.
 type deferredWrites struct {
 	recent, older map[uint64]struct{}
 	rotationTime  time.Duration
@@ -23,7 +21,7 @@ type deferredWrites struct {
 
 func (d *deferredWrites) recordResults(results []ledger.Result, now time.Duration) {
 	if now >= d.rotationTime || len(d.recent) >= borrow.MaxWaitingDebits {
-		d.recent, d.older, d.rotationTime = map[uint64]struct{}{}, d.recent, now+deferredLifetime
+		d.recent, d.older, d.rotationTime = map[uint64]struct{}{}, d.recent, now+timing.MaxRequestTimeout
 	}
 	for index := range results {
 		if result := &results[index]; result.Outcome.IsDeferred() {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger"
@@ -19,23 +18,19 @@ import (
 // maxExpiriesPerEntry bounds how long the expiries of one entry delay the payments in it.
 const maxExpiriesPerEntry = 512
 
-// expiryRetryInterval is the wait after a batch of expiries that needs the archive.
-const expiryRetryInterval = 50 * time.Millisecond
-
 // holdExpiry proposes the expiry of this region's holds, one bounded batch at a time.
 type holdExpiry struct {
-	clock       *turn.Clock
 	diagnostics *turn.Diagnostics
 	ledger      *ledger.Ledger
 	proposer    *proposal.Proposer
 	// pendingEntries is the number of entries still to be applied, up to the one with the last batch.
 	pendingEntries int
-	// retryTime is when to look again at the holds that wait for the archive.
-	retryTime time.Duration
+	// isBlocked means that a due hold waits for the archive. The leader's next sweep clears it.
+	isBlocked bool
 }
 
 func (e *holdExpiry) handleTick(horizon int) {
-	if e.pendingEntries > 0 || e.clock.Now < e.retryTime || e.ledger.Holds.CountOpenHolds() == 0 {
+	if e.pendingEntries > 0 || e.isBlocked || e.ledger.Holds.CountOpenHolds() == 0 {
 		return
 	}
 	now := e.ledger.PredictExpiryTime(e.proposer.ReadClock(false))
@@ -43,9 +38,8 @@ func (e *holdExpiry) handleTick(horizon int) {
 		return
 	}
 	commands, err := e.ledger.AppendDueExpiries(nil, now, maxExpiriesPerEntry, horizon)
-	if e.diagnostics.RecordFailure(archive.IgnoreMiss(err)); err != nil {
-		e.retryTime = e.clock.Now + expiryRetryInterval
-	}
+	e.diagnostics.RecordFailure(archive.IgnoreMiss(err))
+	e.isBlocked = err != nil
 	if len(commands) > 0 {
 		open := e.proposer.OpenCommand()
 		open.Entry, e.pendingEntries = append(open.Entry, commands...), e.proposer.CountEntries()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/link"
@@ -68,6 +69,7 @@ type Leader struct {
 	// proposed lists the writes that are not applied yet.
 	proposed   []*call.Operation
 	noticeTime time.Duration
+	sweepTimer timing.Timer
 	hasEnded   bool
 
 	// Buffers that are reused between writes.
@@ -98,7 +100,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.forwarder = forward.New(forward.NewEnvironment(context), l.links, l.reply)
 	l.reader = query.NewReader(query.NewEnvironment(context), state, l.replyToRead)
 	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
-	l.expiry = holdExpiry{clock: &context.Clock, diagnostics: &context.Diagnostics, ledger: state, proposer: l.proposer}
+	l.expiry = holdExpiry{diagnostics: &context.Diagnostics, ledger: state, proposer: l.proposer}
 	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
@@ -145,8 +147,9 @@ func (l *Leader) reviewDebits() { l.borrower.MarkAllDue(l.replication.IsCatching
 
 func (l *Leader) handleTick() {
 	l.credits.Tick()
-	l.creditBarrier.Tick()
-	l.cuts.handleTick()
+	if l.sweepTimer.TryFire(l.turn.Now, router.SweepInterval) {
+		l.sweepWaiters()
+	}
 	l.links.Tick(l.replication.FillStatus)
 	replicated := l.replication.Tick()
 	if l.cuts.isDirty = l.cuts.isDirty || replicated.NeedsReport; replicated.IsTransferring {
@@ -156,11 +159,18 @@ func (l *Leader) handleTick() {
 	l.borrower.Tick(l.replication.IsCatchingUp())
 	l.lender.Tick()
 	l.placer.Tick()
-	l.forwarder.Tick()
 	l.archiving.Tick(l.replication.GetReplicatedOffset())
 	l.expiry.handleTick(l.archiving.GetHorizon())
 	l.freezes.handleTick()
 	l.reader.Tick()
+}
+
+// sweepWaiters expires or repeats the work for which no event has arrived.
+func (l *Leader) sweepWaiters() {
+	l.creditBarrier.PollWaiters()
+	l.cuts.dropExpiredWaiters()
+	l.forwarder.SweepCalls()
+	l.expiry.isBlocked = false
 }
 
 func (l *Leader) flush() {

@@ -7,14 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
-
-// alarmLifetime is how long an alarm is reported after it was last raised.
-const alarmLifetime = 10 * time.Second
 
 // Diagnostics takes the log records, alarms and failures of a node.
 type Diagnostics struct {
@@ -29,7 +27,7 @@ type Diagnostics struct {
 
 // RaiseAlarm reports a condition that needs an operator.
 func (d *Diagnostics) RaiseAlarm(message string) {
-	if raised, found := d.alarms[message]; !found || d.clock.Now-raised > alarmLifetime {
+	if raised, found := d.alarms[message]; !found || d.clock.Now-raised > timing.AlarmLifetime {
 		d.Logger.Error("alarm", "cause", message)
 	}
 	d.alarms[message] = d.clock.Now
@@ -37,7 +35,7 @@ func (d *Diagnostics) RaiseAlarm(message string) {
 
 // ListAlarms returns the current alarms, sorted.
 func (d *Diagnostics) ListAlarms() []string {
-	maps.DeleteFunc(d.alarms, func(_ string, raised time.Duration) bool { return d.clock.Now-raised > alarmLifetime })
+	maps.DeleteFunc(d.alarms, func(_ string, raised time.Duration) bool { return d.clock.Now-raised > timing.AlarmLifetime })
 	return slices.Sorted(maps.Keys(d.alarms))
 }
 

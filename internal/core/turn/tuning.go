@@ -7,9 +7,6 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 )
 
-// TickInterval is how often a driver should call Host.Tick.
-const TickInterval = 5 * time.Millisecond
-
 // Tuning holds sizes and intervals. A zero field means the default.
 type Tuning struct {
 	// CutInterval is the least time between two cuts.

@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/protoscan"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -84,8 +85,8 @@ func (s *service) convertBatch(
 ) (requests []*wire.Request, tags []uint64, rejections []completion) {
 	timestamps, batchErr := s.converter.MergeToken(options.token, "consistency_token", batch.ConsistencyToken)
 	timeoutMs := cmp.Or(batch.TimeoutMs, roundUpToMilliseconds(cmp.Or(options.timeout, DefaultTimeout)))
-	if int64(timeoutMs) > MaxTimeout.Milliseconds() {
-		batchErr = newFieldError("timeout_ms", timeoutMs, "the limit is %d", MaxTimeout.Milliseconds())
+	if int64(timeoutMs) > timing.MaxRequestTimeout.Milliseconds() {
+		batchErr = newFieldError("timeout_ms", timeoutMs, "the limit is %d", timing.MaxRequestTimeout.Milliseconds())
 	}
 
 	slab := make([]struct {

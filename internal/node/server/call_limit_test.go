@@ -14,6 +14,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func TestRejectionDelay(t *testing.T) {
 		"unavailable":         {code: wire.Code_UNAVAILABLE, delayedCount: 99, expected: 100 * rejectionInterval},
 		"call limit":          {code: ok, callCount: maxUnaryCalls, delayedCount: 99, expected: 100 * rejectionInterval},
 		"short timeout":       {code: overloaded, delayedCount: 10_000, timeout: time.Second, expected: 400 * millisecond},
-		"long timeout":        {code: overloaded, delayedCount: 10_000, timeout: MaxTimeout, expected: 800 * millisecond},
+		"long timeout":        {code: overloaded, delayedCount: 10_000, timeout: timing.MaxRequestTimeout, expected: 800 * millisecond},
 		"too many open calls": {code: ok, callCount: maxUnaryCalls, delayedCount: maxOpenCalls - maxUnaryCalls},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -106,7 +107,7 @@ func TestWaitingCallDoesNotRetainItsBody(t *testing.T) {
 	initialSize, submissions := measureHeap(), make([]submission, callCount)
 	var clients sync.WaitGroup
 	for index := range submissions {
-		clients.Go(func() { f.sendHTTP(t, depositRoute, body, timeoutHeader, MaxTimeout.String()) })
+		clients.Go(func() { f.sendHTTP(t, depositRoute, body, timeoutHeader, timing.MaxRequestTimeout.String()) })
 		submissions[index] = <-backend
 	}
 	growth := measureHeap() - initialSize

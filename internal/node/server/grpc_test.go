@@ -26,6 +26,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -81,7 +82,7 @@ func TestUnaryCalls(t *testing.T) {
 	requireProtoEqual(t, &pb.WriteResponse{
 		Id: "us.k", Status: pb.Status_refused, Reason: pb.Reason_rights_unavailable, Timestamp: 3, ConsistencyToken: token.Format([]uint64{3, 8}),
 	}, response)
-	require.EqualValues(t, MaxTimeout.Milliseconds(), backend.getLastRequest().TimeoutMs)
+	require.EqualValues(t, timing.MaxRequestTimeout.Milliseconds(), backend.getLastRequest().TimeoutMs)
 
 	_, err = f.client.Withdraw(metadata.AppendToOutgoingContext(ctx, timeoutHeader, "7s"), request)
 	require.NoError(t, err)
@@ -91,7 +92,7 @@ func TestUnaryCalls(t *testing.T) {
 func TestUnaryCallAboveTheLimitIsRejectedAndDoesNotWaitInTheClient(t *testing.T) {
 	backend := make(manualBackend, maxUnaryCalls+1)
 	f := startFixture(t, backend, nil)
-	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.writeHeader), timeoutHeader, MaxTimeout.String())
+	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.writeHeader), timeoutHeader, timing.MaxRequestTimeout.String())
 	results := make(chan codes.Code, maxUnaryCalls+1)
 	sendWithdrawal := func() {
 		_, err := f.client.Withdraw(ctx, &pb.WithdrawRequest{AccountId: "us.a", Id: "us.k", Amount: 1})

@@ -9,17 +9,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/token"
 )
 
-// Timeouts of one operation.
-const (
-	DefaultTimeout = 2 * time.Second
-	MaxTimeout     = 60 * time.Second
-)
-
-// MaxBatchInterval is the limit on the Batch-Interval of an Execute stream.
-const MaxBatchInterval = 20 * time.Millisecond
+// DefaultTimeout applies to an operation without a timeout.
+const DefaultTimeout = 2 * time.Second
 
 const (
 	authorizationHeader = "Authorization"
@@ -60,15 +55,15 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 	}
 	for _, text := range getValues(timeoutHeader) {
 		options.timeout, err = time.ParseDuration(text)
-		if err != nil || options.timeout <= 0 || options.timeout > MaxTimeout {
+		if err != nil || options.timeout <= 0 || options.timeout > timing.MaxRequestTimeout {
 			return ctx, newFieldError(timeoutHeader, text,
-				"expected a positive duration such as 500ms, at most %.0fs", MaxTimeout.Seconds())
+				"expected a positive duration such as 500ms, at most %.0fs", timing.MaxRequestTimeout.Seconds())
 		}
 	}
 	for _, text := range getValues(batchIntervalHeader) {
 		options.batchInterval, err = time.ParseDuration(text)
-		if err != nil || options.batchInterval < 0 || options.batchInterval > MaxBatchInterval {
-			return ctx, newFieldError(batchIntervalHeader, text, "expected a duration from 0s to %v", MaxBatchInterval)
+		if err != nil || options.batchInterval < 0 || options.batchInterval > timing.MaxBatchInterval {
+			return ctx, newFieldError(batchIntervalHeader, text, "expected a duration from 0s to %v", timing.MaxBatchInterval)
 		}
 	}
 	for _, text := range getValues(acceptPaceHeader) {
@@ -123,7 +118,7 @@ func (o *callOptions) selectTimeout(ctx context.Context) time.Duration {
 	case hasDeadline && o.timeout != 0:
 		return min(time.Until(deadline), o.timeout)
 	case hasDeadline:
-		return min(time.Until(deadline), MaxTimeout)
+		return min(time.Until(deadline), timing.MaxRequestTimeout)
 	case o.timeout != 0:
 		return o.timeout
 	default:

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // MaxBodySize is the limit on an HTTP request body, in bytes.
@@ -62,7 +63,7 @@ func newHTTPServer(service *service, tlsConfig *tls.Config, logger *slog.Logger)
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       readTimeout,
-		WriteTimeout:      MaxTimeout + 2*readTimeout,
+		WriteTimeout:      timing.MaxRequestTimeout + 2*readTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}, nil

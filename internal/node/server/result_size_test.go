@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 func TestResultsOfLargePaymentsFitTheDefaultReceiveLimit(t *testing.T) {
 	unfreeze := &pb.Payment{LiftedFreezeIds: slices.Repeat([]string{strings.Repeat("f", 81)}, 1024)}
 	f := startFixture(t, &fixedBackend{response: &wire.Response{Payment: unfreeze}}, nil)
-	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.readHeader), batchIntervalHeader, MaxBatchInterval.String())
+	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.readHeader), batchIntervalHeader, timing.MaxBatchInterval.String())
 	stream, err := f.client.Execute(ctx)
 	require.NoError(t, err)
 	lookup := &pb.Operation{Request: &pb.Operation_GetPayment{GetPayment: &pb.GetPaymentRequest{AccountId: "us.a", PaymentId: "us.k"}}}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/node/statementcsv"
 )
 
@@ -46,5 +47,5 @@ func (s *service) serveStatementCSV(writer http.ResponseWriter, request *http.Re
 
 func extendWriteDeadline(writer http.ResponseWriter) {
 	// If the writer has no deadline to set, the server's applies.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(MaxTimeout + readTimeout))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(timing.MaxRequestTimeout + readTimeout))
 }

@@ -7,12 +7,13 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const (
 	maxInboundHandshakeCount = 1024
 	acceptRetryDelay         = 50 * time.Millisecond
-	rejectionLogInterval     = 10 * time.Second
 )
 
 func (t *Transport) acceptConnections() {
@@ -86,7 +87,7 @@ func (t *Transport) authenticateSocket(ctx context.Context, socket *socket, tlsC
 
 func (t *Transport) logRejection(attributes ...any) {
 	t.mutex.Lock()
-	isDue := time.Since(t.lastRejectionLogTime) >= rejectionLogInterval
+	isDue := time.Since(t.lastRejectionLogTime) >= timing.AlarmLifetime
 	if isDue {
 		t.lastRejectionLogTime = time.Now()
 	}

@@ -9,14 +9,13 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
 	// noApplicationProtocol is the alert with which a server rejects all offered ALPN identifiers (RFC 7301).
 	noApplicationProtocol = tls.AlertError(120)
-	// refusalLifetime is how long a peer counts as incompatible after it refused a handshake.
-	refusalLifetime = 10 * time.Second
 )
 
 // protocol is an ALPN identifier with its meaning. It puts the wire version and the cluster ID in the TLS handshake, so
@@ -78,7 +77,7 @@ func (t *Transport) GetWireVersion(peer config.NodeID) version.Number {
 // cluster ID.
 func (t *Transport) ListIncompatiblePeers() (names []string) {
 	for peer, node := range t.getCluster().IterateNodes() {
-		if refusalTime := t.getLink(peer, liveClass).refusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < refusalLifetime {
+		if refusalTime := t.getLink(peer, liveClass).refusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < timing.AlarmLifetime {
 			names = append(names, node.Name)
 		}
 	}

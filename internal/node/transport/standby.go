@@ -1,12 +1,15 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"net"
 	"slices"
 	"sync"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // A link to another region keeps a standby: an authenticated connection that carries nothing. With no unacknowledged
@@ -56,7 +59,7 @@ func (t *Transport) startProber() {
 		return
 	}
 	go t.prober.receiveProbes()
-	go t.prober.sendProbes(t.context.Done())
+	go t.prober.sendProbes(t.context)
 }
 
 // addStandby makes a new standby of a live link known to the prober.
@@ -83,21 +86,14 @@ func (p *prober) listTargets() []probeTarget {
 	return slices.Collect(maps.Values(p.standbys))
 }
 
-func (p *prober) sendProbes(done <-chan struct{}) {
-	ticker := time.NewTicker(probeInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-done:
-			return
-		case <-ticker.C:
-		}
+func (p *prober) sendProbes(ctx context.Context) {
+	timing.RunPeriodically(ctx, probeInterval, func() {
 		for _, target := range p.listTargets() {
 			if target.connection.isStandby() && target.connection.link.needsConnection() {
 				_, _ = p.socket.WriteTo(append([]byte{probeRequest}, target.token[:]...), target.address)
 			}
 		}
-	}
+	})
 }
 
 func (p *prober) receiveProbes() {

@@ -19,6 +19,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
@@ -213,20 +214,15 @@ func (t *Transport) listConnections() []*connection {
 
 // maintainConnections replaces per-connection timers and read deadlines, which would cost CPU on every message.
 func (t *Transport) maintainConnections() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
 	region := t.options.Node.Region()
-	for tickCount := 0; ; tickCount++ {
-		select {
-		case <-t.context.Done():
-			return
-		case <-ticker.C:
-		}
+	tickCount := 0
+	timing.RunPeriodically(t.context, maintenanceInterval, func() {
 		idleScale := t.getCluster().Regions[region].GetIdleScale()
 		for _, connection := range t.listConnections() {
 			if peer := connection.link.peer; peer.Region() != region || (tickCount+peer.Index())%idleScale == 0 {
 				connection.checkLiveness()
 			}
 		}
-	}
+		tickCount++
+	})
 }

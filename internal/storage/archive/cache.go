@@ -165,7 +165,7 @@ func (c *Cache) NewMiss(shard int) *Miss { return &Miss{Shard: shard, fetch: &c.
 func (c *Cache) Tick(now time.Duration) {
 	if len(c.failedPages) == 0 || now >= c.retryTime {
 		clear(c.failedPages)
-		c.retryTime = now + retryDelay
+		c.retryTime = now + RetryDelay
 	}
 	c.nextTick.notifyWaiters(nil)
 }

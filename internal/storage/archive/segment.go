@@ -191,7 +191,7 @@ func (u *SegmentUpload) DeleteObjects(now time.Duration) (isFinished bool) {
 			if u.hasPendingDelete = false; err == nil {
 				u.undeleted = u.undeleted[1:]
 			} else {
-				u.retryTime = now + retryDelay
+				u.retryTime = now + RetryDelay
 			}
 		})
 	}

@@ -45,7 +45,7 @@ func newTestSegment(t *testing.T) *testSegment {
 }
 
 func (s *testSegment) runUntil(isDone func() bool) {
-	for deadline := s.now + time.Minute; !isDone(); s.now += retryDelay {
+	for deadline := s.now + time.Minute; !isDone(); s.now += RetryDelay {
 		require.Less(s.t, s.now, deadline)
 		s.store.RunRound()
 	}

@@ -10,8 +10,8 @@ import (
 const (
 	// maxPendingObjects bounds the memory and the requests of an Upload.
 	maxPendingObjects = 4
-	// retryDelay is the wait after a failed request.
-	retryDelay = 250 * time.Millisecond
+	// RetryDelay is the wait after a failed request.
+	RetryDelay = 250 * time.Millisecond
 )
 
 // Upload stores the bytes of one section. It reads every object back, and repeats it until that returns the same bytes.
@@ -108,7 +108,7 @@ func (u *Upload) Tick(now time.Duration) time.Duration {
 		for _, o := range u.failed {
 			u.putObject(o)
 		}
-		u.failed, u.retryTime = nil, now+retryDelay
+		u.failed, u.retryTime = nil, now+RetryDelay
 	}
 	return now - u.healthyTime
 }

@@ -5,12 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
-
-// requestInterval is how often a request is repeated while no peer answers.
-const requestInterval = 250 * time.Millisecond
 
 // FetcherOptions configures a Fetcher.
 type FetcherOptions struct {
@@ -37,8 +35,9 @@ type damagedRange struct {
 	// initialStart is start at the detection. A truncated file is reported again while it grows.
 	initialStart int64
 
-	detectionTime, requestTime time.Duration
-	isWriting                  bool
+	detectionTime time.Duration
+	requestTimer  timing.Timer
+	isWriting     bool
 }
 
 // NewFetcher returns an idle Fetcher.
@@ -79,8 +78,7 @@ func (f *Fetcher) CancelShard(shard int) {
 // HandleTick sends the requests that are due.
 func (f *Fetcher) HandleTick(now time.Duration) {
 	for _, r := range f.pending {
-		if !r.isWriting && now >= r.requestTime {
-			r.requestTime = now + requestInterval
+		if !r.isWriting && r.requestTimer.TryFire(now, timing.LocalResendInterval) {
 			f.options.SendRequest(&wire.BlockRange{Shard: uint32(r.shard), FileName: r.name, Start: r.start, End: r.end})
 		}
 	}
@@ -110,7 +108,8 @@ func (f *Fetcher) writeBlocks(r *damagedRange, blocks []byte) {
 		return storage.ReplaceLogBlocks(f.options.FS, r.name, r.start, blocks)
 	}, func() {
 		f.options.Counters["repaired_bytes"] += uint64(len(blocks))
-		if r.start, r.isWriting, r.requestTime = r.start+int64(len(blocks)), false, 0; r.start == r.end {
+		r.start, r.isWriting, r.requestTimer = r.start+int64(len(blocks)), false, timing.Timer{}
+		if r.start == r.end {
 			f.pending = slices.DeleteFunc(f.pending, func(other *damagedRange) bool { return other == r })
 			f.options.Counters["history_repairs"]++
 			f.options.Logger.Info("repaired history from a peer", "file", r.name, "end_offset", r.end)

@@ -17,6 +17,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
@@ -128,7 +129,7 @@ func newStoredRun(t *testing.T, cluster *config.Cluster) *storedRun {
 			SegmentSize: 64 << 10, CheckpointBytes: 4 << 10, ImageArrivals: 50, MemtableEntries: 50, NetChangeThreshold: 64,
 			NetChangeAge: time.Nanosecond,
 		},
-		tickInterval: turn.TickInterval, batchDelay: time.Millisecond, localDelay: time.Millisecond, diskDelay: time.Millisecond,
+		tickInterval: timing.TickInterval, batchDelay: time.Millisecond, localDelay: time.Millisecond, diskDelay: time.Millisecond,
 	}
 	s.startCluster()
 	s.checker = checker.New(checker.Options{Regions: regions})

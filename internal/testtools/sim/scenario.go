@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
@@ -33,7 +34,7 @@ func drawScenario(random source, options Options) scenario {
 	if options.Workload != nil {
 		s := scenario{
 			topology: topology.NewDefault(), duration: cmp.Or(options.Duration, 10*time.Second),
-			tickInterval: turn.TickInterval, batchDelay: 200 * time.Microsecond,
+			tickInterval: timing.TickInterval, batchDelay: 200 * time.Microsecond,
 			localDelay: time.Millisecond, diskDelay: time.Millisecond,
 		}
 		s.topology.Regions = s.topology.Regions[:cmp.Or(options.RegionCount, len(s.topology.Regions))]
@@ -51,7 +52,7 @@ func drawScenario(random source, options Options) scenario {
 		topology:     drawTopology(random),
 		tuning:       drawTuning(random),
 		duration:     cmp.Or(options.Duration, 1500*time.Millisecond+random.drawUniform(4*time.Second)),
-		tickInterval: turn.TickInterval * drawElement[time.Duration](random, 1, 2, 4, 4, 4, 4, 4, 4),
+		tickInterval: timing.TickInterval * drawElement[time.Duration](random, 1, 2, 4, 4, 4, 4, 4, 4),
 		batchDelay:   drawLogUniform(random, 2*time.Millisecond, 12*time.Millisecond),
 		localDelay:   drawLogUniform(random, 200*time.Microsecond, 4*time.Millisecond),
 		diskDelay:    drawLogUniform(random, 500*time.Microsecond, 8*time.Millisecond),

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -117,7 +118,7 @@ func (e *executeStream) followAdvice(advice pace.Advice) {
 	e.batchInterval = advice.BatchInterval
 	for _, target := range e.s.regions[e.id.Region()].servers {
 		if target.name == advice.Redirect {
-			e.redirect, e.redirectUntil = target, e.s.now+pace.RedirectDuration
+			e.redirect, e.redirectUntil = target, e.s.now+timing.RedirectDuration
 			e.s.counters["sim_redirects"]++
 		}
 	}

@@ -6,16 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const (
-	// peerTimeout is the silence after which a request goes to the next region.
-	peerTimeout = time.Second
-	// maxPeerCalls bounds the requests in flight.
-	maxPeerCalls = 4096
-)
+// maxPeerCalls bounds the requests in flight.
+const maxPeerCalls = 4096
 
 var errNoPeerAnswer = errors.New("no other region has answered")
 
@@ -56,8 +53,8 @@ func (p *Peers) sendCall(pending *peerCall) {
 	}
 	if pending.id, pending.deadline, p.calls = p.lastID, 0, append(p.calls, pending); len(pending.regions) > 0 {
 		message := p.links.GetMessage(pending.regions[0])
-		message.Calls = append(message.Calls, &wire.Call{Id: pending.id, TimeoutMs: uint32(peerTimeout.Milliseconds()), Request: pending.request})
-		pending.regions, pending.deadline = pending.regions[1:], p.turn.Now+peerTimeout
+		message.Calls = append(message.Calls, &wire.Call{Id: pending.id, TimeoutMs: uint32(timing.ReplyTimeout.Milliseconds()), Request: pending.request})
+		pending.regions, pending.deadline = pending.regions[1:], p.turn.Now+timing.ReplyTimeout
 	}
 }
 

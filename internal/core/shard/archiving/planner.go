@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
@@ -21,10 +22,6 @@ const (
 	maxSegmentSize          = 64 << 20
 	// maxWaitingSegments bounds the replicated state during an outage of the store. The next segment grows instead.
 	maxWaitingSegments = 256
-
-	requestInterval = 200 * time.Millisecond
-	// replyTimeout is the silence after which the leader asks another follower, and after twice which a follower pauses.
-	replyTimeout = time.Second
 )
 
 // Planner proposes the commands of the archive during one term of a shard's leader.
@@ -38,8 +35,10 @@ type Planner struct {
 	// proposed includes the commands that are not applied yet.
 	proposed history.ArchiveProgress
 	// followerIndex selects the uploader from the shard's placement.
-	followerIndex              int
-	requestTime, replyDeadline time.Duration
+	followerIndex int
+	requestTimer  timing.Timer
+	// replyDeadline is when another follower is asked. A follower pauses after twice that silence.
+	replyDeadline time.Duration
 }
 
 // NewPlanner returns the Planner of a leader that has applied all entries of earlier terms.
@@ -83,8 +82,8 @@ func (p *Planner) Tick(replicatedOffset uint64) {
 		open.Entry, proposed.Horizon = ledger.AppendHorizon(open.Entry, next), next
 	}
 	if proposed.UploadedCount == applied.SealedCount {
-		p.replyDeadline = p.turn.Now + replyTimeout
-	} else if p.turn.Now >= p.requestTime {
+		p.replyDeadline = p.turn.Now + timing.ReplyTimeout
+	} else if p.requestTimer.TryFire(p.turn.Now, timing.LocalResendInterval) {
 		p.requestUpload()
 	}
 }
@@ -92,9 +91,8 @@ func (p *Planner) Tick(replicatedOffset uint64) {
 func (p *Planner) requestUpload() {
 	placement := p.turn.Placement[p.turn.Region][p.ledger.GetShard()]
 	for p.turn.Now >= p.replyDeadline || placement[p.followerIndex%len(placement)] == p.turn.Node {
-		p.followerIndex, p.replyDeadline = p.followerIndex+1, p.turn.Now+replyTimeout
+		p.followerIndex, p.replyDeadline = p.followerIndex+1, p.turn.Now+timing.ReplyTimeout
 	}
-	p.requestTime = p.turn.Now + requestInterval
 	sendMessage(p.outbox, placement[p.followerIndex%len(placement)],
 		&wire.SegmentUpload{Shard: uint32(p.ledger.GetShard()), Number: uint64(p.proposed.UploadedCount)})
 }
@@ -104,9 +102,9 @@ func (p *Planner) ReceiveReply(reply *wire.SegmentUpload) {
 	if reply.Number != uint64(p.proposed.UploadedCount) {
 		return
 	}
-	if p.replyDeadline = p.turn.Now + replyTimeout; reply.Objects != nil {
+	if p.replyDeadline = p.turn.Now + timing.ReplyTimeout; reply.Objects != nil {
 		open := p.proposer.OpenCommand()
-		open.Entry, p.requestTime = ledger.AppendCatalog(open.Entry, reply.Objects), 0
+		open.Entry, p.requestTimer = ledger.AppendCatalog(open.Entry, reply.Objects), timing.Timer{}
 		p.proposed.UploadedCount++
 		p.turn.Counters["archive_segments_uploaded"]++
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -18,17 +19,15 @@ const (
 	scrubIntervalFactor = 5
 	// maxDamagedObjects bounds the queue. The scrub and the readers find the others again.
 	maxDamagedObjects = 256
-	// The wait after a failed repair grows by repairRetryDelay, up to maxRetryDelayFactor times that.
-	repairRetryDelay    = 250 * time.Millisecond
+	// The wait after a failed repair grows by archive.RetryDelay, up to maxRetryDelayFactor times that.
 	maxRetryDelayFactor = 20
 	alarmFailureCount   = 4
 	// No repair starts while the running ones have objects of maxRepairSize, which bounds the burst between regions.
 	maxRepairSize = archive.MaxObjectSize
 	// streamChunkSize is the volume of one request to another region.
 	streamChunkSize = 128 << 10
-	// A chunk is requested chunkRequestCount times, at this interval, before its repair fails.
-	chunkRequestInterval = 400 * time.Millisecond
-	chunkRequestCount    = 4
+	// A chunk is requested chunkRequestCount times before its repair fails.
+	chunkRequestCount = 4
 )
 
 // repairer repairs the objects that its replica finds damaged, and scrubs them while that leads. It needs no leader in any region, since
@@ -65,7 +64,7 @@ func (r *repairer) addDamage(id archive.ObjectID) {
 		return
 	}
 	if index := slices.IndexFunc(r.damaged, func(queued *damagedObject) bool { return queued.id == id }); index >= 0 {
-		r.damaged[index].retryTime = min(r.damaged[index].retryTime, r.turn.Now+repairRetryDelay)
+		r.damaged[index].retryTime = min(r.damaged[index].retryTime, r.turn.Now+archive.RetryDelay)
 		return
 	}
 	segment, err := r.ledger.History.DescribeSegment(int(id.Number))
@@ -128,7 +127,7 @@ func (r *repairer) continueRepair(object *damagedObject) (isRunning bool) {
 		return false
 	}
 	object.failureCount++
-	object.repair, object.retryTime = nil, r.turn.Now+repairRetryDelay*time.Duration(min(object.failureCount, maxRetryDelayFactor))
+	object.repair, object.retryTime = nil, r.turn.Now+archive.RetryDelay*time.Duration(min(object.failureCount, maxRetryDelayFactor))
 	r.damaged = append(r.damaged, object)
 	if r.addDamage(repair.Blocker); object.failureCount >= alarmFailureCount && (repair.Blocker.Section != 0 || repair.IsFromPeer) {
 		r.turn.RaiseAlarm(fmt.Sprintf("object %s of the archive is damaged or missing, and its repair keeps failing", name))
@@ -163,7 +162,7 @@ type pendingChunk struct {
 	done    func(err error)
 	// replicaIndex selects the replica in each region. It stays the same, since that replica may have to fetch the bytes first.
 	replicaIndex, requestCount int
-	requestTime                time.Duration
+	requestTimer               timing.Timer
 }
 
 // fetchChunk fills buffer with the stream of origin from offset on.
@@ -177,7 +176,7 @@ func (r *repairer) fetchChunk(origin int, offset uint64, buffer []byte, done fun
 }
 
 func (r *repairer) continueChunk(chunk *pendingChunk) {
-	if r.turn.Now < chunk.requestTime {
+	if !chunk.requestTimer.TryFire(r.turn.Now, timing.RemoteResendInterval) {
 		return
 	}
 	if chunk.requestCount == chunkRequestCount {
@@ -185,7 +184,7 @@ func (r *repairer) continueChunk(chunk *pendingChunk) {
 		chunk.done(errNoPeerAnswer)
 		return
 	}
-	chunk.requestCount, chunk.requestTime = chunk.requestCount+1, r.turn.Now+chunkRequestInterval
+	chunk.requestCount++
 	for region, groups := range r.turn.Placement {
 		if nodes := groups[r.ledger.GetShard()]; region != r.turn.Region {
 			sendMessage(r.outbox, nodes[chunk.replicaIndex%len(nodes)], &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), Chunk: chunk.request})

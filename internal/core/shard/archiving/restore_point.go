@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/restorepoint"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -50,7 +51,7 @@ func (w *restorePointWriter) handleTick(isEligible bool) {
 		if isEligible {
 			w.startDueUpload()
 		}
-	case w.upload.Tick(w.turn.Now) >= failureAlarmDelay:
+	case w.upload.Tick(w.turn.Now) >= timing.AlarmDelay:
 		w.builder, w.upload, w.retryTime = nil, nil, w.turn.Now+restorePointRetryDelay
 	case w.upload.HasRoom():
 		w.turn.Background.OfferStep(w.runStep)

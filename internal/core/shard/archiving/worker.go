@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/outbox"
@@ -14,8 +15,6 @@ import (
 )
 
 const (
-	// failureAlarmDelay is how long an upload may fail without an alarm.
-	failureAlarmDelay = 5 * time.Second
 	// pinDuration is how long a replica keeps what a snapshot of it needs, after the last request for that.
 	pinDuration = 3 * time.Second
 	// A replica with unpacedSegmentCount waiting segments exceeds the background budget by one step per tick.
@@ -63,7 +62,7 @@ func (w *Worker) PinBase() {
 
 // ReceiveRequest starts or continues an upload. A replica that cannot do so yet does not reply.
 func (w *Worker) ReceiveRequest(leader config.NodeID, request *wire.SegmentUpload) {
-	w.leader, w.requestedNumber, w.requestDeadline = leader, request.Number, w.turn.Now+2*replyTimeout
+	w.leader, w.requestedNumber, w.requestDeadline = leader, request.Number, w.turn.Now+2*timing.ReplyTimeout
 	if w.updateUpload() {
 		w.sendReply()
 	}
@@ -137,7 +136,7 @@ func (w *Worker) Tick(isLeader, isHealthyFollower bool) {
 
 func (w *Worker) continueUpload() {
 	upload := w.running.upload
-	if upload.Tick(w.turn.Now) >= failureAlarmDelay {
+	if upload.Tick(w.turn.Now) >= timing.AlarmDelay {
 		w.turn.RaiseAlarm("uploads to the archive are failing, so history stays on the disk")
 	}
 	if progress := w.ledger.History.GetArchiveProgress(); progress.SealedCount-progress.UploadedCount >= unpacedSegmentCount {

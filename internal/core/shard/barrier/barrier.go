@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/link"
@@ -14,8 +15,6 @@ import (
 )
 
 const (
-	// barrierRepeatInterval is how long a waiting operation goes without a new barrier, in case a message was lost.
-	barrierRepeatInterval = 450 * time.Millisecond
 	// barrierMessageInterval is the least time between two messages to one peer that carry only a nonce or an answer.
 	barrierMessageInterval = 90 * time.Millisecond
 	// A barrier starts barrierInterval after the last, or sooner once it serves barrierTicketCount requests, so that its
@@ -116,9 +115,9 @@ func (b *Barrier) IssueTicket() Ticket {
 	return Ticket{nonce: b.lastNonce + 1, time: b.turn.Now}
 }
 
-// RequestBarrier asks for a barrier, unless one that serves ticket started recently.
+// RequestBarrier asks for a barrier, unless one that serves ticket started so recently that its messages may be in flight.
 func (b *Barrier) RequestBarrier(ticket Ticket) {
-	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.turn.Now-max(b.sendTime, ticket.time) >= barrierRepeatInterval
+	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.turn.Now-max(b.sendTime, ticket.time) >= timing.RemoteResendInterval
 }
 
 // Flush starts a barrier if one is due, and opens the messages for what cannot wait for a batch.

@@ -12,6 +12,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -25,9 +26,8 @@ import (
 
 const (
 	// requestInterval is the least time between two rounds of borrow requests for one account. A request is repeated
-	// unchanged only after requestRepeatInterval, in case a message was lost.
-	requestInterval       = 110 * time.Millisecond
-	requestRepeatInterval = 400 * time.Millisecond
+	// unchanged only after timing.RemoteResendInterval, in case a message was lost.
+	requestInterval = 110 * time.Millisecond
 	// contentionDelay is longer than an uncontended borrow. After it, a debit starts a barrier and asks every region.
 	contentionDelay = 350 * time.Millisecond
 	// Rights in flight serve no debit, and local credits may come sooner. So a region borrows less by the credits that it
@@ -419,7 +419,7 @@ func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall 
 		}
 		last, next := &queue.requests[donor], sentRequest{amounts[donor], view.Shares[donor], oldestBorrower.priority, b.turn.Now}
 		isChanged := next.amount > last.amount || next.donorShare != last.donorShare || next.priority != last.priority
-		if next.amount > 0 && (isChanged || next.time-last.time >= requestRepeatInterval) {
+		if next.amount > 0 && (isChanged || next.time-last.time >= timing.RemoteResendInterval) {
 			*last, queue.requestTime = next, b.turn.Now
 			b.sendRequest(queue.key, donor, next.amount, next.priority)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -15,8 +16,7 @@ import (
 
 const (
 	// maxRoundsInFlight makes the rounds slow down with their answers, so that they do not add to an overload.
-	maxRoundsInFlight  = 5
-	roundResendTimeout = 250 * time.Millisecond
+	maxRoundsInFlight = 5
 	// maxUnappliedEnds bounds the answers that are kept for a shard whose credits do not arrive.
 	maxUnappliedEnds = 64
 	// minCarryingPeriodFactor is in multiples of Tuning.BusyRoundInterval; see getPeriod.
@@ -50,7 +50,6 @@ type Barrier struct {
 	log    Log
 
 	requestedRound, startedRound, passedRound uint64
-	expiryTime                                time.Duration
 	// sources is indexed by shard.
 	sources []source
 	waiters []roundWaiter
@@ -201,8 +200,8 @@ func (b *Barrier) isSourceDue(peer *source) bool {
 	if b.isRoundPending(peer) {
 		return b.turn.IsDue(peer.dueTime)
 	}
-	// A round is repeated after roundResendTimeout, in case a message was lost.
-	return b.turn.IsDue(max(peer.dueTime, peer.sendTime+roundResendTimeout))
+	// A round is repeated after timing.LocalResendInterval, in case a message was lost.
+	return b.turn.IsDue(max(peer.dueTime, peer.sendTime+timing.LocalResendInterval))
 }
 
 // isRoundPending reports whether peer will be sent a round at its dueTime.
@@ -306,20 +305,13 @@ func (b *Barrier) ObserveApplied() {
 	}
 	if passedRound > b.passedRound {
 		b.passedRound = passedRound
-		b.pollWaiters()
+		b.PollWaiters()
 	}
 }
 
-// Tick drops expired waiters even while no round passes.
-func (b *Barrier) Tick() {
-	if b.turn.Now >= b.expiryTime {
-		b.expiryTime = b.turn.Now + time.Second
-		b.pollWaiters()
-	}
-}
-
-// pollWaiters relies on Log.Read never calling back at once, so that no waiter is added meanwhile.
-func (b *Barrier) pollWaiters() {
+// PollWaiters drops the waiters that have expired, and resumes those whose round has passed.
+// It relies on Log.Read never calling back at once, so that no waiter is added meanwhile.
+func (b *Barrier) PollWaiters() {
 	b.waiters = slices.DeleteFunc(b.waiters, func(waiter roundWaiter) bool {
 		switch {
 		case b.turn.Now >= waiter.deadline:

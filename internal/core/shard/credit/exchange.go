@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -20,7 +20,7 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-var creditLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 1 << 20, ResendTimeout: time.Second}
+var creditLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 1 << 20, ResendTimeout: timing.ReplyTimeout}
 
 // maxCreditBacklog is the volume of uncommitted credits to one shard at which transfers to it are turned away.
 const maxCreditBacklog = 2 << 20

@@ -42,7 +42,7 @@ func TestScenarios(t *testing.T) {
 			},
 			Tick: func() {
 				l.exchange.Tick()
-				l.barrier.Tick()
+				l.barrier.PollWaiters()
 			},
 			Flush:          l.logOutput,
 			ObserveApplied: l.observeApplied,

@@ -19,8 +19,7 @@ type Forwarder struct {
 	// lastID starts at random, so that a reply to an earlier leader matches no call.
 	lastID uint64
 	// calls is in ascending order of id.
-	calls     []forwardedCall
-	sweepTime time.Duration
+	calls []forwardedCall
 }
 
 type forwardedCall struct {
@@ -62,12 +61,8 @@ func (f *Forwarder) continueCall(pending *forwardedCall) {
 	}
 }
 
-// Tick repeats and ends calls.
-func (f *Forwarder) Tick() {
-	if f.turn.Now < f.sweepTime {
-		return
-	}
-	f.sweepTime = f.turn.Now + router.SweepInterval
+// SweepCalls repeats and ends calls.
+func (f *Forwarder) SweepCalls() {
 	for index := range f.calls {
 		if f.calls[index].operation != nil {
 			f.continueCall(&f.calls[index])

@@ -3,6 +3,8 @@ package forward_test
 import (
 	"testing"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/router"
 	"woodhaven.example/escrowdb/internal/core/shard/forward"
 	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -28,9 +30,14 @@ func TestScenarios(t *testing.T) {
 				s.LogEventf("the reply is ignored")
 			}
 		}
+		var sweepTimer timing.Timer
 		return shardtest.Component{
 			StartTerm: func() { forwarder = forward.New(forward.NewEnvironment(s.Turn), s.Links, s.LogReply) },
-			Tick:      func() { forwarder.Tick() },
+			Tick: func() {
+				if sweepTimer.TryFire(s.Turn.Now, router.SweepInterval) {
+					forwarder.SweepCalls()
+				}
+			},
 			Commands: map[string]func(){
 				"forward": func() { forwarder.ForwardOperation(s.NewOperation(&wire.Request{PaymentId: s.GetString("id")})) },
 				"reply":   receiveReply,

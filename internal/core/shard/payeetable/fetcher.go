@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -16,8 +17,6 @@ const (
 	// Accounts are hashed to shards, so a page with importAccountCount accounts implies as many in every other shard. The
 	// next poll then follows after importPollInterval.
 	importAccountCount, importPollInterval = 32, 10 * time.Millisecond
-	// pageTimeout is the wait for a page, after which another replica is asked.
-	pageTimeout = time.Second
 	// maxRequestCount is the number of shards that have a request in flight.
 	maxRequestCount = 4
 	// An answer with backlogAccountCount accounts is followed by the next request at once.
@@ -120,7 +119,7 @@ func (f *fetcher) sendRequest(shard int) {
 		return
 	}
 	progress := &f.cursors[shard]
-	progress.deadline, progress.insertedCount, f.requestedShards = f.turn.Now+pageTimeout, 0, append(f.requestedShards, shard)
+	progress.deadline, progress.insertedCount, f.requestedShards = f.turn.Now+timing.ReplyTimeout, 0, append(f.requestedShards, shard)
 	envelope := f.outbox.GetEnvelope(followers[progress.sourceIndex%len(followers)], false)
 	envelope.PayeeRequests = append(envelope.PayeeRequests, &wire.PayeeRequest{Shard: uint32(shard), StartKeys: slices.Clone(progress.startKeys)})
 }
@@ -129,7 +128,7 @@ func (f *fetcher) receivePage(page *wire.PayeePage) {
 	if !slices.Contains(f.requestedShards, int(page.Shard)) || len(f.pages) == maxRequestCount*maxAnswerPageCount {
 		return
 	}
-	f.cursors[page.Shard].deadline = f.turn.Now + pageTimeout
+	f.cursors[page.Shard].deadline = f.turn.Now + timing.ReplyTimeout
 	if len(page.Accounts) == 0 && len(f.pages) == 0 {
 		f.insertPage(page)
 	} else {

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/audit"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
-	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -43,14 +43,14 @@ func TestAuditsBypassTheBudgetOnlyToMeetTheirDeadlines(t *testing.T) {
 		for callID := range uint64(auditCount) {
 			auditor.StartAudit(&call.Operation{Request: &wire.Request{Position: position}, CallID: callID, Deadline: startTime + timeout})
 		}
-		for ; replyCount < auditCount && f.Turn.Now < startTime+timeout; f.Turn.Now += turn.TickInterval {
+		for ; replyCount < auditCount && f.Turn.Now < startTime+timeout; f.Turn.Now += timing.TickInterval {
 			auditor.Tick()
 			f.Turn.Background.RunSlice(f.Turn.Now, share)
 		}
 		return f.Turn.Now - startTime
 	}
 	runAudits(1, 1) // The first audit takes more steps, since it fills the digest cache.
-	require.Less(t, runAudits(1, 0.05), 10*turn.TickInterval)
+	require.Less(t, runAudits(1, 0.05), 10*timing.TickInterval)
 	for _, auditCount := range []int{1, 4} {
 		require.InDelta(t, 14, runAudits(auditCount, 0).Seconds(), 1, "%d audits without a budget", auditCount)
 	}
@@ -88,7 +88,7 @@ func (f *readerFixture) newOperation(callID uint64) *call.Operation {
 }
 
 func (f *readerFixture) runTick() {
-	f.Turn.Now += turn.TickInterval
+	f.Turn.Now += timing.TickInterval
 	f.reader.Tick()
 	f.Turn.HistoryReads.RunSlice(f.Turn.Now, 0.2)
 }

@@ -10,12 +10,12 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/proposal"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
-	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/core/walltime"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -138,7 +138,7 @@ func (s *Scenario) serveReads() {
 
 func (s *Scenario) runTicks(duration time.Duration) {
 	for endTime := s.Turn.Now + duration; s.Turn.Now < endTime; {
-		s.Turn.Now += turn.TickInterval
+		s.Turn.Now += timing.TickInterval
 		if s.Turn.Now >= s.statusTime {
 			s.statusTime = s.Turn.Now.Truncate(link.StatusInterval) + link.StatusInterval
 			s.receiveStatuses()
@@ -167,7 +167,7 @@ func (s *Scenario) endTurn() {
 
 // commitEntries takes one tick, so that the proposer's round interval has passed.
 func (s *Scenario) commitEntries() {
-	s.runTicks(turn.TickInterval)
+	s.runTicks(timing.TickInterval)
 	if len(s.Entries) == 0 {
 		s.LogEventf("no entry is proposed")
 	}

@@ -1,0 +1,71 @@
+// Package timing holds the timers and the durations that several packages share. A package defines a duration of its own only
+// if a measurement requires another value (journal/time-constants.md).
+package timing
+
+import (
+	"context"
+	"time"
+)
+
+// TickInterval is how often a driver calls the Tick of a node's core.
+const TickInterval = 5 * time.Millisecond
+
+// Any message may be lost, and every request is idempotent, so its sender repeats it until it is answered.
+const (
+	// LocalResendInterval applies to a small message within a region.
+	LocalResendInterval = 250 * time.Millisecond
+	// RemoteResendInterval applies to a small message that may cross regions.
+	RemoteResendInterval = 450 * time.Millisecond
+	// ReplyTimeout applies if the request or its reply is large, or if the next attempt goes to another node.
+	ReplyTimeout = time.Second
+)
+
+const (
+	// AlarmDelay is how long a node tries to resolve a condition before it raises an alarm.
+	AlarmDelay = 5 * time.Second
+	// AlarmLifetime is how long a condition is reported after it was last observed, and the least time between its log records.
+	AlarmLifetime = 10 * time.Second
+)
+
+// Durations of the client API, on which the server and the SDK must agree.
+const (
+	// MaxRequestTimeout is the limit on the timeout of one operation.
+	MaxRequestTimeout = time.Minute
+	// MaxBatchInterval is the limit on the batch interval of an Execute stream.
+	MaxBatchInterval = 20 * time.Millisecond
+	// RedirectDuration is how long a client follows ResultBatch.redirect. The leader then repeats it if it is still needed.
+	RedirectDuration = time.Second
+)
+
+// Timer limits the frequency of an action in code that is passed its time. The zero value is due.
+type Timer struct{ dueTime time.Duration }
+
+// TryFire reports whether the timer is due at the monotonic time now. If so, it is next due after interval.
+func (t *Timer) TryFire(now, interval time.Duration) bool {
+	if now < t.dueTime {
+		return false
+	}
+	t.dueTime = now + interval
+	return true
+}
+
+// WaitFor returns true after duration, or false when ctx ends first.
+func WaitFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// RunPeriodically calls action after each interval, until ctx ends.
+func RunPeriodically(ctx context.Context, interval time.Duration, action func()) {
+	for ticks := time.Tick(interval); ; action() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
