@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// barrierMessageInterval is the least time between two messages to one peer that carry only a nonce or an answer.
-	barrierMessageInterval = 90 * time.Millisecond
 	// A barrier starts barrierInterval after the last, or sooner once it serves barrierTicketCount requests, so that its
 	// bytes and its linearizable reads stay a small part of theirs.
 	barrierInterval    = 80 * time.Millisecond
@@ -59,7 +57,7 @@ type barrierPeer struct {
 	coveredNonce uint64
 	// answers are not covered yet.
 	answers []*wire.BarrierAnswer
-	// unsentNonce and unsentAnswer wait for a message to the peer. They get their own at messageTime.
+	// unsentNonce and unsentAnswer wait for a message to the peer. They get their own from messageTime on, once batches have stopped.
 	unsentNonce  uint64
 	unsentAnswer *wire.BarrierAnswer
 	messageTime  time.Duration
@@ -134,7 +132,6 @@ func (b *Barrier) Flush() {
 			peer.unsentNonce = b.lastNonce
 		}
 		if (peer.unsentNonce != 0 || peer.unsentAnswer != nil) && b.turn.Now >= peer.messageTime {
-			peer.messageTime = b.turn.Now + barrierMessageInterval
 			b.links.GetMessage(region)
 		}
 		if len(peer.unsentRequests) > 0 && b.turn.Now >= peer.requestDeadline {
