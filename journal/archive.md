@@ -152,3 +152,43 @@ deleted records, and the replay at start-up. A planted subtotal of incomplete hi
 - The catalog grows by about 300 bytes per segment. An uploader that crashes leaves one segment's objects in the store.
 - Space is freed only on Linux file systems that can punch holes.
 - Arrivals hold stream offsets in 43 bits, which limits a stream to 8 TiB.
+
+## Summary at b49466a
+
+With an archive, the leader **seals** the next range of every log as a **segment**. A follower uploads it with an index and
+parity, and reads it back. Once that is committed and another region has this region's records, the leader raises the **horizon** past it. A
+replica deletes a segment below the horizon when its image and its filter cover it.
+
+| Need | Source below the horizon |
+| --- | --- |
+| A time-ordered ID: the SDK's, UUIDv7 or ULID | The indexes of the two segments at its time. A current one needs no read. |
+| Any other ID, or a late or future-dated one | The local **filter** names its segment. A new ID reads the store with a probability of the filter's keys over 2^47. |
+| Either, while the store fails | Another region's copy of the stream |
+| An open hold | Memory and the image |
+| A statement, or a page of entries | A **subtotal** after every 16 postings of the account, with its balance and link |
+
+The leader makes a command's lookups before the proposal and adds what it finds to the entry, so applying never waits for the store. A new
+replica loads its filter from the store, and cannot lead until then.
+
+The leader scrubs the objects, at 128 KiB per 500 ms. A replica that finds one damaged or missing rewrites it from the parity of its group of eight. With more damage in
+a group, it fetches streams from another region by offset. The order of arrival, the index and the filter keys have only their parity.
+
+## Sizes at 6abd3e3
+
+Sizes in the recovery runs, in which half of the IDs are UUIDs:
+
+| Accounts, payments, `--local-history` | A replica without its write-ahead log | Of that, the filter | A region's segments | Its restore points |
+| --- | --- | --- | --- | --- |
+| 100,000, 300,000, 16 MiB | 20 MiB | under 1 MiB | 82 MiB | 9 MiB |
+| 100,000, 3 million, 16 MiB | 24 MiB | 5 MiB | 745 MiB | 9 MiB |
+| 10 million, 12 million, 512 MiB | 1,043 MiB | 29 MiB | 2,811 MiB | 634 MiB |
+
+A payment added about 2 bytes to each disk and 260 to each store in the small runs, whose short segments need more parity. In the large
+one, a payment or an opening took 134 bytes of the store on average.
+
+| Resource | Size |
+| --- | --- |
+| A node's disk | `--local-history`, 100 MB of write-ahead log, and three times the image, which has about 30 bytes per account. With 200,000 accounts and 64 MiB, that was 153 MiB after 1.4 million payments and 167 MiB after 14 million. |
+| The filter, on each replica | About 4.5 bytes per archived ID that is not time-ordered, and 0.6 per transfer. A merge needs as much again. |
+| Memory | 24 MiB of cache per node, and about 160 bytes per open hold of the region |
+| The store, per region | 157 bytes per transfer with the SDK's IDs and account IDs of 12 bytes |

@@ -99,3 +99,18 @@ with a charge of 14 ns per byte:
   unless the receiver has batches waiting: a paused receiver would otherwise be sent its window again by every replica.
 
 With 10 million accounts, 606 MB took 162 s, on a machine too busy to leave much idle time. One link carries at most about 3 MB/s, by its window.
+
+## The bounds at b49466a
+
+The receiver grants each link one window, of 2 to 768 KiB. A batch occupies it until the receiver proposes it to Raft.
+
+| Bound | Effect |
+| --- | --- |
+| The queue delay that the receiver measures | The window keeps the wait of live batches near 100 ms, so a slow link gives backfill only its spare bandwidth. |
+| The receiver's backfill budget | Each byte is charged an estimate of its CPU time. A saturated one-core node applies 2.9 MB/s, and a larger one four times that. |
+| Idle time | The budget grows by up to 35% of the time while the machine, the process and its event loop are under 60% busy. |
+| The sender's backfill budget | A follower sends, to all peers in turn. After 2 s without progress, the next replica takes over, the leader last. |
+| Live commands | A shard proposes no backfill while its full entries wait, or while it receives a net change. |
+
+A slow disk does not lower the pace until four entries of 128 KiB per commit are too few. A peer of cluster version 3 grants
+nothing, and is sent 64 KiB per round trip and origin until it is upgraded.

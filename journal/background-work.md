@@ -74,3 +74,12 @@ disk with the other goroutines' time, so it says nothing about the scrub or the 
 The effect on `on_time_share`, and the time for which a step holds the disk, were not measured here. Outside the budget are replay, the
 folding and summing of net changes, placement, the preparation of write-ahead log segments. Pages of history later got [their own budget](history-readers.md). History reads and
 lookups of random or old IDs still block the event loop if their pages are not cached. A new time-ordered ID reads no run.
+
+## The budgets at b49466a
+
+| Budget | Work | Share of a node's time |
+| --- | --- | --- |
+| Background | Audits, the index, images, checkpoints, copies of replicas, the scrub | 20%, 5% on one core, and 40% while no postings but grants arrive. An index build that the inserts outrun, and an audit that would miss its deadline, exceed it. |
+| History reads | Pages of entries, holds, refunds, statements and the feed; 256 can wait per shard | The same, at least 15% |
+| Backfill | Sending and proposing it | 20%, 5% on one core, and idle CPU time |
+| Recovery | Summing, sending and staging net changes; passing the waiting calls to a new leader | 50% |

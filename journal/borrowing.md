@@ -149,3 +149,25 @@ cover yields only to one that is 1 s old, and the region borrows less by that am
 
 That row also lets a request on a busy link wait up to a cut interval for a batch to carry it. By itself, with 100 accounts, that took
 the busiest link from 47 to 17 messages/s and rights from 36.5% to 31.1% of the bytes, and added about 40 ms at p99.
+
+## The rules at b49466a
+
+A debit above the local share waits at the leader, which asks the richest regions for the shortfall, through a third region if
+the direct link is down.
+
+- If regions compete, the oldest waiting debit that the balance covers gets the rights.
+- If half a second of a busy account's credits in a region cover a debit, that debit yields only to one that is 1 s old, and the
+  region borrows less by those credits.
+- In one region, a debit of up to a quarter of a waiting one cannot take the rights collected for it. Larger debits may overtake.
+- After 350 ms the debit asks every region.
+- A lender subtracts the grants that the borrower has not applied, however old they are. A new leader lends only to a region that has
+  applied its predecessors' postings. So a region whose cuts are paused takes its shortfall once.
+- A refusal needs a barrier, which takes a round trip to the farthest region.
+- Under load, requests and barriers travel inside replication batches, which delays a request by up to one cut interval.
+
+A peer is **unreachable** in two cases:
+
+- The same shard there has been silent for 1.5 s, in either direction, and no third region can relay. While its followers
+  answer, as during an election, the limit is 5 s.
+- The peer's component of the cut has not advanced for 5 s, and in the last 15 s no link has
+  healed, no net change has been arriving, and this shard has kept its leader.

@@ -403,3 +403,58 @@ lack the [throttling of backfill](backfill-pacing.md). In three pairs of runs on
 - Making backfill free on saturated one-core leaders. It is only [paced](backfill-pacing.md).
 - Applying a net change's openings in steps.
 - Refusing entries only for the accounts that a net change touched. A net change omits accounts whose sums are zero, so it cannot tell.
+
+## The mechanism at b49466a
+
+Everything below is per shard and per origin.
+
+```
+origin's stream:   |---- received ----|======== net change ========|-- tail --> live
+receiver:                applied        applied as sums, at one cut   applied as usual
+                                        then backfilled, oldest first
+```
+
+1. **Summing.** While a peer lags by 1.5 MiB and 3 s, every replica of the shard encodes its region's postings as **runs** of
+   additions in account order, and merges the runs in the background. Each replica also sums the other origins' streams for a cut-off peer, in
+   case its region must relay them. It stores the runs whenever the postings since the last time are four times their size, so after a
+   restart it sums only those.
+2. **Choice.** When the peer subscribes again, it gets a net change if it lags by at least 512 KiB and 3 s, and plain
+   records otherwise. A stream that is flowing stays plain. So does a backlog with over 65,536 verbatim postings, or of at most 4 MiB with no posting.
+3. **Transfer.** A net change holds those runs, openings, freezes, rights changes and hints verbatim, and the change to the audit's totals. It is
+   itself a stream, so it resumes from a cursor when the link fails or the receiver changes its leader. At most 2 MiB or a
+   fifth of it are in flight. The records after it, its **tail**, follow at once.
+4. **Staging.** The receiver commits it through Raft at up to 28 MB/s per node, and reports its **floor**: the highest timestamp
+   in it. The coordinator adopts cuts by its usual rule, but never picks a timestamp inside a net change. So each shard
+   may net a different range, or replay, and a transfer is still applied whole.
+5. **Applying.** The cut takes constant time for the sums. They are folded into the account table in the background,
+   and an account's own blocks of 64 sums are folded before it is read. Backfill and the placement of ordinary accounts' rights wait for that. That cut stops at the floor, and the cuts of the
+   next 400 ms apply the tail.
+6. **Backfill.** The receiver subscribes to the missing range, at the origin or at any region that has it. These
+   postings join the history and the idempotency index, and change no balance.
+
+Net changes and backfill are stored in append-only logs like the rest of the history, so they survive crashes, and a new
+replica fetches them in the same way.
+
+### When links fail again
+
+| Case | What happens |
+| --- | --- |
+| A second partition during backfill | A second net change is applied. The missing ranges are filled in order. |
+| The origin is reachable only through another region | That region sends the net change of its copy, once its link has been up for 600 ms. |
+| The relay has only a net change itself | It sends that, from an offset up to which both have the history. The receiver subtracts the overlap. |
+| The source disappears while a net change is staged, and other regions' cuts depend on a timestamp inside it | The coordinator commits a cut that discards the region's staged net changes, and the shards fetch again. |
+
+### Limits
+
+- The runs take about 3 bytes per changed share on each replica, for each cut-off peer and each origin that it lacks. Verbatim postings are kept whole.
+- If the sending shard changes its leader during the transfer, the transfer starts again.
+- For up to 6 s from the first batch of a net change, the receiving shard waits 800 ms, not 200, before it replaces a
+  silent leader.
+- Openings in a net change are applied in one step. A bulk import during a partition is replayed, at the speed of replay.
+- Entries and statements are unavailable for a whole shard until its history is complete, also for accounts that did not
+  change. Backfilled entries come after later ones in the order of arrival.
+- Backfill pauses for as long as a shard is overloaded.
+- The origin sends a net change before it has made a cut that covers it. If the origin's cuts pause just then, because
+  one of its shards has no leader, cuts of other regions that depend on its backlog wait too.
+- Net changes stay on disk, and each adds about 50 bytes to the shard's checkpoint. A replica with an empty disk holds all
+  of the shard's net changes in memory while it replays.

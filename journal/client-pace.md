@@ -132,3 +132,27 @@ path, on an express lane whose token bucket bounds the leader's rate and is empt
 
 Removing the outbox's spacing gained nothing (0.755 against 0.774, with the earlier costs). The read p99 stays near 95 ms. An idle cluster has rounds of 3 ms and
 no proxies, as it had before.
+
+## The rules at b49466a
+
+- A shard has one partial entry in flight, or two if a client's batch waits, and on average at most one per millisecond. On one core that
+  **round interval** grows from 3 to 6 ms with the node's **load**, which is full at 800 KB of entries per second,
+  or with envelopes to 16 shard leaders in 200 ms. Everything that
+  arrives meanwhile joins the next. While a client sends about one batch per round, its batches start the rounds.
+- All groups of a node share one write-ahead log, with one sync in flight.
+- Appends replace heartbeats while they flow. A follower acknowledges an append before it applies earlier entries.
+- Everything for one peer goes in one envelope, which is split above 4 MiB. A busy link sends at a bounded rate, and an idle one at once.
+- Bulk traffic has its own connection.
+
+A one-core node tells each SDK client how often to send, from the number of its busy streams:
+
+| Node | Batch interval |
+| --- | --- |
+| A shard's leader | The round interval times the square root of that number, at most 15 ms |
+| Any other | The round interval |
+| Both | At least 1.5 ms per busy stream, and at most 20 ms |
+
+The first result of a batch and the results of local writes are sent at once. Others, mostly reads, join the next message, for at most two intervals.
+
+A leader with eight busy streams **redirects** every other client to one of its followers that lead no shard, for a second at a time. Those calls
+travel inside the Raft messages, and take about a round longer.

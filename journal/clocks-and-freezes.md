@@ -116,3 +116,17 @@ of the regions, which ends the checks of time. Odd seeds now keep a right majori
 Two planted bugs survived 25 seeds each. One let a single host set its region's clock, which the majority of regions masks in
 every drawn topology; `TestHostWithAWitnessHasOneVote` covers it. The other stored freezes in the old format, which the feed
 then reports consistently. Its replacement keeps the format, and lifts by timestamp.
+
+## Agreed time at b49466a
+
+Timestamps jump forward only as far as the clocks of a majority of all regions have come. A region's clock is that of a majority
+of its zones; witnesses have no vote. At most every 50 ms, an envelope carries its sender's time and echoes the receiver's monotonic
+time. So a peer's clock is known as an interval as wide as the round trip, and a delayed message is ignored. If a majority's intervals
+fit in 750 ms, their lower bound is the **agreed time**, or the node's or region's own clock if that is at most 250 ms later.
+
+Without agreed time, a shard continues its last timestamp by monotonic time. Holds expire by a separate clock that remote timestamps
+do not raise. When it jumps to the agreed time, the holds made without one are postponed by the jump. No stream records that, so a
+hold whose date may lag carries a flag, and a restore restarts its timeout.
+
+An unfreeze stores the one freeze that it lifts, which its region had applied. Before it is refused for an unknown `freeze_id`, the
+shard passes a barrier with the owner of that ID.

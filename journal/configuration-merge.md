@@ -89,3 +89,19 @@ its hash: a node with the old files does not start.
 | Digest | | 12 | 1.8 |
 
 A node merges twice per change, in its core and for its file, both on the event loop.
+
+## The rules at b49466a
+
+| Field | Changed by | Concurrent changes |
+| --- | --- | --- |
+| A region's `nodes` entries, `state`, `groups`, `membership_version` | `escrowdb cluster` only. `us-4@7` in `groups` is a replica placed by membership version 7. | The region's coordinator commits one, also while the region is cut off. The other command fails: repeat it. |
+| `tokens`, `revoked_certificates` | You, or the commands. Deleting a token's entry revokes it. | All take effect. No revocation is ever undone. |
+| A node's addresses, a token's name and scope, `rights_policy` | You | For each, the one with the higher `version` wins. |
+| `restore` | `escrowdb restore` and `open` only | A restore replaces whatever the fenced region has changed in its own entry. An opening is never undone. |
+| `id`, `shard_count`, the list of regions, a node's `name`, `zone` and `witness` | Nothing | |
+
+Leave the stamps, `issued_tokens`, its digest and the `migrated` fields as they are: they let a node see what you have edited.
+`apply` and a running node reject an edit that would not take effect as written, such as one that deletes a revoked certificate.
+
+A node also checks its own file four times a second, and merges a valid one with a higher `version`. It rejects any
+other edit with an alarm, and keeps running.

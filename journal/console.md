@@ -32,3 +32,29 @@ These were seen at `fe186d3`, and have tests in `internal/testtools/e2e/console_
 | A failed witness was invisible, since it has no API. | An HTTP listener on witnesses. | It has failed if no answering node of its region is connected to it. |
 | A token with a typographic quote made `fetch` throw, which showed an empty dashboard. | | The token is checked first, and the form stays until a report has arrived. |
 | A payment to a dead region "may have been made", and kept that region's ID. | Treating every 503 as unsent, which a node's 503 is not. | The dev proxy answers 424 if it contacted no node. |
+
+## The panels and the page's security
+
+| Panel | Shows |
+| --- | --- |
+| Badge | The cluster's worst state. It is red for an alarm, and for a region that is closed or lacks a leader, a majority or an answer. Failed nodes and witnesses are named beside it. |
+| Figures | Confirmed, refused and failed writes of the last 5 s, at the nodes that answer. A retry counts again. The share within 30 ms leaves out refusals. While a node does not answer they are marked as incomplete, and without an answer from a whole region, failures and that share are unknown. |
+| Regions | Each region's ready nodes, and each link's state and lag, the worse of its two directions |
+| Throughput, latency | Up to 5 minutes since the page was opened. Latency is measured in the nodes, and interpolated from histogram buckets. |
+| Writes by region | The same three rates, whether the region has a majority, and which regions it cannot reach or trails by over 5 s |
+| Account | The balance, the available amount, freezes, rights per region, metadata, open holds, and 100 entries at a time, by arrival or by time. Amounts have the decimal places of ISO 4217, or none for another code. |
+| Payment | A payment, found by its paying account and ID: its payees and refunds, the state of a hold, or why it was refused, with the amounts |
+| Shard health | Each replica's role. Its tooltip has the node, term and applied index. |
+| Hottest accounts | The accounts that the default placement policy treats as busy, with estimated debits per second by region |
+
+Once a second, the page asks its node for a report. That node collects the other nodes' reports from their HTTP
+addresses, with the same token. A node that it cannot reach there is shown as not answering. Data is greyed and marked
+as stale once a refresh fails, or after 4 s without one.
+
+The `dev` process serves these controls on a loopback port of its own. The address holds a secret in its fragment, which
+is valid until `dev` stops and is not an API token. When the output is not a terminal, and so may be a log, `dev` prints
+the address of a private file that redirects there.
+
+The files in `internal/node/console/static` and `internal/testtools/devcluster/static` are plain JavaScript modules, embedded as they
+are. The content security policy allows only the page's own origin, no inline code and no assignment of HTML, so data
+can only be shown as text. The token is kept in the tab's session storage.

@@ -86,3 +86,17 @@ its writes to history in memory.
 - Another: that a shard would keep taking payments with one block damaged on all three replicas, since a suspended replica resumes after a
   wait. The summing of net changes read that block again each time. The shard then stays down, with an alarm and all its files.
 - One seed of 150 with membership changes found an older fault: an I/O error while a new node formatted its log counted as corruption.
+
+## Summary at b49466a
+
+A **scrub** verifies every file in use, past the page cache: at most 256 KiB per 100 ms (226 GB a day), and one pass a minute.
+Once a second it also checks that no file has been deleted, replaced or truncated. All damage is repaired alike:
+
+| File | Repair |
+| --- | --- |
+| History log | The blocks are copied from another replica, which may be damaged elsewhere. A deleted or replaced log is copied from the file that the node still has open. |
+| Image | A new one is written. A start without one replays the history. |
+| Index run | The index is rebuilt from the history in the background. Meanwhile the replica votes, but cannot lead. |
+| `wal.*` | A running node writes new checkpoints to another segment, and removes the damaged one. A starting one corrects one flipped bit per block. |
+
+If a query or the state machine finds the damage first, that replica alone restarts from its checkpoint after the repair.

@@ -97,3 +97,10 @@ been touched once. Without that, the first two faults on a new machine had a p99
 - The streams resume 0.45 s later after a kill. Each kill is the first fault of its node, so the likely cause is that the other regions
   must first connect to the new leader. That was not verified.
 - A leader's stall of over 100 ms still lengthens the election timeout for up to a minute, by design.
+
+## The election timeout at b49466a
+
+A follower campaigns after 170 to 230 ms of silence. That grows by twice the excess over 100 ms of the longest recent stall of
+the leader's messages or of its own timer, so that a saturated machine causes no elections. A stall above 800 ms does not
+count, nor does a replica's own in the 3 s after that or after its start. One of 800 ms is forgotten within a minute.
+For 2 s after an election, each cut takes at most three cut intervals of the remote postings that it held up, so that they delay no other shard.

@@ -57,3 +57,29 @@ pending. Sampled every 15 s for one minute, `dev` held a constant 1,394 file des
   node runs. Only the unformatted state permits deleting or formatting a disk.
 - **The directory lock** is inherited by the nodes, so a new `dev` cannot start while nodes of a killed one are still exiting.
 - **Control channel.** Loopback TCP with a secret in a 0600 file, since a Unix socket's path is limited to about 100 bytes.
+
+## What the proxies emulate
+
+| | Behaviour |
+| --- | --- |
+| Connecting | The first bytes arrive after one and a half round trips, as after a TCP handshake. `connect` itself returns at once. |
+| Loss | Drawn per 1448 bytes. It stalls the stream for one round trip, or for 200 ms more if the stream was idle. Repeated loss backs off, up to 2 s. |
+| Partition | No byte, close or reset crosses a blocked direction. Held bytes arrive one delay after the heal. |
+| UDP | A datagram and one reply are delayed, and dropped by loss or a partition |
+| Buffers | 16 MiB per connection and direction, and 256 KiB while blocked; then the sender blocks |
+
+They do not emulate congestion control, so a lossy link keeps more throughput than a real one, nor TCP's back-off after
+a partition, so an old connection resumes sooner. Traffic inside a region bypasses them.
+
+Measured in three runs on a shared 32-core AMD EPYC virtual machine, with one message per connection every 5 ms. The CPU
+includes the senders and receivers.
+
+```sh
+GOMAXPROCS=4 go test ./internal/testtools/devcluster/wan -run '^$' -bench . -benchtime 1000x -count 3
+```
+
+| Load | MB/s | Cores | One-way delay above the configured one, p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 1 connection, 200 B | 0.04 | 0.12 to 0.15 | 0.7 ms | 1.4 to 2.7 ms |
+| 180 connections, 1 kB | 35 | 2.1 to 2.3 | 1.1 to 1.3 ms | 3.6 to 4.4 ms |
+| 40 connections, 50 kB | 393 | 1.0 to 1.1 | 0.7 to 0.8 ms | 1.8 to 1.9 ms |

@@ -45,3 +45,26 @@ payment, or 16 to 22 cores at 60,000 payments/s.
 - **Disk use is equal.** Pebble's compression saves about what its keys cost.
 - **Not measured:** history larger than the page cache. A page would then take up to 200 dependent disk reads with logs and
   a few with Pebble. The node reads them on its event loop.
+
+## The files at b49466a
+
+| File | Content |
+| --- | --- |
+| `wal.*` | Raft entries, votes and checkpoints of all groups; the node's identity; its witness records |
+| `shard-N.stream-R` | The replication stream of origin R: history, backlog and staging area in one |
+| `shard-N.arrivals` | 11 bytes per applied posting, in order of arrival, chained by account |
+| `shard-N.index.run-*` | Hash index from payment IDs, and from every 128th posting of an account, to arrivals |
+| `shard-N.image-*` | A copy of the account table, which bounds the replay at start-up |
+| `shard-N.sums-P-R` | During a partition, the sums of origin R that peer P lacks. It is a cache, and is ignored if damaged. |
+
+Every block has a checksum. The logs are append-only and have the
+same bytes on a group's replicas; the index and the in-memory account table are functions of them. So a checkpoint only
+syncs the logs and records their lengths. A Raft snapshot is the same small record, and its receiver fetches the log
+suffixes that it lacks. Until it has caught up, the leader retains up to 64 MiB of Raft entries for it.
+The state at a recent cut is the live state less the newest arrivals. A few hundred **time marks** in the checkpoint tell an audit at
+a cut-off, and a feed with a start time, which arrivals they can skip.
+
+A posting of a transfer takes about 30 bytes plus the other account's ID, if its payment ID is time-ordered as the SDK mints
+them: such a name is packed into 12 bytes, and any other is stored as text. Raft entries pack stream records further.
+
+An account is a 64-byte row (with five regions) in memory that holds no pointers, addressed by owner region and counter.

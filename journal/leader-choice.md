@@ -76,3 +76,25 @@ router was not the delay. The shard had 2,200 payments a second. These figures a
 
 The coordinator does not move for speed, since it applies almost nothing. A slow node that leads no more groups than its followers' nodes keeps
 them, because two groups cannot swap leaders. A slow follower remains a proxy, though the second one.
+
+## The rules at b49466a
+
+A leader hands over:
+
+- when it stops, or its disk trails both followers for 600 ms.
+- to the preferred leader once that has been healthy and **warm** for 2 s. A follower reports that it is warm when it has filled its payee table, and has its sums.
+- to a replica whose node leads no group, if an election gave its own node a second one.
+- to a faster replica of its shard.
+
+A replica's **cost** is its time to apply a byte of entries, multiplied by the factor by which waiting for the CPU lengthens its 5 ms timer:
+the median of the last five seconds. Followers report it to their leader. The leader moves to the cheapest one if all of this holds:
+
+1. In four of those seconds, applying took at least 1% of its time, and 3% of its commits took 10 ms longer than the round interval.
+2. Its cost is at least 1.5 times the follower's.
+3. The follower is caught up and warm, and its node leads fewer groups.
+4. It has not moved in the last 20 s. That doubles, up to 640 s, while leadership keeps returning to it.
+5. The shard is not transferring a net change.
+
+A preferred leader that has moved gets no handback until it restarts, or the load has stayed below that 1% for 30 s. Nor does one whose cost
+under load exceeds the leader's. Neither applies if the leader's node leads two groups more. Every message of results tells the SDK whether a
+leader has changed, so it reroutes at once.

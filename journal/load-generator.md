@@ -102,3 +102,20 @@ precede it, and the checker treats that write as certain whatever the times say.
 Part 0 reserves each part's range of the record from its header, so all parts decode concurrently into place, with no second
 copy. `Check` divides the accounts among the cores. Seven processes at 30,000 payments/s against a dev cluster passed with a
 clock error of 0.14 ms.
+
+## The cost of the generator
+
+It uses at most 8 unless `GOMAXPROCS` is set.
+Measured with `GOMAXPROCS=4` on a shared 32-core AMD EPYC, through the SDK, against a local server that
+confirms everything at once:
+
+| Command | Result |
+| --- | --- |
+| `--workload bulk --duration 3s`, three runs | 691,000, 797,000 and 899,000 payments/s on 3.7 cores |
+| `--workload peak --rate 60000 --accounts 10000000 --duration 60s` | 2.0 cores, lag p99 1.0 ms, 2.1 GB peak. Opening took 10 s and checking 10 s. |
+
+The generator's own lag is part of every latency. Allow 8 cores for fault runs at high rates: when all servers paused for
+6 s at 30,000 payments/s, lag p99 was 13 to 34 ms on 4 cores and 6 ms on 8.
+
+The record takes 52 bytes per account, 60 per payment and 40 per read. That computes to 5.7 GB for 10 minutes of `peak`
+at 60,000/s with 40 million accounts. The garbage collector adds a quarter, and 256 MiB.

@@ -92,3 +92,11 @@ a round carries the answer. A read then waits 1.5 periods of 97 ms plus one dela
 - **A grid.** By estimate, 14 links that send every 15 ms take 1,870 messages per shard and second. The mesh takes 1,440, and its period grows with the
   shard count. A grid would shorten reads, and expose each route to a third shard's machines.
 - **The coordinator** has 2,220 messages per second and 59% of a core, the most of any node.
+
+## The intervals at b49466a
+
+The cut interval is 1.2 ms per shard, and at least 20 ms; on a one-core machine, 2.4 ms per shard and at least 50 ms.
+
+The credit barrier's rounds are at least 1.5 ms per
+shard apart (3 ms on one core), and five can be in flight. Above eight shards, each source is asked at its own phase of that interval.
+From 40 shards (47 on several cores) the interval is halved: two leaders alternate by their wall clocks, and each round carries the answer to the other's.

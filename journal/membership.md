@@ -62,3 +62,17 @@ Real processes, on 32 cores that other work oversubscribed, with no control run,
 `DURATION=60 scripts/bench-membership.sh --rate 20000 --accounts 1000000` grows a region from 3 to 6 nodes, replaces one and
 restarts all, under `peak`. In three runs of `dfce891` on a busy host, the changes took 23 to 26 s, with no violation, false
 refusal or failed attempt. `local_p99_ms` was 23.4, 17.3 and 17.0 (target 30), but 356, 32 and 195 in the worst 5 s.
+
+## How replicas move
+
+One replica moves at a time; `--moves N` allows more, each in another group. A move takes four steps, so a group never
+has fewer than three voters:
+
+1. The new replica joins as a learner, and fetches the shard's history from a follower, as background work at both ends.
+2. Once it has caught up, it becomes a fourth voter.
+3. If the departing replica leads, it hands over. The leader then removes it.
+4. The command sees the committed membership, and publishes a configuration without the old replica. Its node deletes
+   the files.
+
+Only the replicas of draining nodes move, and those whose move reduces a difference of two or more shard replicas
+between nodes. Doubling a region moves half of its replicas.

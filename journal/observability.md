@@ -43,3 +43,10 @@ rejected because browsers send it to every port of the host.
 
 The SDK chose plaintext for every loopback address, so it could not reach a TLS node through a tunnel. It now follows
 the scheme of the node's HTTP URL.
+
+## The continuous checks at b49466a
+
+| Check | Runs | Covers |
+| --- | --- | --- |
+| Conservation | On the node that leads a region's coordinator, once a minute. After a long audit it pauses for 100 times that duration, up to 20 minutes. | In one snapshot, each currency's balances on the shards' leaders sum to its net external inflow. |
+| Replica comparison | On every replica of every shard, about once a second, at the same Raft index | The shard's replicated state, the running hash of its history, and a window of 512 accounts per owner region. The window rotates: a shard with 100,000 accounts of its largest owner is covered in about 200 s. |

@@ -209,3 +209,13 @@ other work slows the cores, recovery can take over 2 s.
   the first election.
 - Where latency exceeds 200 ms at any load, as on starved cores or a very slow disk, the limit falls to 128 although
   larger batches would confirm more.
+
+## The limits at b49466a
+
+One controller limits a node's requests in flight, between 128 and 131,072: the limit falls while four in five local
+writes take over 200 ms, including the wait for the event loop. Above it, a stream's operations are rejected with a retry delay. JSON requests and
+unary gRPC calls cost nearly as much to reject as to execute, so they queue for up to three quarters of their timeout, and rejections are paced
+toward 2,000 per second. Freezes bypass the limit and the queue.
+
+A request has one deadline: its arrival plus its timeout. With 1,024 HTTP connections open, requests also queue for parsing, and on Linux the
+arrival is then that at the socket.

@@ -71,3 +71,15 @@ Another region has applied only openings that the restore keeps, since it takes 
 
 What remains is an old page that reaches a new process, and the fence rejects its envelope. `TestNoPayeeEntryOutlivesALostOpening` repeats such
 pages, and without the fence a transfer to the lost account is confirmed. Its first version passed without the fence, because it repeated them only to followers.
+
+## The rules at b49466a
+
+From cluster version 4, every node with a shard replica copies the keys and currencies of the accounts of the shards that it lacks. Keys are
+counters and never change, so it asks a follower for the accounts from a counter on. Each **page** of 1,024 accounts raises the node's observed
+clock to its source's, so that no cut holds a credit without the payee's opening. A node polls one shard per 100 ms (10 ms during an import), and drains a backlog at once.
+
+An entry is found by 92 bits of a SipHash of the ID, whose key never leaves the node, so a false match is less likely than 2^-66 per lookup.
+The table is only in memory, and ends with its process. That makes it safe across a restore, which reuses the keys of lost openings.
+
+Pages are background work at both ends. A node exceeds that budget during an import, in proportion to the openings, and by one page per tick in its
+first 150 s, which refills about 250,000 entries per second.

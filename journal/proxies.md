@@ -62,3 +62,22 @@ follower gets most of the leader's former rate, and a payment takes 4 to 7 ms lo
 
 A node's background messages stay near 400 a second by a spacing that grows with the shard count, as the cut interval does. That was
 not measured above 4 shards. Reports are not combined on their way to the coordinator, and link statuses keep their rate.
+
+## The rules at b49466a
+
+On one core, a shard leader with a round at least every 12 ms, or with envelopes to 16 shard leaders in 200 ms, uses
+each follower that leads no shard as a **proxy**. Its envelopes for
+other nodes travel inside its next Raft message, and theirs inside the proxy's next acknowledgement. One proxy serves the region's
+shard leaders and the other the remote regions; above eight shards, they share the leaders.
+An envelope waits for that message at most 24 ms, or 12 ms within the region if a request may need it.
+
+The calls and replies of writes skip the proxies while a leader can afford it: up to 1,000 envelopes per second each way on an idle node, and
+none at full load. A leader's replies to its own proxies always leave at the commit.
+A proxy that becomes the leader selects its own at once.
+
+A path is used once a probe has passed it. A sender returns to the direct path, and repeats its unacknowledged envelopes there, if:
+
+- the proxy lags by the credit barrier's interval (36 to 192 ms), or by 192 ms for another region. The other follower then takes over.
+  Above eight shards, a route within the region moves there at once, without the direct path.
+- the peer has not acknowledged an envelope within the round trip plus 268 ms, or longer above 33 shards.
+- an envelope exceeds 64 KiB, or holds a net change or backfill.

@@ -71,3 +71,20 @@ ahead, and so was the deadline of a new hold, which expires by the agreed time.
 
 The check also became stricter. A hold whose `hold_deadline` is not after the start of the restored clocks must refuse a capture in every run,
 also after a restart in isolation.
+
+## The rules at b49466a
+
+No record has the expiries, so `escrowdb replay` ends by reconciling each hold that no void or final capture has closed:
+
+| The hold | Result |
+| --- | --- |
+| Is past the `hold_deadline` in its answer, or in that of its last adjustment with a `timeout` | It expires. |
+| Was voided or released by the restore | What its adjustments and captures have left is held again, as a second `hold` change with the same ID. It stays released if a follow-up of it is listed as a problem, and is `ambiguous` while its shard has unreplayed payments. |
+| Any other | It stays open until that deadline. |
+
+An answer has no `hold_deadline` if it is from an earlier release, or from a region that did not know the time.
+Nothing then tells when the hold's timeout began:
+
+- It expires if a refusal with `hold_expired` proves that, or a confirmed debit after its timeout that needs its money.
+- If the restore released it, and its timeout had passed by the record's last timestamp, it stays released.
+- Otherwise it gets its whole timeout again, so it expires late.

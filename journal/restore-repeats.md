@@ -103,3 +103,35 @@ had received 100. The simulator's accounts never spend released money, so it had
 
 The first version expired holds only after the last pass. With random holds of 3 s for an account's whole share, later writes had by then
 taken the money of a blocked hold, which stayed unfunded. A batch now ends at each debit that follows the deadline of an unclosed hold.
+
+## The rules of a replay at b49466a
+
+`escrowdb replay` checks every line first, and replays nothing if one is bad. It ignores attempts that were rejected as invalid,
+conflicting or unauthorized, and writes whose ID names a region that was never restored (`other_region`). It replays the others in the
+order of their timestamps, also across regions, repeats unfunded and ambiguous ones while any succeeds, reconciles the holds, and prints a count per outcome.
+
+It exits with 1 after listing, with file and line, each write that stays `unfunded`, `ambiguous`, `conflict` or `invalid`, and each request
+that no line answers (`unanswered`). For an unfunded write, add the missing record or deposit the money, and run the command again.
+Pass all records in one run: a hold that is replayed after the writes that spent its released money is unfunded, and so are its captures.
+
+A **replay** takes a write's request and the answer that it got, and is decided by that answer: its `status`, `timestamp`,
+`hold_deadline` and `lifted_freeze_ids`. Refusals are replayed too. Replaying a write again is harmless, also after a further restore.
+
+| Outcome | The write | Effect |
+| --- | --- | --- |
+| `skipped` | Survived, or was replayed before | None |
+| `recorded` | Is from a summarized period, is a refusal, or adjusts or voids a hold that is closed by now | No money moves. Retries, lookups and the refund limit work again. |
+| `applied` | Is lost, or survived in part | The effect that it was confirmed with |
+| `unfunded` | Lacks money, or the account, hold, payment or freeze that it names | None. Replay it again after the others. |
+| `ambiguous` | May be in a summary: its answer has only a `consistency_token`, or an earlier restore lost it. Also an unfreeze whose answer has no `timestamp`. | None. Replay it again after the others. If the outcome stays, check the account, and send a new write if needed. |
+| `conflict` | Has an ID that is in use with another body or status | None |
+| `invalid` | Is malformed, or is unknown in a region that was not restored | None |
+
+- An applied write is dated at its replay. It ignores freezes and `local_only`.
+- If a later `debit` or `hold` of the report took its money, it gets an advance, which the ledger withdraws again.
+- An unfreeze lifts only the freezes that its answer lists.
+- A capture whose hold has expired or was voided by the restore takes its amount from the available balance. The feed shows a negative `released`.
+- An adjustment with a `timeout` reopens a hold that has expired without it. No adjustment undoes a later one.
+- Of a write that survived in part, only the rest is posted, as a second entry and change with the same ID: the opening balance, the other
+  payees, the uncaptured part of a hold, or the release after a final capture. An ordinary retry also does that, or gets
+  `FAILED_PRECONDITION` if the rest lacks funds.

@@ -57,3 +57,33 @@ A dev cluster of 5 regions with 200,000 accounts and 774,946 payments, on 32 cor
 | Until the region is healthy | 1.3 s |
 
 The audit digest was the same before and after, in all regions. Nothing was measured at larger sizes.
+
+## The report and the limits at b49466a
+
+`regions` has an entry for each restored region. `warnings` names each copy of a stream that diverged from the one used.
+
+`complete_until` is the time up to which every write of the region is in effect, and `shards_complete_until` the same for
+each shard. The shards' streams end at different times, so some of the last payments survive in part. `repairs` lists
+what was posted for them, each with a unique `id`:
+
+| Kind | Posted | To do besides the replay |
+| --- | --- | --- |
+| `credit` | The credit of a surviving debit | Nothing |
+| `debit` | The transfer, capture or refund of surviving credits. A capture with `payees`, with an excess or of an adjusted hold takes them from the available balance, and its replay from the hold. | Nothing |
+| `opening` | An account that a surviving payment names, without its opening balance | Nothing |
+| `hold` | The captured part of a lost hold | Nothing |
+| `advance` | A deposit under the repair's `id`, because the funding of such a debit is lost. The ledger withdraws it again, as `REGION.restore-repayment-N`, once the account has money in the region. | Nothing |
+| `void` | A void of the hold `payment_id`, whose payee's opening is lost, or which was open when a summarized period began | Nothing, if the record has the hold |
+| `release` | The held amount of all holds of the account that a summarized period includes or changed | Nothing, if the record has the holds |
+
+- The whole region is down during a restore, also if only one shard lost its disks, and takes no writes until it is opened.
+- `replay` holds its files in memory. It replays the debits of one account one at a time, each in a commit of its own. Writes of
+  different regions that depend on each other take a call each.
+- `restore` runs on one machine, with a core per shard. It needs memory for the region's accounts, and disk space for four copies of what a
+  replica of each shard keeps. Without restore points, it needs five copies of all history.
+- A restore of all regions uses only restore points that precede the backup. A summarized period makes a restore read all history.
+- Summaries are padded to the size of the lost records, so their backfill takes as long. `restore` fails if they do not fit, which takes a
+  [contrived gap](summaries.md#fitting) of IDs with one or two characters after the prefix.
+- Several regions can be restored together. That fails if one had applied postings of another that survive nowhere.
+- After a restore of all regions, one that has not yet reached a majority continues its dates from the backup's.
+- A region can be restored 63 times.

@@ -12,7 +12,7 @@ Two tools gave the numbers below. The simulator runs the real replicas (`TestCom
 
 ## Policies side by side
 
-docs/rights.md has the table. `demand` is the default because it is best on seven of nine workloads, and on `circular` with 8 accounts. It loses 0.05 to `home` on `large`,
+[The last comparison](#the-last-comparison-of-the-policies) has the table. `demand` is the default because it is best on seven of nine workloads, and on `circular` with 8 accounts. It loses 0.05 to `home` on `large`,
 and up to 0.03 on `circular` with 100, where no policy works. On `hot` the best baseline has six times as many late payments.
 
 ## The limit of `retail`
@@ -138,3 +138,108 @@ outliers are clipped, and refused debits are left out. The first sequence then g
 ## Cost
 
 `BenchmarkObserveOrdinaryDebit` took 43 ns per debit, on the leader only, on a machine with a load average far above its cores.
+
+## The default policy at b49466a
+
+Every region sees every posting, so all regions compute nearly the same target shares without exchanging messages. A region
+above its target grants the surplus. Grants never start a review, so rights cannot circle.
+The policy runs on each shard's leader every 5 ms, and needs no setting per account. Its estimates are only in memory.
+
+| Account | Target shares |
+| --- | --- |
+| **Ordinary** | The split that minimises the chance that the next debit must borrow. The leader fits the distribution of debit amounts per currency, and the share of debits away from home, starting from a prior for card payments in cents. With that prior and five regions, a balance of 20,000 stays at home, and one of 150,000 or more has 9% in each other region. |
+| **Travelling** | After a debit away from home, that region counts for as much as such debits have been seen to repeat. |
+| **Read away from home** | If at least a fifth of such reads have been followed by a debit within 5 s, a read fetches rights for one. |
+| **Credited away from home** | The credit stays for 5 s. It then returns if the next debit would probably need it, and otherwise after another minute if it is over a tenth of the balance. |
+| **Busy**, from about 2 debits/s at home or 0.5/s elsewhere | The whole balance, in proportion to each region's debit volume, so that it lasts through a partition. Each region keeps a floor of 0.5 s of total demand against a shift, and the floors together hold at least a tenth of the balance beyond an hour of demand. The floors vanish as the account runs dry. Refused debits count as demand, so a top-up spreads at once. |
+| **Hinted** | The hinted amount first; the rest as above. |
+| With **rights regions** | As above, but only in those regions and in hinted ones. |
+
+If a busy account's balance covers over 60 s of demand, each region's volume gets a margin of three standard errors, and at most
+50%. That favours small regions, whose demand is known least well. Until the estimates rest on 12 debits, they are blended
+with a split that has half of the balance at home and the rest spread evenly. Regions' estimates differ at first, so a region retains what it
+was granted of such a balance, and releases 63% of it in 64 debits.
+
+A busy account is reviewed 50 ms after a posting, or after 2 s while its postings since the last review are below 1/256 of its smallest share.
+
+Unreachable regions are left out of the targets. Grants for ordinary accounts have a budget of 0.04 per posting, which goes to
+those that gain most; a grant that lowers the chance of a borrow by 3 percentage points is always made.
+
+Per shard, a leader tracks at most 8,192 busy accounts and 65,536 hinted ones. Further busy accounts are treated as ordinary.
+
+## The last comparison of the policies
+
+| Policy | Opening balance | Afterwards |
+| --- | --- | --- |
+| `demand` (default) | As above | As above |
+| `even` | Split evenly | Borrows the shortfall and a quarter of what the donor has left |
+| `home` | At home | Borrows the shortfall; credits elsewhere return home after 1 s |
+| `shortfall` | At home | Borrows the shortfall, as AntidoteDB does, but the debit waits for it |
+| `threshold` | Split evenly | Below 20,000, takes half from the richest peer, as the Bounded Counter prototype does |
+
+`on_time_share` in the simulator, with five regions 80 to 250 ms apart and one shard. Simulated time does not depend on the
+hardware. The command is `scripts/compare-rights.sh 201 202 203`; the first five columns are seed 201. The workloads below `circular` are in
+`internal/testtools/sim/testdata/rights`.
+
+| Workload | `demand` | `even` | `home` | `shortfall` | `threshold` | `demand`, seeds 202 and 203 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hot` | **0.9900** | 0.9158 | 0.2983 | 0.2695 | 0.9362 | 0.9900, 0.9893 |
+| `retail` | **0.9873** | 0.8951 | 0.9624 | 0.9619 | 0.9196 | 0.9878, 0.9880 |
+| `peak` | **0.9882** | 0.8867 | 0.9259 | 0.9251 | 0.9199 | 0.9876, 0.9877 |
+| `circular` | 0.3158 | 0.3215 | 0.2615 | **0.3313** | 0.3001 | 0.3076, 0.3100 |
+| `thin`: `circular` with 8 accounts | **0.2034** | 0.1279 | 0.1315 | 0.1215 | 0.1400 | 0.2246, 0.2336 |
+| `travel`: a tenth abroad | **0.9645** | 0.7066 | 0.8988 | 0.9101 | 0.8225 | 0.9659, 0.9663 |
+| `read_first`: a read before each payment | **0.9935** | 0.8915 | 0.9019 | 0.9019 | 0.9091 | 0.9933, 0.9927 |
+| `large`: near the whole balance, at home | 0.9331 | 0.4755 | **0.9839** | 0.8966 | 0.5614 | 0.9335, 0.9359 |
+| `busy`: 500 accounts at 3 debits/s | **0.9996** | 0.9664 | 0.2158 | 0.2158 | 0.9969 | 0.9997, 0.9996 |
+| `inflow`: credited in one region, 3 s in hand | **1.0000** | 0.9343 | 0.5088 | 0.5088 | 0.9597 | 1.0000, 1.0000 |
+
+No run had a false refusal. `home` is better when nearly all debits arrive at home and are large against the balance, because it
+returns every credit within a second. `circular` has too little money for any placement.
+
+| `demand`, worst of the three seeds | p99.9 (ms) | Grants per payment | Rights, share of the bytes between regions | Rights messages/s on the busiest link |
+| --- | --- | --- | --- | --- |
+| `hot` | 410 | 0.08 | 3.4% | 0.2 |
+| `retail` | 380 | 0.12 | 4.5% | 2.0 |
+| `peak` | 385 | 0.12 | 4.4% | 1.9 |
+| `circular` | 1,239 | 1.32 | 30.2% | 19.0 |
+| `thin` | 1,591 | 0.26 | 16.0% | 15.1 |
+| `travel` | 401 | 0.25 | 7.6% | 2.1 |
+| `read_first` | 373 | 0.18 | 5.6% | 0.9 |
+| `large` | 430 | 0.93 | 20.5% | 3.9 |
+| `busy` | 8 | 0.08 | 4.2% | 0.1 |
+| `inflow` | 8 | 0.00 | 0.3% | 0.0 |
+
+![Each region's share of the hot account and its p99 latency over 60 s, under three policies](rights.svg)
+
+The plot shows `hot`. The account runs dry twice, and gaps are intervals without a confirmed payment.
+
+### On a dev cluster
+
+`hot` at 3,000 debits/s for 60 s, which includes two depletions and top-ups. Each column is one run, with the 15 nodes and the generator on four
+cores of a shared AMD EPYC. No run had a false refusal, an unknown outcome or a violation.
+
+```sh
+POLICY=demand DEV_FLAGS="--shards 1" scripts/bench-dev.sh --workload hot --accounts 40000 --duration 60s --seed 201 \
+  --assume-healthy --batch-interval 5ms
+```
+
+| | `demand` | `even` | `home` | `shortfall` | `threshold` |
+| --- | --- | --- | --- | --- | --- |
+| `on_time_share` | **0.9837** | 0.8858 | 0.2931 | 0.2649 | 0.8513 |
+| Confirmed payments that needed no other region | **0.9871** | 0.9136 | 0.2975 | 0.2657 | 0.9180 |
+| `local_p99_ms` | 24 | 39 | 33 | 24 | 45 |
+| `p999_ms` | 504 | 593 | 793 | 666 | 830 |
+| Rights messages/s, all links | 2.5 | 6.0 | 64.7 | 47.0 | 6.8 |
+
+With `demand`, at least 0.999 of the payments were local in every second except the three around each depletion and top-up.
+
+### Limits
+
+| Case | Figure | Cause |
+| --- | --- | --- |
+| `retail` | No split by balance alone exceeds 0.9885 on first payments | 0.93% are away from home and above the reserve, and 0.22% are at home and need the reserves. A larger reserve trades one for the other. |
+| `hot` | 1.0000 while 5 s of demand are left, but about 0.99 over a run, and 0.984 on a dev cluster | Debits that wait for their barrier when a top-up arrives are confirmed late instead of refused. That is a round trip's worth, about 0.25 s, per top-up. |
+| `circular` at 500 payments/s | p99.9 of 1.1 to 1.3 s with 100 accounts, 1.5 to 1.6 s with 30, and 1.4 to 1.6 s with 8 | Funded debits queue, because money that crosses regions for most payments cannot circulate at that rate. |
+| Rights as a share of the bytes between regions | Over 5% on `travel`, `read_first`, `large`, `circular` and `thin` | Those need a grant for every few payments. |
+| A busy account in a ten-minute partition, with 20% to spare | Over 2% of the debits refused in two of eight simulated runs, at 100 debits/s | The split is estimated from the debits before the partition, 30 s of them in those runs. |

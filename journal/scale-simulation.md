@@ -77,3 +77,22 @@ the slowest payment took 132 s. The candidates are the busiest payee's shard, wh
 About three payments per second from before the partition were falsely refused. The report counts by scheduled second, and 400
 payments a second took over 36 s, so they were probably decided during the partition, which refused 0.6%. The times of those
 answers were not kept. The runs on 245 nodes, with a shorter tail, had none.
+
+## Commands
+
+With `--workload` and no faults, the simulator also prints the messages, bytes and log syncs per second of the busiest
+node, the busiest coordinator, the median shard leader and the median node, and their sum per payment. By default simulated nodes
+have no CPU limit, so these counts show what a large cluster costs, not what it can sustain.
+
+```sh
+go run ./cmd/escrowsim --workload peak --faults= --nodes 12 --shards 3 --route-to-leaders \
+  --accounts 50000 --rate 60000 --duration 1s
+```
+
+With `--single-core --charge-cpu`, each node pays for its packets, syncs and operations on one core, and `on_time_share` compares designs.
+`--clients N` models N SDK clients per region; without it each operation is a unary call. The metrics omit `--warm-up`, whose first half is not charged.
+
+```sh
+go run ./cmd/escrowsim --workload peak --faults= --nodes 12 --single-core --charge-cpu --route-to-leaders --clients 16 \
+  --accounts 100000 --rate 60000 --duration 4500ms --warm-up 3500ms
+```

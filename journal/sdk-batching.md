@@ -71,3 +71,12 @@ already groups arrivals per 250 µs. Networks where a message costs 65 µs were 
 - **At most 32,768 unanswered operations per stream.** The server stops reading at that number. The first version had no
   such limit, so, by reading the server's code, a busy node would have missed its probe and had all its work repeated on the others.
 - **Leader routing is on.** It saves a hop inside the region; that gain is not measured here.
+
+## The retries at b49466a
+
+| Event | Reaction |
+| --- | --- |
+| Unavailable, timeout, broken stream | Retry on another node within 10 ms, then after 20 to 250 ms with jitter. Operations that fail together are spread over up to 120 ms. |
+| Overloaded | Retry after 20 ms to 1 s, doubling, with jitter, and no sooner than the node asks. The node is sent only about as many operations at once as it accepts, and that window doubles with every second without a rejection. The rest wait in the client. Calls older than a quarter of `AttemptTimeout` yield to newer ones, so in a long overload they reach their deadline. |
+| A node with pending calls is silent | Probe after 50 ms. After 200 ms, move its calls and avoid it until it answers. Reconnect after 3 s more. |
+| Deadline, cancellation, `Close` | Return within about 20 ms, with an unknown outcome for a write |

@@ -162,3 +162,63 @@ A model that did not write them read the changes to the convergence rule and to 
 while timestamps are ahead. Balances keep their 5 s. The long partition has less load after a nested suspension.
 
 At `997c5a4` and at `4e38cc5`, seeds 1 to 10,000 pass. With other timing, five of them fail: see [lean-leader.md](lean-leader.md#why-it-was-reverted).
+
+## The faults at b49466a
+
+| Faults of | Kinds |
+| --- | --- |
+| Network | `loss`, `duplication`, `reordering`, `replay`, `partition`, `flapping`, `slow_link`, `link_delay` (up to 6 s, in one direction or both), `local_delay` (within a region, so that requests overtake credits) |
+| Catch-up | `catch_up`: isolates a region, heals it, and crashes nodes or partitions again while a net change is transferred, staged or folded, or during backfill. The counters `sim_crashes_during_*`, `sim_partitions_during_*`, `nets_*` and `backfill_bytes_proposed` show what a range of seeds reached. |
+| Configuration | `split_configuration`: revokes credentials on both sides of a partition, and sends each side two concurrent changes of its placement. `--membership` also adds, drains and removes nodes in two regions. |
+| Long partition | `long_partition`: splits the regions for 2 to 6 simulated minutes, with a light load and other faults meanwhile. It takes several seconds of CPU, so a run has at most one; `sim_long_partitions` counts them. |
+| Process | `kill`, `power_loss`, `graceful_stop`, `pause`, `suspend`, `node_loss` (a zone outage, or in every fifth seed a destroyed machine), `slow_cpu` (see `speed_handovers`) |
+| Clock | `clock_step`; `clock_partition`, which isolates a region, may restart it after minutes, and steps its clocks by up to 1,000 h. No date may be ahead and no expiry early by over 1 s. Nor may a date lag by more in a region with right clocks that has had agreed time. |
+| Protocol events | `triggered`: stalls a disk, cuts the power or drops messages in the turn in which a node campaigns, wins an election, starts a sync, installs a snapshot, stages a net change and so on. `sim_triggered_by_*` counts each event. |
+| Region loss | `restore`: the run ends with a restore, from partly salvaged shards or net changes, and replays every write with the code of `escrowdb replay`. IDs are plain and time-ordered, and some debits spend exactly what was credited, borrowed or released |
+| Archive | `archive`: odd seeds archive tiny segments. The stores fail, hang, lose writes, damage reads, and lose objects that must be repaired. |
+| Disk | `slow_disk`, `slow_syncs` (overlapping, on all nodes of a region), `full_disk`, `disk_error`, `empty_disk`, `corrupt_disk`, `bit_flips` (on several nodes at once), `lost_files` (deleted, truncated or replaced), `rollback` |
+
+Every fourth seed uses the rights policy `even`, under which the checker can judge `local_only` refusals.
+Every third starts at the oldest cluster version, and one node raises it in the middle of the load.
+
+### What caught each planted bug
+
+| Bug | What it does | Caught by |
+| --- | --- | --- |
+| `confirm_before_sync` | Acknowledges an append before it is synced | Raft's assertion that its log is not truncated |
+| `emptied_replica_votes` | Formats an empty disk as a voter of a new cluster | The same |
+| `rolled_back_replica_votes` | Takes every witness's answer as vouching | The same |
+| `vote_before_sync` | Requests votes before the candidate's term is synced | A term that is won twice |
+| `merge_revives_token` | Lets a higher version undo a revocation | A revoked token is valid after the heal |
+| `commit_membership_twice` | Commits two proposals for one membership version | Two nodes run different memberships of one version |
+| `apply_grant_twice` | Adds a grant to its receivers twice | Checker: `conservation` |
+| `lose_grant` | Delivers one cent less than a grant takes | Writes that never get a final answer, or `conservation` |
+| `spend_staged_grant` | Counts grants that no cut covers toward the local share | Ledger invariant: no negative share |
+| `skip_dependency_check` | Adopts a remote cut before the cuts that it depends on | Ledger invariant: a covered marker has arrived |
+| `cut_splits_transfer` | Closes a timestamp before its credits are committed | Ledger invariant: no negative share |
+| `payee_table_wrong_key` | Gives all accounts of a page the key of its first | A feed that differs from the balances |
+| `rights_change_by_arrival` | Lets the last rights change to arrive hold | A region that differs from the feed |
+| `retry_names_its_own_token` | Answers a retry with its own token's name | Two answers that differ |
+| `forget_refusal` | Executes a refused ID again | Checker: `conflict` |
+| `replay_pays_twice` | Replays all of a transfer that a restore has reconstructed in part | The replay after a restore |
+| `replay_of_summary_pays_twice` | Applies a write from a summarized period | The same |
+| `replay_reopens_expired_hold`, `replay_keeps_overdue_hold` | Leave a replayed hold open that had expired | An unfunded replay, or a confirmed capture |
+| `replay_leaves_hold_released` | Does not reopen a hold that the restore released | A refused capture |
+| `excess_after_void`, `confirm_hold_after_void`, `adjust_ignores_captures` | Break the rules of `allow_excess`, `allow_missing` and adjustments | Checker: `follow_up`, `final_balance` |
+| `replay_ignores_extension`, `restore_attaches_split_capture` | Keep the deadline of an extended hold; take a fee's payee for the hold's | A hold's totals after the replay; a conflict |
+| `replay_without_advance` | Lets a reconstructed debit keep the money of an earlier lost one | An unfunded replay |
+| `restore_point_hides_tail` | Repairs no transfer of which a restore point has one half | An audit after the restore |
+| `refuse_without_barrier` | Refuses without waiting for the other regions | Checker: `false_not_found` |
+| `read_from_deposed_leader` | Serves reads without confirming leadership | Checker: `read_bounds` |
+| `read_without_credit_round`, `snapshot_without_credit_round` | Skip the credit barrier | Checker: `read_order`, `false_refusal` and others |
+| `read_changed_account`, `use_copy_without_credit`, `confirm_before_watched_credit`, `refuse_without_watch`, `refuse_local_only_without_watch` | Break its rules 1, 2 and 4 | The same |
+| `ignore_consistency_token` | Serves a read without waiting for its token | Checker: `read_bounds` |
+| `backfill_changes_shares` | Applies a backfilled posting to the shares again | Ledger invariant: no negative share |
+| `cut_splits_net_change` | Applies a net change at a cut that covers only part of it | The same |
+| `keep_net_overlap` | Does not subtract what the receiver of a net change already has | The same |
+| `read_before_fold` | Reads an account without its pending net changes | Checker: `negative_amount` |
+| `audit_is_final_early`, `time_mark_lags` | Break an audit at a cut-off, or a feed from a time | Checker: `books` |
+| `ignore_round_trip` | Takes the time of delayed messages | A date that lags by over 1 s |
+| `delete_before_verification` | Takes an upload as verified, so replicas delete what the store has lost | Requests that never get an answer |
+| `propose_without_evidence`, `ignore_peer_postings` | Decide a write without the archived postings, or without those from another region | A feed that differs from the balances, or `false_refusal` |
+| `image_before_fold` | Writes an account image with half a net change | A node discards an undamaged disk |

@@ -60,3 +60,19 @@ releases nothing, and one release returns the account's sum. Such a hold has the
 In 2 of 10,000 seeds, backfill had delivered every posting of a net change, and only markers were lost. The filler still got the empty summary that marks a gap,
 dated before the last surviving marker. So the restore saw no period and voided no hold, but every open hold read as `unknown` for good. Voiding those holds
 would have been consistent too, but nothing is hidden. Such a filler is now only padding. Both seeds pass with that change alone.
+
+## The rules at b49466a
+
+A region that is lost during backfill survives in part only as net changes. `summarized_periods` lists those
+periods by shard. Their writes are in effect, but their IDs are gone until they are replayed. A backup or salvaged
+disk that has the records avoids this.
+
+- Balances, rights, rights regions, openings, freezes and the audit are exact.
+- Entries, statements and the feed show each account's change as a `summary`, dated at the end of the period. The feed has a further
+  `summary` for an account whose payers are summarized on other shards than its credits, so that it rebuilds every account.
+- A hold that was open when the period began is closed. It has the state `unknown`, without a captured or released amount, unless
+  the capture or void that closed it survives. A `release` returns what the account still held.
+- The replay opens those holds again, and the period's own, if they would still be open. The others keep the state `unknown`.
+- Each shard's status has its `unreplayed_payment_count`. If the region is opened while that is above 0, two things get `FAILED_PRECONDITION` on
+  that shard: an unknown time-ordered ID from before the restore, and a refund of a payment from before the period's end. Any other unknown
+  ID is new, so a retry of an unreplayed payment with such an ID pays again.

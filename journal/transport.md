@@ -129,3 +129,12 @@ Messages are still dropped for congestion: behind the backlog of an earlier flus
 | Switching at the first probe from the peer, without an echo | It saves 125 ms, but a one-way partition or an uneven heal would spoil the standby. |
 | A completed `connect` as the probe | Behind a TCP proxy it completes during the partition. |
 | TCP Fast Open, or data in the server's first flight | The first needs a sysctl. The second goes to an unauthenticated client, and still takes 500 ms. |
+
+## The rules at b49466a
+
+Two nodes have one mutual-TLS connection for live traffic and one for bulk traffic. Between regions, the bulk connection is
+eight TCP streams: steady traffic uses the first, and a burst all of them.
+
+Each of the two also has an unused **standby**, which survives a partition. A node that hears nothing for 750 ms sends a UDP
+probe every 80 ms, and switches to the standbys at the first echo. At a 250 ms round trip, the first message arrives 0.38 to
+0.45 s after the heal. Without a standby, as after a restart, or with UDP blocked, it dials, which takes 0.64 to 0.85 s.

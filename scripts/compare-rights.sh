@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Compares the placement policies in the simulator, and redraws docs/rights.svg from the last seed.
+# Compares the placement policies in the simulator, and redraws journal/rights.svg from the last seed.
 #
 #   scripts/compare-rights.sh SEED...
 set -euo pipefail
@@ -12,4 +12,4 @@ for seed in "$@"; do
   go test ./internal/testtools/sim -v -timeout 0 -run TestComparePolicies -rights.seed "$seed" -rights.series "$series_directory" |
     grep on_time= | sort
 done
-scripts/plot-rights.py "$series_directory"/hot-{demand,threshold,even}.csv >docs/rights.svg
+scripts/plot-rights.py "$series_directory"/hot-{demand,threshold,even}.csv >journal/rights.svg

@@ -40,7 +40,7 @@ var comparedWorkloads = []struct {
 	{"testdata/rights/inflow.yaml", 0, 20 * time.Second},
 }
 
-// TestComparePolicies prints the figures of docs/rights.md. It takes minutes, so it runs only with -rights.seed.
+// TestComparePolicies prints the figures of journal/rights-placement.md. It takes minutes, so it runs only with -rights.seed.
 func TestComparePolicies(t *testing.T) {
 	if *comparisonSeed == 0 {
 		t.Skip("pass -rights.seed to compare the placement policies")
