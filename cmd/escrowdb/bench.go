@@ -33,7 +33,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Run a workload against a cluster and check every answer",
 		Long: "Opens new accounts, runs a workload, checks every answer, and reports latency, throughput and cost.\n" +
 			"The accounts and their payments stay in the ledger, so do not run it on a production cluster.\n" +
-			"The exit status is 1 if a promise was violated. docs/benchmarking.md defines the fields and the file format.",
+			"The exit status is 1 if a promise was violated. docs/benchmarking.md describes the report and the workloads.",
 		Example: "  escrowdb bench --endpoints data/endpoints.json --workload retail --rate 2000 --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

@@ -24,7 +24,7 @@ const (
 	Initial Number = 2
 	// Negotiated is the first version that supports rolling upgrades.
 	Negotiated Number = 3
-	// V4 is the second version with rolling upgrades. docs/upgrading.md lists what it enables.
+	// V4 is the second version with rolling upgrades. CHANGELOG.md lists what it enables.
 	V4 Number = 4
 
 	// Oldest is the lowest version at which this binary runs. It must not exceed the previous release's Latest.

@@ -1,5 +1,5 @@
 // Package bench runs a workload against a cluster, checks every answer, and reports latency, throughput and cost.
-// docs/benchmarking.md defines the reported fields.
+// docs/benchmarking.md describes a run and its report.
 package bench
 
 import (

@@ -20,6 +20,7 @@ const windowSeconds = 5
 
 // Summary describes a set of payments.
 type Summary struct {
+	// PaymentCount is the sum of the next four. An unknown payment had no final answer by the end of the verification.
 	PaymentCount          int     `json:"payment_count"`
 	ConfirmedCount        int     `json:"confirmed_count"`
 	JustifiedRefusalCount int     `json:"justified_refusal_count"`
@@ -29,13 +30,14 @@ type Summary struct {
 	OnTimeShare           float64 `json:"on_time_share"`
 	FalseRefusalShare     float64 `json:"false_refusal_share"`
 	LocalShare            float64 `json:"local_share"`
-	LocalP50Ms            float64 `json:"local_p50_ms"`
-	LocalP99Ms            float64 `json:"local_p99_ms"`
-	LocalP999Ms           float64 `json:"local_p999_ms"`
-	P50Ms                 float64 `json:"p50_ms"`
-	P99Ms                 float64 `json:"p99_ms"`
-	P999Ms                float64 `json:"p999_ms"`
-	MaxMs                 float64 `json:"max_ms"`
+	// Percentiles come from HDR histograms with three significant digits. In a closed loop, latency runs from sending.
+	LocalP50Ms  float64 `json:"local_p50_ms"`
+	LocalP99Ms  float64 `json:"local_p99_ms"`
+	LocalP999Ms float64 `json:"local_p999_ms"`
+	P50Ms       float64 `json:"p50_ms"`
+	P99Ms       float64 `json:"p99_ms"`
+	P999Ms      float64 `json:"p999_ms"`
+	MaxMs       float64 `json:"max_ms"`
 }
 
 // Costs is derived from the nodes' counters.
@@ -58,7 +60,7 @@ type SecondReport struct {
 	MaxLagSeconds    float64 `json:"max_lag_seconds"`
 }
 
-// Report is the result of a run. docs/benchmarking.md defines its fields.
+// Report is the result of a run. docs/benchmarking.md defines its main fields. A share or percentile of no payments is 0.
 type Report struct {
 	Workload        string    `json:"workload"`
 	Interface       Interface `json:"interface"`
@@ -74,36 +76,43 @@ type Report struct {
 	GeneratorLagP99Ms                  float64 `json:"generator_lag_p99_ms"`
 	GeneratorLagMaxMs                  float64 `json:"generator_lag_max_ms"`
 	GeneratorCPUMicrosecondsPerPayment float64 `json:"generator_cpu_us_per_payment"`
-	PartCount                          int     `json:"part_count"`
-	ClockErrorMs                       float64 `json:"clock_error_ms"`
-	LoadStartUnixSeconds               float64 `json:"load_start_unix_seconds"`
-	OpenSeconds                        float64 `json:"open_seconds"`
+	// PartCount is the number of generators, and ClockErrorMs the widest uncertainty of their clock offsets.
+	PartCount            int     `json:"part_count"`
+	ClockErrorMs         float64 `json:"clock_error_ms"`
+	LoadStartUnixSeconds float64 `json:"load_start_unix_seconds"`
+	// OpenSeconds is the time until every opening was confirmed in its home region.
+	OpenSeconds float64 `json:"open_seconds"`
 	Summary
+	// WorstWindowLocalP99Ms is the highest LocalP99Ms of the consecutive 5 s windows.
 	WorstWindowLocalP99Ms float64 `json:"worst_window_local_p99_ms"`
 	Costs
 	UsageSummary
 	// The audits are those during the load.
-	AuditCount          int     `json:"audit_count"`
-	AuditErrorCount     int     `json:"audit_error_count"`
-	MaxAuditSeconds     float64 `json:"max_audit_seconds"`
-	UnknownAttemptCount int     `json:"unknown_attempt_count"`
-	UnsentAttemptCount  int     `json:"unsent_attempt_count"`
-	ReadCount           int     `json:"read_count"`
-	ReadErrorCount      int     `json:"read_error_count"`
-	ReadP50Ms           float64 `json:"read_p50_ms"`
-	ReadP99Ms           float64 `json:"read_p99_ms"`
+	AuditCount      int     `json:"audit_count"`
+	AuditErrorCount int     `json:"audit_error_count"`
+	MaxAuditSeconds float64 `json:"max_audit_seconds"`
+	// UnknownAttemptCount counts attempts without an outcome. An attempt through the SDK includes the SDK's own retries.
+	UnknownAttemptCount int `json:"unknown_attempt_count"`
+	// UnsentAttemptCount counts JSON requests that were not sent, because too many were in flight or no file descriptor was free.
+	UnsentAttemptCount int     `json:"unsent_attempt_count"`
+	ReadCount          int     `json:"read_count"`
+	ReadErrorCount     int     `json:"read_error_count"`
+	ReadP50Ms          float64 `json:"read_p50_ms"`
+	ReadP99Ms          float64 `json:"read_p99_ms"`
 	// ConvergenceSeconds is nil if the regions did not converge, which is also a violation.
 	ConvergenceSeconds *float64 `json:"convergence_seconds"`
 	Recovery
 	ViolationCount       int                  `json:"violation_count"`
 	ViolationCountByRule map[checker.Rule]int `json:"violation_count_by_rule"`
 	Violations           []checker.Violation  `json:"violations"`
-	Counters             map[string]uint64    `json:"counters"`
-	PerClass             map[string]Summary   `json:"per_class"`
-	StageMeanMs          map[string]float64   `json:"stage_mean_ms"`
-	PerShard             []ShardReport        `json:"per_shard"`
-	PerNode              []NodeUsage          `json:"per_node"`
-	PerSecond            []SecondReport       `json:"per_second"`
+	// Counters has the increase of each node counter during the load and its retries, summed over the nodes.
+	Counters map[string]uint64  `json:"counters"`
+	PerClass map[string]Summary `json:"per_class"`
+	// StageMeanMs has each counter stage_NAME_microseconds over stage_NAME_count.
+	StageMeanMs map[string]float64 `json:"stage_mean_ms"`
+	PerShard    []ShardReport      `json:"per_shard"`
+	PerNode     []NodeUsage        `json:"per_node"`
+	PerSecond   []SecondReport     `json:"per_second"`
 
 	classNames []string
 }

@@ -53,15 +53,17 @@ type NodeUsage struct {
 
 // NodeRates is derived from one node's counters. A share is 1 for one core.
 type NodeRates struct {
-	CPUShare                 float64            `json:"cpu_share"`
-	MachineCPUShare          float64            `json:"machine_cpu_share"`
-	StolenCPUShare           float64            `json:"stolen_cpu_share"`
-	PacketsSentPerSecond     float64            `json:"packets_sent_per_second"`
-	PacketsReceivedPerSecond float64            `json:"packets_received_per_second"`
-	ContextSwitchesPerSecond float64            `json:"context_switches_per_second"`
-	SyncsPerSecond           float64            `json:"syncs_per_second"`
-	RoundsPerSecond          float64            `json:"rounds_per_second"`
-	StageMeanMs              map[string]float64 `json:"stage_mean_ms"`
+	CPUShare float64 `json:"cpu_share"`
+	// The next five describe the node's whole Linux machine. Packets are those of its busiest interface except loopback.
+	MachineCPUShare          float64 `json:"machine_cpu_share"`
+	StolenCPUShare           float64 `json:"stolen_cpu_share"`
+	PacketsSentPerSecond     float64 `json:"packets_sent_per_second"`
+	PacketsReceivedPerSecond float64 `json:"packets_received_per_second"`
+	ContextSwitchesPerSecond float64 `json:"context_switches_per_second"`
+	SyncsPerSecond           float64 `json:"syncs_per_second"`
+	// RoundsPerSecond counts the Raft entries that the node proposed.
+	RoundsPerSecond float64            `json:"rounds_per_second"`
+	StageMeanMs     map[string]float64 `json:"stage_mean_ms"`
 	// The product of the next two compares the machines of one shard's replicas.
 	ApplyNanosecondsPerByte float64 `json:"apply_nanoseconds_per_byte"`
 	TickIntervalMs          float64 `json:"tick_interval_ms"`

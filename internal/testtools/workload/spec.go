@@ -1,7 +1,7 @@
 // Package workload defines the workload file format and generates accounts and timed operations from it.
 //
 // Generation is a pure function of the file, the region names and a seed. It uses no clock, goroutine or socket, so
-// the load generator and the simulator share it. docs/benchmarking.md documents the format.
+// the load generator and the simulator share it. [Spec] is the format, and builtin/ has examples.
 package workload
 
 import (
@@ -31,11 +31,13 @@ const (
 	MaxDelay = time.Minute
 )
 
-// Spec is a workload file.
+// Spec is a workload file. It needs a name, accounts, a rate and populations. A share is 0 to 1, a duration is written as
+// 100ms or 25s, and amounts are in minor units.
 type Spec struct {
 	// Extends names a built-in workload that supplies every top-level field absent from this file.
-	Extends  string `yaml:"extends"`
-	Name     string `yaml:"name"`
+	Extends string `yaml:"extends"`
+	Name    string `yaml:"name"`
+	// Currency defaults to USD.
 	Currency string `yaml:"currency"`
 	// AccountCount is the default total, hot accounts included.
 	AccountCount int `yaml:"accounts"`
@@ -48,7 +50,8 @@ type Spec struct {
 	HotAccounts []HotAccount `yaml:"hot_accounts"`
 }
 
-// Weights maps region names to relative weights. Empty means equal weights.
+// Weights maps region names to relative weights. Empty means equal weights. Regions that are not named inherit the
+// weights of the names that the cluster lacks, largest first, or else get 0.
 type Weights map[string]float64
 
 // Population is a set of accounts with one balance distribution.
@@ -68,7 +71,7 @@ type Travel struct {
 	Stay  time.Duration `yaml:"stay"`
 }
 
-// Selection draws an account from a population, with the Zipf exponent Zipf. Exponent 0 is uniform.
+// Selection draws an account from a population, with the Zipf exponent Zipf. Exponent 0 is uniform, and 5 the maximum.
 type Selection struct {
 	Population string  `yaml:"population"`
 	Zipf       float64 `yaml:"zipf"`
@@ -77,7 +80,8 @@ type Selection struct {
 // Class is one kind of traffic. Its customer is the payer or, for a deposit, the payee.
 type Class struct {
 	Name string `yaml:"name"`
-	Kind Kind   `yaml:"kind"`
+	// Kind is transfer, deposit, withdrawal or hold. A deposit has no Payer, and a withdrawal no Payee.
+	Kind Kind `yaml:"kind"`
 	// Weight divides the rate that the hot accounts leave.
 	Weight float64      `yaml:"weight"`
 	Payer  Selection    `yaml:"payer"`
@@ -119,12 +123,13 @@ type HotAccount struct {
 	Count int     `yaml:"count"`
 	Homes Weights `yaml:"homes"`
 	// RateShare of the workload's rate goes to this group, up to MaxRate per second if that is set.
-	RateShare float64      `yaml:"rate_share"`
-	MaxRate   float64      `yaml:"max_rate"`
-	Payee     Selection    `yaml:"payee"`
-	Amount    Distribution `yaml:"amount"`
-	Regions   Weights      `yaml:"regions"`
-	Drift     Drift        `yaml:"drift"`
+	RateShare float64 `yaml:"rate_share"`
+	MaxRate   float64 `yaml:"max_rate"`
+	// Payee, Amount and Regions describe the debits. Without a Payee they are withdrawals.
+	Payee   Selection    `yaml:"payee"`
+	Amount  Distribution `yaml:"amount"`
+	Regions Weights      `yaml:"regions"`
+	Drift   Drift        `yaml:"drift"`
 	// OpeningDemand is the opening balance, as a duration of the account's mean debit volume.
 	OpeningDemand time.Duration `yaml:"opening_demand"`
 	TopUp         TopUp         `yaml:"top_up"`
