@@ -149,6 +149,16 @@ func TestOnlyTheCustomersReadInAnotherRegionCarriesAToken(t *testing.T) {
 	}
 }
 
+func TestLateGeneratorHandlesAnswersAsFastAsItSends(t *testing.T) {
+	dispatch := newTestDispatcher(t, &recordingSender{})
+	for range 2 * extraAnswersPerStep {
+		dispatch.startRequest(dispatch.buildRequest(workload.Operation{Kind: workload.Deposit, Amount: 1}, 0))
+		dispatch.flushAttempts()
+	}
+	require.NoError(t, dispatch.processEvents(t.Context(), 0))
+	require.Zero(t, dispatch.getOutstandingCount())
+}
+
 func TestLagCountsAsLatencyAndInvalidatesTheRun(t *testing.T) {
 	dispatch := newTestDispatcher(t, &recordingSender{})
 	executeOperation(t, dispatch, workload.Operation{Kind: workload.Deposit, Amount: 1})

@@ -27,8 +27,9 @@ const (
 	tokenSlotCount = 1 << 18
 	// minOffloadedBatchSize is the size from which a batch is encoded on a goroutine of its own.
 	minOffloadedBatchSize = 128
-	// maxAnswersPerStep keeps the burst of answers after an outage from delaying the schedule.
-	maxAnswersPerStep = 2048
+	// A step handles as many answers as it sent attempts, so that their backlog cannot grow, and up to extraAnswersPerStep more.
+	// That limit keeps the burst of answers after an outage from delaying the schedule.
+	extraAnswersPerStep = 2048
 	// maxIdleTime is the longest that the dispatcher blocks.
 	maxIdleTime = 10 * time.Millisecond
 )
@@ -90,7 +91,9 @@ type dispatcher struct {
 	// backlog holds the answers that were taken from the inbox, of which handledCount are handled.
 	backlog      []answer
 	handledCount int
-	timer        *time.Timer
+	// stepAttemptCount is the number of attempts since answers were last handled.
+	stepAttemptCount int
+	timer            *time.Timer
 
 	// unsent holds, by region, the attempts that the next call of processEvents sends together.
 	unsent, unsentReactions [][]*request
@@ -171,6 +174,7 @@ func (d *dispatcher) completeFollowUp(item *request) bool {
 
 func (d *dispatcher) sendAttempt(item *request, consistencyToken string, now time.Duration) {
 	d.inFlightCount++
+	d.stepAttemptCount++
 	item.attempt.SentAt, item.attempt.Timeout = now, d.getCheckedTimeout(item)
 	switch region := item.attempt.Region; {
 	case item.isReaction:
@@ -265,7 +269,8 @@ func (d *dispatcher) processEvents(ctx context.Context, timeout time.Duration) e
 	tasks := d.tasks
 	d.tasks = nil
 	d.inboxMutex.Unlock()
-	for end := min(d.handledCount+maxAnswersPerStep, len(d.backlog)); d.handledCount < end; d.handledCount++ {
+	end := min(d.handledCount+d.stepAttemptCount+extraAnswersPerStep, len(d.backlog))
+	for d.stepAttemptCount = 0; d.handledCount < end; d.handledCount++ {
 		next := d.backlog[d.handledCount]
 		d.backlog[d.handledCount] = answer{}
 		next.item.result, next.item.attempt.AnsweredAt = next.result, next.answeredAt

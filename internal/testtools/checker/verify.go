@@ -169,16 +169,15 @@ func (v *verifier) resolvePendingWrites() bool {
 		owner := v.getWrite(index).owner
 		byOwner[owner] = append(byOwner[owner], index)
 	}
-	for region, indexes := range byOwner {
-		resolved := executeAll(v, region, indexes,
+	hasFailed := false
+	v.runTasks(len(byOwner), func(region int) {
+		resolved := !hasFailed && executeAll(v, region, byOwner[region],
 			func(index WriteIndex) *pb.Operation { return v.BuildOperation(v.getPendingWrite(index)) },
 			func(index WriteIndex, attempt Attempt, result *pb.Result) {
 				v.RecordAnswer(index, attempt, ParseResult(result))
 			})
-		if !resolved {
-			return false
-		}
-	}
+		hasFailed = hasFailed || !resolved
+	})
 	return len(v.pendingIDs) == 0
 }
 
