@@ -350,7 +350,7 @@ The 600 s of the partition had 0.968 on time, and the backfill after the first 5
 
 ### On a dev cluster
 
-![Convergence time against backlog, for net changes and for replay](../docs/catch-up.svg)
+![Convergence time against backlog, for net changes and for replay](catch-up.svg)
 
 `RATE=50000 PARTITION=60 AFTER=10 scripts/bench-catch-up.sh --accounts 1000000` isolates `ap` under `peak`, and heals it with
 3 million payments to merge while the load continues. Commit `dfce891`, on the [idle machine](../docs/performance.md#method). Balances agree once
