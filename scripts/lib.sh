@@ -2,7 +2,7 @@
 # Functions of the scripts that measure a temporary dev cluster. A script sources this file.
 # shellcheck disable=SC2034 # The scripts read these variables.
 
-dev_pid="" bench_pid=""
+dev_pid="" bench_pid="" worker_pids=()
 escrowdb=${ESCROWDB:-bin/escrowdb}
 directory=$(mktemp -d)
 cluster=(--data-dir "$directory/cluster")
@@ -10,8 +10,8 @@ endpoints=$directory/cluster/endpoints.json
 report=${REPORT:-$directory/report.json}
 read -ra dev_flags <<<"${DEV_FLAGS:-}"
 
-# The exit of the script stops dev, and the benchmark if bench_pid is set.
-trap 'kill $dev_pid $bench_pid 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+# The exit of the script stops dev, the processes in worker_pids, and the benchmark if bench_pid is set.
+trap 'kill $dev_pid $bench_pid "${worker_pids[@]}" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 
 # start_cluster [WRAPPER...] starts dev with dev_flags, and waits until it is ready.
 start_cluster() {

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs a workload on a new dev cluster, and prints the sizes of a disk and of a region's object store. It then times
-# a restart, the replacement of a disk and the restore of the region us, each until that region is healthy. It needs jq, and fails
-# if the audit changes.
+# a restart, the replacement of a disk and the restore of the region us on its nodes, each until that region is healthy. Every node
+# has one Go processor. It needs jq, and fails if the audit changes.
 #
 #   [ESCROWDB=bin/escrowdb] [DEV_FLAGS="--shards 1 --local-history 16MiB"] [REPEATS=3] scripts/recovery-times.sh BENCH_FLAGS...
 set -euo pipefail
@@ -16,8 +16,18 @@ get_size() { { du -skc /dev/null "$@" 2>/dev/null || true; } | awk 'END { printf
 restart_node() { run_command fault start us-3; }
 replace_disk() { rm -rf "$data/us-3" && restart_node; }
 restore_region() {
-  rm -rf "$data"/us-{1,2,3} "$data"/restore-* && run_command restore us --accept-data-loss --timeout 1h &&
-    grep 'restore point' "$directory/output" >&2
+  local node TIMEFORMAT="restore command seconds: %1R; CPU seconds with the workers: %1U user, %1S system"
+  rm -rf "$data"/us-{1,2,3} "$directory/restored"
+  for node in us-{1,2,3,witness}; do
+    GOMAXPROCS=1 "$escrowdb" restore-node --config "$data/$node.config/cluster.json" --name "$node" --data-dir "$data/$node" >/dev/null &
+    worker_pids+=($!)
+  done
+  time {
+    "$escrowdb" restore us --on-nodes --accept-data-loss --endpoints "$endpoints" --output "$directory/restored" | grep 'restore point'
+    wait "${worker_pids[@]}"
+  }
+  worker_pids=()
+  for node in us-{1,2,3,witness}; do run_command fault start "$node"; done
 }
 
 # print_times FUNCTION NODE... kills the nodes, and times the function.
@@ -34,7 +44,7 @@ print_times() {
   echo "$1 seconds:$times"
 }
 
-start_cluster
+start_cluster env GOMAXPROCS=1
 "$escrowdb" bench --endpoints "$endpoints" --json --settle-timeout 10m "$@" >"$report"
 store=("$data"/archive.store/*/us)
 echo "payments: $(jq .payment_count "$report")"
@@ -43,4 +53,4 @@ echo "MiB in the store: $(get_size "${store[@]}"), of which restore points: $(ge
 expected_audit=$(get_audit)
 print_times restart_node us-3
 print_times replace_disk us-3
-REPEATS=1 print_times restore_region us-{1,2,3}
+REPEATS=1 print_times restore_region us-{1,2,3,witness}

@@ -68,6 +68,27 @@ func (f *keyFlags) readKey(cluster *config.Cluster) (credentials.ArchiveKey, err
 	return key, nil
 }
 
+// openSources opens archives for reading.
+func (f *keyFlags) openSources(cluster *config.Cluster, paths []string) (sources []*backup.Archive, _ error) {
+	for _, path := range paths {
+		archive, err := backup.Open(path, cluster, false)
+		if err != nil {
+			return nil, err
+		}
+		if archive.KeySHA256 != "" {
+			key, err := f.readKey(cluster)
+			if err == nil {
+				err = archive.SetKey(key)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("--from %s: %w", path, err)
+			}
+		}
+		sources = append(sources, archive)
+	}
+	return sources, nil
+}
+
 // encryptArchive prepares archive for writing. With mayCreateKey, it generates the first key of a cluster from an earlier release.
 func (f *keyFlags) encryptArchive(archive *backup.Archive, cluster *config.Cluster, mayCreateKey bool, logger *log.Logger) error {
 	isEncrypted := archive.KeySHA256 != ""

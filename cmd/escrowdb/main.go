@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newSalvageCommand(),
 		newRestoreCommand(),
+		newRestoreNodeCommand(),
 		newReplayCommand(),
 		newOpenCommand(),
 		newTokenCommand(),

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"woodhaven.example/escrowdb/internal/base/credentials"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/admin"
-	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/operator/provision"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
@@ -26,6 +26,9 @@ type restoreCommand struct {
 	keys            keyFlags
 	configPath      string
 	sourcePaths     []string
+	downNames       []string
+	skippedNames    []string
+	runsOnNodes     bool
 	acceptDataLoss  bool
 	keepCredentials bool
 	replaysAll      bool
@@ -37,10 +40,13 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore REGION... --accept-data-loss",
 		Short: "Rebuild regions that lost two or more disks of a group, from the other regions and from archives",
 		Long: `Fences the old disks of each REGION for good, and writes new data directories from the longest surviving copy of
-the history: in their object stores, in the other regions, which must all be up, in backups, and in disks read by "escrowdb salvage".
+the history: in their object stores, in the other regions, in backups, and in disks read by "escrowdb salvage".
 Writes that are in none of them are lost. Stop the regions' nodes first: a healthy region is refused. A node that
 lost only its own disk needs no restore. Naming every region returns the whole cluster to a backup, with new tokens and certificates.
 A restored region accepts no writes until "escrowdb open"; run "escrowdb replay" before that.
+
+Every other region must be up, or be named with --fence. With --on-nodes, each shard is rebuilt on its own nodes, which must run
+"escrowdb restore-node". Otherwise this machine rebuilds all shards, and writes every node's data directory into --output.
 
 On a dev cluster it also stops the nodes, salvages their disks, installs the new ones and starts the nodes.`,
 		Args: requireArguments(func(count int) bool { return count > 0 }),
@@ -58,6 +64,10 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	flags.StringVar(&r.configPath, "config", "", "the newest cluster.json `file`; needed only if every region is restored")
 	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`archive` from backup or salvage; may be repeated")
 	flags.StringVar(&r.OutputDirectory, "output", "", "new `directory` for the data directories, cluster.json and report.json")
+	flags.BoolVar(&r.runsOnNodes, "on-nodes", false, "rebuild on the regions' nodes, which run \"escrowdb restore-node\"")
+	flags.StringSliceVar(&r.skippedNames, "skip-node", nil, "with --on-nodes, a `node` whose host is gone; may be repeated")
+	flags.StringSliceVar(&r.downNames, "fence", nil,
+		"a further `region` that is down: it loses the writes that reached no other, and needs a restore of its own; may be repeated")
 	r.keys.registerDirectoryFlag(command)
 	flags.BoolVar(&r.acceptDataLoss, "accept-data-loss", false, "confirm that writes which survive nowhere are lost")
 	flags.BoolVar(&r.replaysAll, "full-history", false, "replay all history, instead of starting from the restore points in the regions' object stores")
@@ -66,13 +76,17 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	return command
 }
 
-func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []string) error {
+func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []string) (err error) {
 	isDev := r.dataDirectory != ""
 	switch {
 	case !r.acceptDataLoss:
 		return errors.New("a restore fences the regions' disks for good, and loses the writes that survive nowhere; pass --accept-data-loss")
 	case r.OutputDirectory == "" && !isDev:
 		return errors.New("--output is missing, expected a directory that does not exist")
+	case r.runsOnNodes && (isDev || len(r.sourcePaths) > 0):
+		return errors.New("--on-nodes excludes --data-dir and --from: pass --endpoints, and give each archive to one `escrowdb restore-node --from`")
+	case !r.runsOnNodes && len(r.skippedNames) > 0:
+		return errors.New("--skip-node needs --on-nodes")
 	case isDev:
 		r.configPath = provision.GetConfigPath(r.dataDirectory)
 	}
@@ -80,19 +94,19 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	if err := r.connectToPeers(ctx, regionNames); err != nil {
 		return err
 	}
-	if err := r.openSources(r.sourcePaths); err != nil {
+	if r.Sources, err = r.keys.openSources(r.Cluster, r.sourcePaths); err != nil {
 		return err
 	}
 	if !r.replaysAll {
 		r.ReadObject = r.keys.newObjectReader(ctx, r.Cluster)
 	}
 	if isDev {
-		if err := r.CheckPreconditions(ctx); err != nil {
-			return err
-		}
-		if err := r.salvageDevNodes(ctx); err != nil {
-			return err
-		}
+		err = r.salvageDevNodes(ctx)
+	} else if r.runsOnNodes {
+		err = r.startWorkers(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	if err := r.applyRevocations(); err != nil {
 		return err
@@ -108,58 +122,65 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	if isDev {
 		return r.installDevNodes(ctx)
 	}
+	if r.runsOnNodes {
+		if err = r.InstallDisks(); err == nil {
+			r.Logger.Printf("The nodes have installed their disks and cluster.json. Start them, without --format.")
+		}
+		return err
+	}
 	r.Logger.Printf("Give each node its directory in %s as its data directory, and that cluster.json. Then start them, without --format.",
 		r.OutputDirectory)
 	return nil
 }
 
-// connectToPeers sets Cluster and Regions, and Peers unless every region is restored.
+func (r *restoreCommand) startWorkers(ctx context.Context) error {
+	if err := r.CheckPreconditions(ctx); err != nil {
+		return err
+	}
+	if r.Endpoints.CACertificate == "" {
+		authorityPEM, err := credentials.ReadCACertificate(r.keys.credentialsDirectory)
+		if err != nil {
+			return fmt.Errorf("the endpoints file has no ca_certificate: %w", err)
+		}
+		r.Endpoints.CACertificate = string(authorityPEM)
+	}
+	return r.StartWorkers(ctx, r.skippedNames)
+}
+
+// connectToPeers sets Cluster, Regions and DownRegions, and Peers unless every region is restored.
 func (r *restoreCommand) connectToPeers(ctx context.Context, regionNames []string) (err error) {
 	regionNames = slices.Compact(slices.Sorted(slices.Values(regionNames)))
+	fencedNames := slices.Compact(slices.Sorted(slices.Values(slices.Concat(regionNames, r.downNames))))
+	if len(fencedNames) < len(regionNames)+len(r.downNames) {
+		return fmt.Errorf("--fence is %q, expected distinct regions other than REGION", r.downNames)
+	}
 	if r.configPath != "" {
 		if r.Cluster, err = r.loadConfiguration(); err != nil {
 			return err
 		}
 	}
-	hasPeers := r.Cluster == nil || len(regionNames) < len(r.Cluster.Regions)
-	if hasPeers || r.dataDirectory != "" || r.getEndpointsPath() != "" {
+	hasPeers := r.Cluster == nil || len(fencedNames) < len(r.Cluster.Regions)
+	if hasPeers || r.runsOnNodes || r.dataDirectory != "" || r.getEndpointsPath() != "" {
 		if r.Endpoints, err = r.loadEndpoints(); err != nil {
 			return err
 		}
 	}
 	if hasPeers {
-		if r.Peers, err = admin.ConnectToPeers(ctx, r.Endpoints, regionNames, r.Logger); err != nil {
+		if r.Peers, err = admin.ConnectToPeers(ctx, r.Endpoints, fencedNames, r.Logger); err != nil {
 			return err
 		}
 		r.Cluster = r.Peers.Cluster
 	}
-	for _, name := range regionNames {
+	for _, name := range fencedNames {
 		region, found := r.Cluster.FindRegion(name)
 		if !found {
 			return fmt.Errorf("REGION is %q, expected a region of the cluster, such as %q", name, r.Cluster.Regions[0].Name)
 		}
-		r.Regions = append(r.Regions, region)
-	}
-	return nil
-}
-
-// openSources leaves the archives locked until the process exits.
-func (r *restoreCommand) openSources(paths []string) error {
-	for _, path := range paths {
-		archive, err := backup.Open(path, r.Cluster, false)
-		if err != nil {
-			return err
+		if slices.Contains(regionNames, name) {
+			r.Regions = append(r.Regions, region)
+		} else {
+			r.DownRegions = append(r.DownRegions, region)
 		}
-		if archive.KeySHA256 != "" {
-			key, err := r.keys.readKey(r.Cluster)
-			if err == nil {
-				err = archive.SetKey(key)
-			}
-			if err != nil {
-				return fmt.Errorf("--from %s: %w", path, err)
-			}
-		}
-		r.Sources = append(r.Sources, archive)
 	}
 	return nil
 }
@@ -185,6 +206,9 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 		}
 	}
 	r.Logger.Printf("The details are in %s.", filepath.Join(r.OutputDirectory, "report.json"))
+	for _, region := range r.DownRegions {
+		r.Logger.Printf("%s is fenced: run `escrowdb restore %[1]s` once its hosts are back.", r.Cluster.Regions[region].Name)
+	}
 	for _, region := range r.Regions {
 		if r.Cluster.IsClosed(region) {
 			r.Logger.Printf("%s starts closed: run `escrowdb replay` with the clients' records, and then `escrowdb open %[1]s`.",
@@ -204,6 +228,9 @@ func (r *restoreCommand) listNodeNames() (names []string) {
 
 // salvageDevNodes stops the regions' nodes, and adds what their disks have to the sources.
 func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
+	if err := r.CheckPreconditions(ctx); err != nil {
+		return err
+	}
 	workDirectory, err := os.MkdirTemp(r.dataDirectory, "restore-")
 	if err != nil {
 		return err
@@ -216,20 +243,14 @@ func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
 			return err
 		}
 	}
-	// These archives stay beside the disks.
 	salvage := salvageCommand{keys: r.keys, copiesAll: r.replaysAll, logger: r.Logger}
-	salvage.keys.isUnencrypted = true
 	for _, name := range r.listNodeNames() {
-		archivePath := filepath.Join(workDirectory, name)
-		size, err := salvage.salvageDisk(ctx, r.Cluster, filepath.Join(r.dataDirectory, name), archivePath)
+		archives, warning, err := salvage.salvageInPlace(ctx, r.Cluster, name, filepath.Join(r.dataDirectory, name), filepath.Join(workDirectory, name))
 		if err != nil {
-			r.Logger.Printf("Salvaged %d bytes from the disk of %s, but not the rest: %v", size, name, err)
-		}
-		if size == 0 {
-			continue
-		}
-		if err := r.openSources([]string{archivePath}); err != nil {
 			return err
+		}
+		if r.Sources = append(r.Sources, archives...); warning != "" {
+			r.Logger.Print(warning)
 		}
 	}
 	return nil

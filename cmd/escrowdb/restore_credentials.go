@@ -37,28 +37,38 @@ func storeArchiveConfiguration(archive *backup.Archive, cluster *config.Cluster)
 	return cluster.Save(archive.GetConfigPath())
 }
 
+// mergeRevocations returns cluster with the revocations of archives.
+func mergeRevocations(cluster *config.Cluster, archives []*backup.Archive) (*config.Cluster, error) {
+	for _, archive := range archives {
+		stored, err := config.Load(archive.GetConfigPath())
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // Earlier releases stored no configuration in a salvaged archive.
+		} else if err == nil {
+			err = cluster.CheckSameCluster(stored)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("archive %s: %w", archive.Directory, err)
+		}
+		cluster = cluster.MergeCredentials(stored)
+	}
+	return cluster, nil
+}
+
 // applyRevocations adds the revocations of --config and the archives to r.Cluster, since a region may have made them
 // while it was cut off. If the credentials are replaced, it revokes every token.
-func (r *restoreCommand) applyRevocations() error {
-	mergeCredentials := func(stored *config.Cluster, err error) error {
+func (r *restoreCommand) applyRevocations() (err error) {
+	if r.configPath != "" {
+		stored, err := r.loadConfiguration()
 		if err == nil {
 			err = r.Cluster.CheckSameCluster(stored)
 		}
-		if err == nil {
-			r.Cluster = r.Cluster.MergeCredentials(stored)
-		}
-		return err
-	}
-	if r.configPath != "" {
-		if err := mergeCredentials(r.loadConfiguration()); err != nil {
+		if err != nil {
 			return fmt.Errorf("--config: %w", err)
 		}
+		r.Cluster = r.Cluster.MergeCredentials(stored)
 	}
-	for _, source := range r.Sources {
-		// Earlier releases stored no configuration in a salvaged archive.
-		if err := mergeCredentials(config.Load(source.GetConfigPath())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("archive %s: %w", source.Directory, err)
-		}
+	if r.Cluster, err = mergeRevocations(r.Cluster, r.Sources); err != nil {
+		return err
 	}
 	if r.replacesCredentials() {
 		r.Cluster = r.Cluster.Clone()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log"
+	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -56,6 +58,28 @@ func newSalvageCommand() *cobra.Command {
 	s.keys.registerEncryptionFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
+}
+
+// salvageInPlace is salvageDisk for an archive that stays beside the disk of the named node, and so is not encrypted. It returns the archive
+// unless that is empty. warning says what is lost.
+func (s *salvageCommand) salvageInPlace(ctx context.Context, cluster *config.Cluster, name, dataDirectory, archiveDirectory string,
+) (archives []*backup.Archive, warning string, _ error) {
+	if _, err := os.Stat(dataDirectory); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Sprintf("%s has no disk at %s", name, dataDirectory), nil
+	}
+	s.keys.isUnencrypted = true
+	size, err := s.salvageDisk(ctx, cluster, dataDirectory, archiveDirectory)
+	if err != nil {
+		warning = fmt.Sprintf("Salvaged %d bytes from the disk of %s, but not the rest: %v", size, name, err)
+	}
+	// These causes can be fixed, and must not cost the disk's writes.
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, fs.ErrPermission) {
+		return nil, "", err
+	} else if size == 0 {
+		return nil, warning, nil
+	}
+	archives, err = s.keys.openSources(cluster, []string{archiveDirectory})
+	return archives, warning, err
 }
 
 // salvageDisk returns the number of bytes that it copied, also after an error.

@@ -23,6 +23,9 @@ type LostPeriod struct {
 	// TokenShift is added to every timestamp above After in the consistency tokens that are issued from this restore on.
 	// The tokens of lost writes lie in the resulting gap, whatever Until is. It is 0 for a restore below version.V4.
 	TokenShift uint64 `json:"token_shift,string,omitempty"`
+	// RestorePointLimit is a timestamp below which the restore kept every record of every region. An earlier restore point of
+	// this region that has no later record stays valid.
+	RestorePointLimit uint64 `json:"restore_point_limit,string,omitempty"`
 }
 
 // AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.
@@ -43,6 +46,20 @@ func (r *Restore) hasValidTokenShifts() bool {
 		total += period.TokenShift
 	}
 	return true
+}
+
+// GetRestorePointLimit returns the timestamp that all records of a valid restore point precede. restoreID is the result of GetID at its upload.
+func (r *Restore) GetRestorePointLimit(restoreID uint64) uint64 {
+	earlier, limit := *r, uint64(math.MaxUint64)
+	for earlier.GetID() != restoreID {
+		last := len(earlier.LostPeriods) - 1
+		if last < 0 {
+			return 0
+		}
+		limit = min(limit, earlier.LostPeriods[last].RestorePointLimit)
+		earlier.Count, earlier.LostPeriods = earlier.Count-1, earlier.LostPeriods[:last]
+	}
+	return limit
 }
 
 // IsBeforeRestore reports whether timestamp precedes the last restore.

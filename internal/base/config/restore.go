@@ -16,6 +16,9 @@ type Restore struct {
 	Count uint64 `json:"count"`
 	// Version is the Cluster.Version that recorded the restore, and the Region.Version from which the region continues.
 	Version uint64 `json:"version"`
+	// DownVersion is the last Version that fenced the region while it was down, without rebuilding it. Older disks must not be salvaged, since
+	// they continue the region's streams with records that may depend on the lost ones of another region.
+	DownVersion uint64 `json:"down_version,omitempty"`
 	// LostPeriods has an entry for this restore and the earlier ones. A read with a consistency token from one fails.
 	LostPeriods []LostPeriod `json:"lost_periods,omitempty"`
 	// AuthoritySHA256 is the hash of the certificate authority that nodes must use, once a restore has replaced it.

@@ -13,19 +13,27 @@ import (
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
-// postFeedCorrections makes the payees and corrections in the region's streams add up to their credits.
-func (r *Rebuilder) postFeedCorrections() error {
-	if len(r.replacements) == 0 {
-		return nil
-	}
+func (r *Rebuilder) sendUnlistedCredits(output outbox) error {
 	unlisted := map[string]money.Sum{}
-	for _, l := range r.Shards {
-		if err := addUnlistedCredits(l, unlisted); err != nil {
-			return err
+	for shard := range output {
+		output[shard].UnlistedCredits = map[string]money.Sum{}
+	}
+	err := addUnlistedCredits(r.Ledger, unlisted)
+	for accountID, sum := range unlisted {
+		output.getMessage(accountID).UnlistedCredits[accountID] = sum
+	}
+	return err
+}
+
+// postFeedCorrections makes the payees and corrections in the region's streams add up to their credits.
+func (r *Rebuilder) postFeedCorrections(inbox []Message, _ outbox) error {
+	l, unlisted := r.Ledger, map[string]money.Sum{}
+	for _, message := range inbox {
+		for accountID, sum := range message.UnlistedCredits {
+			unlisted[accountID] = unlisted[accountID].Add(sum)
 		}
 	}
 	for _, accountID := range slices.Sorted(maps.Keys(unlisted)) {
-		l := r.getShard(accountID)
 		key, found := l.Accounts.FindAccount([]byte(accountID))
 		if !found {
 			return fmt.Errorf("%w: the payee %q of a debit is unknown", postings.ErrInvariant, accountID)

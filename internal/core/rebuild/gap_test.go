@@ -83,9 +83,9 @@ func TestRestoreFromNetChangesReleasesHoldsAndRejectsOldIDs(t *testing.T) {
 	netChanges := c.SendAsNetChanges()
 	c.RequireConfirmed(US, NewCapture(Payer, "second", "before", 10, true), NewHold(Payer, "after", FarPayee, 5))
 	require.Equal(t, []rebuild.Repair{
-		{ID: fmt.Sprintf("us.restore-%d-0", c.Now), Kind: rebuild.RepairVoid, PaymentID: "us.before", AccountID: Payer},
-		{ID: fmt.Sprintf("us.restore-%d-1", c.Now), Kind: rebuild.RepairVoid, PaymentID: "us.before", AccountID: Payer},
-		{ID: fmt.Sprintf("us.restore-%d-2", c.Now), Kind: rebuild.RepairRelease, AccountID: Payer, Amount: 37},
+		{ID: fmt.Sprintf("us.restore-%d-0-0", c.Now), Kind: rebuild.RepairVoid, PaymentID: "us.before", AccountID: Payer},
+		{ID: fmt.Sprintf("us.restore-%d-0-1", c.Now), Kind: rebuild.RepairVoid, PaymentID: "us.before", AccountID: Payer},
+		{ID: fmt.Sprintf("us.restore-%d-0-2", c.Now), Kind: rebuild.RepairRelease, AccountID: Payer, Amount: 37},
 	}, c.RestoreFromNetChanges(netChanges, 0))
 	c.RestartReplica(US, 0)
 	require.Equal(t, ledger.Summarized, c.ApplyWrites(US, transfer)[0].Outcome)

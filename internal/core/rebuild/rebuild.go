@@ -4,9 +4,9 @@ package rebuild
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
@@ -15,55 +15,71 @@ import (
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
-// Rebuilder reconstructs all shards of a region from the streams that survive.
+// Rebuilder reconstructs one shard of a region from the streams that survive. It shares only a Message with the other shards.
 //
 // A region's own stream lists its postings and its cuts in the order that the shard applied them, so replaying it over
 // the other origins' streams reproduces the shard, and any prefix is a state that the shard really had. But the
 // shards' prefixes end at different times. Up to the floor, the last cut in every prefix, each transfer has both
-// halves. Above it, Repair appends the missing ones. Nothing that survives is dropped or rewritten, since a peer may
+// halves. Above it, RunRound appends the missing ones. Nothing that survives is dropped or rewritten, since a peer may
 // hold it, and since its money may have left the ledger.
 type Rebuilder struct {
-	// Shards holds a ledger for each shard of the region, which is empty or has the state of a Point.
-	Shards []*ledger.Ledger
+	// Ledger is empty or has the state of a Point.
+	Ledger     *ledger.Ledger
+	ShardCount int
 	// Floor is the oldest of the last markers of the region's own streams.
 	Floor cut.Cut
 	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
 	RegionName string
-	// SummarizedPeriods is set by ReplayRecords.
+	// SummarizedPeriods is set by ReplayRecords, and Repairs by RunRound.
 	SummarizedPeriods []SummarizedPeriod
+	Repairs           []Repair
 
 	// cuts holds the cuts after Floor, oldest first.
 	cuts []cut.Cut
 	// credits and holds are the region's postings above Floor. expectedCredits are those that its debits there imply.
-	credits, expectedCredits, holds []tailPosting
-	repairs                         []Repair
-	// replacements has the shards whose own stream has a replacement.
-	replacements map[int]*replacementReplay
+	credits, expectedCredits, holds []TailPosting
+	// unmatched has the payments whose half on this shard is still missing.
+	unmatched []TailPosting
+	// replacement is nil unless the shard's own stream has one. needsFeedCorrections means that any shard's has.
+	replacement          *replacementReplay
+	needsFeedCorrections bool
 	// nameCount is the number of repair names that are used or skipped.
 	nameCount int
 }
 
-// tailPosting is a credit or a hold, with the IDs of the accounts that it links.
-type tailPosting struct {
+// TailPosting is a credit or a hold, with the IDs of the accounts that it links.
+type TailPosting struct {
 	postings.Posting
-	payerID, payeeID string
+	PayerID, PayeeID string
+	Currency         money.Currency
+	// IsDebitLost marks a credit that survives alone. If it is a refund's, OriginalAmount is the amount that could be refunded.
+	IsDebitLost    bool
+	OriginalAmount int64
 }
 
-// ReplayRecords adds the next records of a stream to a shard. The other origins' streams must precede the region's own.
-func (r *Rebuilder) ReplayRecords(shard, origin int, records []byte) error {
-	l := r.Shards[shard]
+// getRepairedAccountID returns the account of the missing half.
+func (p *TailPosting) getRepairedAccountID() string {
+	if p.IsDebitLost {
+		return p.PayerID
+	}
+	return p.PayeeID
+}
+
+// ReplayRecords adds the next records of a stream to the shard. The other origins' streams must precede the region's own.
+func (r *Rebuilder) ReplayRecords(origin int, records []byte) error {
+	l := r.Ledger
 	start := l.History.GetReceiveCursor(origin)
-	if r.isDeferring(shard) {
-		start = r.replacements[shard].deferred.GetEnd()
+	if r.isDeferring() {
+		start = r.replacement.deferred.GetEnd()
 	}
 	var err error
 	if origin != l.GetRegion() {
 		err = l.Apply(ledger.AppendReplicate(nil, origin, stream.Batch{Start: start, Records: records}))
 	} else {
-		err = visitWholeRecords(records, func(record []byte) error { return r.replayOwnRecord(l, record) })
+		err = visitWholeRecords(records, func(record []byte) error { return r.replayOwnRecord(record) })
 	}
-	if err == nil && !r.isDeferring(shard) && l.History.GetReceiveCursor(origin) != start.Advance(records) {
+	if err == nil && !r.isDeferring() && l.History.GetReceiveCursor(origin) != start.Advance(records) {
 		err = fmt.Errorf("%w: the replay of origin %d differs from its stream after offset %d", postings.ErrInvariant, origin, start.Offset)
 	}
 	return err
@@ -78,12 +94,13 @@ func visitWholeRecords(records []byte, visit func(record []byte) error) error {
 	})
 }
 
-func (r *Rebuilder) replayOwnRecord(l *ledger.Ledger, encoded []byte) error {
+func (r *Rebuilder) replayOwnRecord(encoded []byte) error {
+	l := r.Ledger
 	payload, _ := stream.SplitRecord(encoded)
 	if postings.IsMarker(payload) {
 		marker, err := postings.DecodeMarker(payload, l.History.CountOrigins())
 		if err == nil {
-			err = r.replayDeferred(l, &marker)
+			err = r.replayDeferred(&marker)
 		}
 		if err != nil {
 			return err
@@ -93,14 +110,15 @@ func (r *Rebuilder) replayOwnRecord(l *ledger.Ledger, encoded []byte) error {
 		l.History.OverrideCut(marker.Number-1, &l.History.GetCut().Vector)
 		return l.ApplyCut(&marker)
 	}
-	if r.deferRecord(l, encoded) {
+	if r.deferRecord(encoded) {
 		return nil
 	}
-	return r.replayOwnPosting(l, encoded)
+	return r.replayOwnPosting(encoded)
 }
 
 // replayOwnPosting replays a stream record that is no marker.
-func (r *Rebuilder) replayOwnPosting(l *ledger.Ledger, encoded []byte) error {
+func (r *Rebuilder) replayOwnPosting(encoded []byte) error {
+	l := r.Ledger
 	var record postings.Record
 	if isPosting, err := l.History.CopyOwnRecord(encoded, &record); err != nil || !isPosting {
 		return err
@@ -110,7 +128,7 @@ func (r *Rebuilder) replayOwnPosting(l *ledger.Ledger, encoded []byte) error {
 	if err := l.ApplyRecord(&record); err != nil {
 		return err
 	}
-	return r.addTailPosting(l, payload)
+	return r.addTailPosting(payload)
 }
 
 func (r *Rebuilder) addCut(marker cut.Cut) {
@@ -119,8 +137,9 @@ func (r *Rebuilder) addCut(marker cut.Cut) {
 	}
 }
 
-// addTailPosting is called with each posting of the region that l has applied.
-func (r *Rebuilder) addTailPosting(l *ledger.Ledger, payload []byte) error {
+// addTailPosting is called with each posting of the region that the shard has applied.
+func (r *Rebuilder) addTailPosting(payload []byte) error {
+	l := r.Ledger
 	if postings.GetTimestamp(payload) <= r.Floor.Vector[l.GetRegion()] {
 		return nil
 	}
@@ -128,13 +147,13 @@ func (r *Rebuilder) addTailPosting(l *ledger.Ledger, payload []byte) error {
 	if err := posting.Decode(bytes.Clone(payload)); err != nil || posting.IsRefused() {
 		return err
 	}
-	accountID := string(l.Accounts.GetAccountID(posting.Account))
+	accountID, currency := string(l.Accounts.GetAccountID(posting.Account)), l.Accounts.GetCurrency(posting.Account)
 	if posting.Kind == postings.KindCredit {
-		r.credits = append(r.credits, tailPosting{posting, string(posting.Detail), accountID})
+		r.credits = append(r.credits, TailPosting{Posting: posting, PayerID: string(posting.Detail), PayeeID: accountID, Currency: currency})
 	}
 	posting.VisitPayees(func(payeeID []byte, amount int64) {
 		if posting.Kind == postings.KindHold {
-			r.holds = append(r.holds, tailPosting{posting, accountID, string(payeeID)})
+			r.holds = append(r.holds, TailPosting{Posting: posting, PayerID: accountID, PayeeID: string(payeeID), Currency: currency})
 			return
 		}
 		if amount == 0 {
@@ -142,14 +161,14 @@ func (r *Rebuilder) addTailPosting(l *ledger.Ledger, payload []byte) error {
 		}
 		credit := posting.NewCredit([]byte(accountID), posting.Timestamp)
 		credit.Amount = amount
-		r.expectedCredits = append(r.expectedCredits, tailPosting{credit, accountID, string(payeeID)})
+		r.expectedCredits = append(r.expectedCredits, TailPosting{Posting: credit, PayerID: accountID, PayeeID: string(payeeID), Currency: currency})
 	})
 	return nil
 }
 
 // Resume replaces the ReplayRecords of all that point has, after a shard has replayed its CopyTo. That may include records above the floor.
-func (r *Rebuilder) Resume(shard int, point *restorepoint.Point) error {
-	l := r.Shards[shard]
+func (r *Rebuilder) Resume(point *restorepoint.Point) error {
+	l := r.Ledger
 	// Applying a cut raises the clock to its components.
 	offset, err := point.FindOwnOffset(r.Floor.Vector[l.GetRegion()])
 	for span := l.History.GetSpan(l.GetRegion(), offset); err == nil && offset < span.GetEnd().Offset; {
@@ -167,33 +186,13 @@ func (r *Rebuilder) Resume(shard int, point *restorepoint.Point) error {
 			if postings.IsPadding(payload) {
 				return nil
 			}
-			return r.addTailPosting(l, payload)
+			return r.addTailPosting(payload)
 		})
 	}
 	return err
 }
 
-// Merge adds what a copy of the initial r has collected from one shard. So shards can be replayed concurrently, each by its own copy.
-func (r *Rebuilder) Merge(other *Rebuilder) {
-	for _, marker := range other.cuts {
-		r.addCut(marker)
-	}
-	r.credits, r.expectedCredits = append(r.credits, other.credits...), append(r.expectedCredits, other.expectedCredits...)
-	r.holds, r.SummarizedPeriods = append(r.holds, other.holds...), append(r.SummarizedPeriods, other.SummarizedPeriods...)
-	if r.replacements == nil {
-		r.replacements = map[int]*replacementReplay{}
-	}
-	maps.Copy(r.replacements, other.replacements)
-}
-
-// RaiseClocks makes every shard date its next posting after timestamp.
-func (r *Rebuilder) RaiseClocks(timestamp cut.Timestamp) {
-	for _, l := range r.Shards {
-		l.RaiseClock(timestamp)
-	}
-}
-
-// GetLastCut returns the newest cut of any shard. After Repair, every shard has applied it.
+// GetLastCut returns the newest known cut. After the last round, every shard has applied the same one.
 func (r *Rebuilder) GetLastCut() cut.Cut {
 	if len(r.cuts) == 0 {
 		return r.Floor
@@ -201,14 +200,12 @@ func (r *Rebuilder) GetLastCut() cut.Cut {
 	return r.cuts[len(r.cuts)-1]
 }
 
-// applyCutsBefore applies the surviving cuts whose components are all below timestamp to the shards that lack them.
+// applyCutsBefore applies the surviving cuts whose components are all below timestamp if the shard lacks them.
 // A posting at timestamp can have depended on those only.
 func (r *Rebuilder) applyCutsBefore(timestamp cut.Timestamp) error {
-	for _, l := range r.Shards {
-		for index := l.History.GetCut().Number - r.Floor.Number; index < uint64(len(r.cuts)) && slices.Max(r.cuts[index].Vector[:]) < timestamp; index++ {
-			if err := l.ApplyCut(&r.cuts[index]); err != nil {
-				return err
-			}
+	for index := r.Ledger.History.GetCut().Number - r.Floor.Number; index < uint64(len(r.cuts)) && slices.Max(r.cuts[index].Vector[:]) < timestamp; index++ {
+		if err := r.Ledger.ApplyCut(&r.cuts[index]); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -3,12 +3,9 @@ package rebuild
 import (
 	"cmp"
 	"fmt"
-	"math"
-	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
@@ -47,99 +44,48 @@ type Repair struct {
 	Amount    int64  `json:"amount"`
 }
 
-// Repair completes every transfer of which a half survives, and brings all shards to the same cut. An added posting
-// keeps the timestamp of its other half, so that every cut holds both or neither.
-func (r *Rebuilder) Repair() ([]Repair, error) {
-	type creditKey struct {
-		timestamp        cut.Timestamp
-		payerID, payeeID string
-		amount           int64
-	}
-	surplus := map[creditKey]int{}
-	getKey := func(credit *tailPosting) creditKey {
-		return creditKey{credit.Timestamp, credit.payerID, credit.payeeID, credit.Amount}
-	}
-	for index := range r.credits {
-		surplus[getKey(&r.credits[index])]++
-	}
-	var unmatched []tailPosting
-	for _, credit := range r.expectedCredits {
-		if surplus[getKey(&credit)]--; surplus[getKey(&credit)] < 0 {
-			unmatched = append(unmatched, credit)
-		}
-	}
-	for _, credit := range r.credits {
-		if surplus[getKey(&credit)] > 0 {
-			unmatched = append(unmatched, credit)
-		}
-	}
-	comparePayments := func(a, b tailPosting) int {
-		return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.payerID, b.payerID))
-	}
-	slices.SortStableFunc(unmatched, comparePayments)
-
-	for len(unmatched) > 0 {
-		first, count := unmatched[0], 1
+// completePayments posts the missing halves in order. It stops at one whose account another region has opened after the shard's cut.
+func (r *Rebuilder) completePayments() error {
+	for len(r.unmatched) > 0 {
+		first, count := r.unmatched[0], 1
 		err := r.applyCutsBefore(first.Timestamp)
-		if err == nil && surplus[getKey(&first)] < 0 {
-			err = r.addCredit(first)
-		} else if err == nil {
-			for count < len(unmatched) && comparePayments(first, unmatched[count]) == 0 {
+		if err != nil || r.lacksRemoteOpening(first.getRepairedAccountID()) {
+			return err
+		}
+		if first.IsDebitLost {
+			for count < len(r.unmatched) && comparePayments(first, r.unmatched[count]) == 0 {
 				count++
 			}
-			err = r.addDebit(unmatched[:count])
+			err = r.addDebit(r.unmatched[:count])
+		} else {
+			err = r.addCredit(first)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("complete payment %q of account %q: %w", first.PaymentName, first.payerID, err)
+			return fmt.Errorf("complete payment %q of account %q: %w", first.PaymentName, first.PayerID, err)
 		}
-		unmatched = unmatched[count:]
+		r.unmatched = r.unmatched[count:]
 	}
-	err := r.applyCutsBefore(math.MaxUint64)
-	for _, l := range r.Shards {
-		if err == nil {
-			err = r.releaseSummarizedHolds(l)
-		}
-	}
-	for _, hold := range r.holds {
-		if err == nil {
-			err = r.voidOrphanedHold(hold)
-		}
-	}
-	for _, l := range r.Shards {
-		if err == nil {
-			err = l.RepayAdvances()
-		}
-		if err == nil {
-			err = restartLaggingHolds(l)
-		}
-	}
-	if err == nil {
-		err = r.postFeedCorrections()
-	}
-	return r.repairs, err
+	return nil
 }
 
-func (r *Rebuilder) getShard(accountID string) *ledger.Ledger {
-	return r.Shards[ids.GetShard(accountID, len(r.Shards))]
-}
-
-func (r *Rebuilder) getCurrency(accountID string) money.Currency {
-	key, _ := r.getShard(accountID).Accounts.FindAccount([]byte(accountID))
-	return r.getShard(accountID).Accounts.GetCurrency(key)
+func (r *Rebuilder) lacksRemoteOpening(accountID string) bool {
+	_, found := r.Ledger.Accounts.FindAccount([]byte(accountID))
+	owner, _ := ids.Split(accountID)
+	return !found && owner != r.RegionName
 }
 
 // reportRepair returns the name in the repair's ID, which no payment of the account has.
 func (r *Rebuilder) reportRepair(kind RepairKind, cause postings.Name, accountID string, amount int64) (name postings.Name, err error) {
-	l := r.getShard(accountID)
+	l := r.Ledger
 	for isUsed := true; isUsed && err == nil; r.nameCount++ {
-		name = postings.NewName(fmt.Appendf(nil, "%s-%d", r.NamePrefix, r.nameCount))
+		name = postings.NewName(fmt.Appendf(nil, "%s-%d-%d", r.NamePrefix, l.GetShard(), r.nameCount))
 		isUsed, err = l.Index.FindNamedPayment([]byte(accountID), l.GetRegion(), &name, new(postings.Record))
 	}
 	repair := Repair{ID: r.RegionName + "." + name.String(), Kind: kind, AccountID: accountID, Amount: amount}
 	if cause.String() != "" {
 		repair.PaymentID = r.RegionName + "." + cause.String()
 	}
-	r.repairs = append(r.repairs, repair)
+	r.Repairs = append(r.Repairs, repair)
 	return name, err
 }
 
@@ -156,19 +102,16 @@ func (r *Rebuilder) postRepair(kind RepairKind, cause postings.Name, accountID s
 	if posting.Kind == postings.KindVoid || kind == RepairAdvance {
 		posting.PaymentName = name
 	}
-	l := r.getShard(accountID)
+	l := r.Ledger
 	l.RaiseClock(posting.Timestamp)
 	return l.AppendPosting(&posting)
 }
 
-// resolveAccount returns the key of an account that cause names. If the account's opening is lost, it posts a partial one.
-func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, cause *tailPosting) (postings.AccountKey, error) {
-	l := r.getShard(accountID)
+// resolveAccount returns the key of the account that lacks its half of cause. If the account's opening is lost, it posts a partial one.
+func (r *Rebuilder) resolveAccount(cause *TailPosting) (postings.AccountKey, error) {
+	l, accountID := r.Ledger, cause.getRepairedAccountID()
 	if key, found := l.Accounts.FindAccount([]byte(accountID)); found {
 		return key, nil
-	}
-	if owner, _ := ids.Split(accountID); owner != r.RegionName {
-		return r.adoptOpening(l, accountID)
 	}
 	if cause.Timestamp < l.History.GetLatest(l.GetRegion()) {
 		return 0, fmt.Errorf("%w: account %q is unknown, although its shard has later postings", postings.ErrInvariant, accountID)
@@ -176,41 +119,36 @@ func (r *Rebuilder) resolveAccount(accountID string, currency money.Currency, ca
 	key := l.Accounts.GetNextKey(l.GetRegion())
 	return key, r.postRepair(RepairOpening, cause.PaymentName, accountID, postings.Posting{
 		Kind: postings.KindOpening, Role: postings.RolePartial, Timestamp: cause.Timestamp, Account: key, AccountID: []byte(accountID),
-		Detail: postings.AppendOpeningDetail(nil, currency, nil),
+		Detail: postings.AppendOpeningDetail(nil, cause.Currency, nil),
 	})
 }
 
-// adoptOpening replaces the lost cut that covered the opening of another region's account on l. The new cut adopts the
-// first marker of that region that covers the opening.
-func (r *Rebuilder) adoptOpening(l *ledger.Ledger, accountID string) (postings.AccountKey, error) {
-	for origin := range l.History.CountOrigins() {
-		marker, found, err := l.History.FindMarkerAfterOpening(origin, accountID)
-		if err != nil {
-			return 0, err
-		}
-		if next := r.GetLastCut(); found {
-			next.Number++
-			next.Vector.Merge(&marker.Vector)
-			r.cuts = append(r.cuts, next)
-			err = r.applyCutsBefore(math.MaxUint64)
-			key, _ := l.Accounts.FindAccount([]byte(accountID))
-			return key, err
+// findOpeningVector merges, for each opening in another region that the missing halves need, that region's first marker after it.
+func (r *Rebuilder) findOpeningVector() (vector cut.Vector, _ error) {
+	for _, half := range r.unmatched {
+		accountID := half.getRepairedAccountID()
+		for origin := 0; origin < r.Ledger.History.CountOrigins() && r.lacksRemoteOpening(accountID); origin++ {
+			marker, _, err := r.Ledger.History.FindMarkerAfterOpening(origin, accountID)
+			if err != nil {
+				return vector, err
+			}
+			vector.Merge(&marker.Vector)
 		}
 	}
-	return 0, fmt.Errorf("the opening of account %q is in no source", accountID)
+	return vector, nil
 }
 
-func (r *Rebuilder) addCredit(credit tailPosting) (err error) {
-	if credit.Account, err = r.resolveAccount(credit.payeeID, r.getCurrency(credit.payerID), &credit); err != nil {
+func (r *Rebuilder) addCredit(credit TailPosting) (err error) {
+	if credit.Account, err = r.resolveAccount(&credit); err != nil {
 		return err
 	}
-	return r.postRepair(RepairCredit, credit.PaymentName, credit.payeeID, credit.Posting)
+	return r.postRepair(RepairCredit, credit.PaymentName, credit.PayeeID, credit.Posting)
 }
 
 // addDebit posts the debit of credits, which are all that survive of one payment.
-func (r *Rebuilder) addDebit(credits []tailPosting) error {
+func (r *Rebuilder) addDebit(credits []TailPosting) error {
 	first := &credits[0]
-	key, err := r.resolveAccount(first.payerID, r.getCurrency(first.payeeID), first)
+	key, err := r.resolveAccount(first)
 	if err != nil {
 		return err
 	}
@@ -220,7 +158,7 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 	}
 	var payees []*pb.Payee
 	for _, credit := range credits {
-		payees, debit.Amount = append(payees, &pb.Payee{To: credit.payeeID, Amount: credit.Amount}), debit.Amount+credit.Amount
+		payees, debit.Amount = append(payees, &pb.Payee{To: credit.PayeeID, Amount: credit.Amount}), debit.Amount+credit.Amount
 	}
 	switch {
 	case debit.Kind == postings.KindCapture && first.Derived[0]&postings.CreditDetachedBit != 0:
@@ -236,27 +174,27 @@ func (r *Rebuilder) addDebit(credits []tailPosting) error {
 	if err != nil {
 		return err
 	}
-	return r.postRepair(RepairDebit, first.PaymentName, first.payerID, debit)
+	return r.postRepair(RepairDebit, first.PaymentName, first.PayerID, debit)
 }
 
 // addAdvance deposits what the payer's share lacks for debit.
-func (r *Rebuilder) addAdvance(debit *postings.Posting, credit *tailPosting) error {
-	l := r.getShard(credit.payerID)
+func (r *Rebuilder) addAdvance(debit *postings.Posting, credit *TailPosting) error {
+	l := r.Ledger
 	shortfall := debit.Amount - l.Accounts.GetShare(debit.Account, l.GetRegion())
 	if shortfall <= 0 {
 		return nil
 	}
-	return r.postRepair(RepairAdvance, credit.PaymentName, credit.payerID, postings.Posting{
+	return r.postRepair(RepairAdvance, credit.PaymentName, credit.PayerID, postings.Posting{
 		Kind: postings.KindDeposit, Role: postings.RoleAdvance, Timestamp: debit.Timestamp, Account: debit.Account, Amount: shortfall,
 	})
 }
 
 // prepareCapture sets the Detail and Progress of the capture that made credit. Its hold stays open, since the credit does
 // not tell whether it was final. If the hold is lost, it first posts the captured part of that.
-func (r *Rebuilder) prepareCapture(capture *postings.Posting, credit *tailPosting, payees []*pb.Payee) error {
-	l, holdName := r.getShard(credit.payerID), credit.GetRelatedName()
+func (r *Rebuilder) prepareCapture(capture *postings.Posting, credit *TailPosting, payees []*pb.Payee) error {
+	l, holdName := r.Ledger, credit.GetRelatedName()
 	var hold lookup.Hold
-	found, err := l.Index.FindHold([]byte(credit.payerID), l.GetRegion(), holdName, &hold)
+	found, err := l.Index.FindHold([]byte(credit.PayerID), l.GetRegion(), holdName, &hold)
 	if err != nil {
 		return err
 	}
@@ -277,33 +215,39 @@ func (r *Rebuilder) prepareCapture(capture *postings.Posting, credit *tailPostin
 		}
 		progress = postings.Progress{Sequence: progress.Sequence, Remaining: capture.Amount, Hold: progress.Hold, PayeeKey: progress.PayeeKey}
 		part.Derived = progress.AppendTo(nil)
-		if err := r.postRepair(RepairHold, part.PaymentName, credit.payerID, part); err != nil {
+		if err := r.postRepair(RepairHold, part.PaymentName, credit.PayerID, part); err != nil {
 			return err
 		}
 	}
 	next := progress.GetNext(capture.Amount, true)
-	next.PayeeID = []byte(credit.payeeID)
+	next.PayeeID = []byte(credit.PayeeID)
 	capture.Detail, capture.Derived = postings.AppendCaptureDetail(nil, string(holdName), postings.KeepOpen, nil), next.AppendTo(nil)
 	return nil
 }
 
-// prepareRefund sets the Detail and Progress of the refund that made credit. The original payment precedes credit on its
-// shard. Only a summary hides it, and nothing is then left to refund.
-func (r *Rebuilder) prepareRefund(refund *postings.Posting, credit *tailPosting, payees []*pb.Payee) error {
-	l := r.getShard(credit.payerID)
-	refund.Detail = postings.AppendRefundDetail(nil, string(credit.GetRelatedName()), payees)
-	var original, last postings.Record
-	var previous postings.Progress
-	found, err := r.getShard(credit.payeeID).Index.FindPayment([]byte(credit.payeeID), l.GetRegion(), credit.GetRelatedName(), &original)
-	if err != nil {
-		return err
+// findOriginalAmount returns what the payer of a refund's credit got from the original payment, which precedes credit on its shard.
+// Only a summary hides it, and nothing is then left to refund.
+func (r *Rebuilder) findOriginalAmount(credit *TailPosting) (originalAmount int64, _ error) {
+	var original postings.Record
+	found, err := r.Ledger.Index.FindPayment([]byte(credit.PayeeID), r.Ledger.GetRegion(), credit.GetRelatedName(), &original)
+	if err != nil || !found {
+		return 0, err
 	}
 	original.VisitPayees(func(payeeID []byte, amount int64) {
-		if found && string(payeeID) == credit.payerID {
-			previous.Remaining = amount
+		if string(payeeID) == credit.PayerID {
+			originalAmount = amount
 		}
 	})
-	if found, err = l.Index.FindLastFollowUp(refund, l.GetRegion(), 0, &last); found {
+	return originalAmount, nil
+}
+
+// prepareRefund sets the Detail and Progress of the refund that made credit.
+func (r *Rebuilder) prepareRefund(refund *postings.Posting, credit *TailPosting, payees []*pb.Payee) error {
+	refund.Detail = postings.AppendRefundDetail(nil, string(credit.GetRelatedName()), payees)
+	var last postings.Record
+	previous := postings.Progress{Remaining: credit.OriginalAmount}
+	found, err := r.Ledger.Index.FindLastFollowUp(refund, r.Ledger.GetRegion(), 0, &last)
+	if found {
 		previous = last.GetProgress()
 	}
 	next := postings.Progress{Sequence: previous.Sequence + 1, Remaining: max(0, previous.Remaining-refund.Amount)}
@@ -313,23 +257,20 @@ func (r *Rebuilder) prepareRefund(refund *postings.Posting, credit *tailPosting,
 
 // voidOrphanedHold closes a hold whose stored key no longer is that of its payee. From version.V4 that includes one that is no
 // longer open, but would accept a capture with AllowExcess.
-func (r *Rebuilder) voidOrphanedHold(posting tailPosting) error {
-	if key, found := r.getShard(posting.payeeID).Accounts.FindAccount([]byte(posting.payeeID)); found && key == posting.GetProgress().PayeeKey {
-		return nil
-	}
-	l := r.getShard(posting.payerID)
+func (r *Rebuilder) voidOrphanedHold(posting TailPosting) error {
+	l := r.Ledger
 	var hold lookup.Hold
-	_, err := l.Index.FindHold([]byte(posting.payerID), l.GetRegion(), []byte(posting.PaymentName.String()), &hold)
+	_, err := l.Index.FindHold([]byte(posting.PayerID), l.GetRegion(), []byte(posting.PaymentName.String()), &hold)
 	last := hold.Last.GetProgress()
 	if err != nil || l.Index.IsEnded(&hold) || (last.Remaining == 0 && !l.Restores.IsEnabled()) {
 		return err
 	}
-	return r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, new(last.GetNext(0, false)))
+	return r.postVoid(RepairVoid, hold.Account, hold.PaymentName, new(last.GetNext(0, false)))
 }
 
-func (r *Rebuilder) postVoid(kind RepairKind, l *ledger.Ledger, key postings.AccountKey, holdName postings.Name, progress *postings.Progress) error {
-	return r.postRepair(kind, holdName, string(l.Accounts.GetAccountID(key)), postings.Posting{
-		Kind: postings.KindVoid, Timestamp: l.GetClock() + 1, Account: key, Detail: postings.AppendVoidDetail(nil, holdName.String(), 0),
+func (r *Rebuilder) postVoid(kind RepairKind, key postings.AccountKey, holdName postings.Name, progress *postings.Progress) error {
+	return r.postRepair(kind, holdName, string(r.Ledger.Accounts.GetAccountID(key)), postings.Posting{
+		Kind: postings.KindVoid, Timestamp: r.Ledger.GetClock() + 1, Account: key, Detail: postings.AppendVoidDetail(nil, holdName.String(), 0),
 		Derived: progress.AppendTo(nil),
 	})
 }

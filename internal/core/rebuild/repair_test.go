@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/audit"
+	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -133,17 +134,18 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			region := &repairRegion{t: t, shards: openRepairShards(t)}
 			testCase.run(region)
-			rebuilder := &rebuild.Rebuilder{Shards: openRepairShards(t), RegionName: "us", NamePrefix: "restore-1"}
+			var rebuilders []*rebuild.Rebuilder
+			shards := openRepairShards(t)
 			for shard, original := range region.shards {
 				records, err := original.History.ReadStream(0, 0, 1<<20)
 				require.NoError(t, err)
 				if length := region.survivingLengths[shard]; length != nil {
 					records = records[:*length]
 				}
-				require.NoError(t, rebuilder.ReplayRecords(shard, 0, records))
+				rebuilders = append(rebuilders, &rebuild.Rebuilder{Ledger: shards[shard], ShardCount: 2, RegionName: "us", NamePrefix: "restore-1"})
+				require.NoError(t, rebuilders[shard].ReplayRecords(0, records))
 			}
-			repairs, err := rebuilder.Repair()
-			require.NoError(t, err)
+			repairs := ledgertest.RepairShards(t, rebuilders)
 			var kinds []rebuild.RepairKind
 			repairIDs := map[string]bool{}
 			for _, repair := range repairs {
@@ -153,13 +155,13 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 			require.Equal(t, testCase.expected, kinds)
 
 			available, held := int64(-1), int64(-1)
-			if key, found := rebuilder.Shards[0].Accounts.FindAccount([]byte(repairAccountIDs[0])); found {
-				account := rebuilder.Shards[0].Accounts.GetAccount(key)
+			if key, found := shards[0].Accounts.FindAccount([]byte(repairAccountIDs[0])); found {
+				account := shards[0].Accounts.GetAccount(key)
 				available, held = account.GetAvailable().Clamp(), account.Held.Clamp()
 			}
 			require.Equal(t, [2]int64{testCase.available, testCase.held}, [2]int64{available, held})
 			for timestamp := uint64(50); timestamp < region.clock+100; timestamp += 100 {
-				requireConservationAt(t, rebuilder.Shards, timestamp)
+				requireConservationAt(t, shards, timestamp)
 			}
 		})
 	}

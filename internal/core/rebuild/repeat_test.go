@@ -106,8 +106,8 @@ func TestRestoreAdoptsTheLostCutThatOpenedAPayee(t *testing.T) {
 	c.RequireConfirmed(US, NewOpening(Payer, 100))
 	c.RequireConfirmed(EU, NewOpening(remotePayee, 0, 5))
 	next, lost := cut.Cut{Number: 1, Vector: c.ApplyCut(EU)}, c.Replicas[US][1]
-	rebuilder := rebuild.Rebuilder{Shards: []*ledger.Ledger{nil, lost.Ledger}}
-	require.NoError(t, rebuilder.ReplayRecords(1, EU, c.ReadStream(EU, 1)))
+	rebuilder := rebuild.Rebuilder{Ledger: lost.Ledger}
+	require.NoError(t, rebuilder.ReplayRecords(EU, c.ReadStream(EU, 1)))
 	c.ApplyEntry(lost, ledger.AppendCut(nil, &next, RegionCount))
 	c.RequireConfirmed(US, NewTransfer(Payer, "a", remotePayee, 30))
 	c.RestoreRegion(StreamLengths{WholeStream, 0})

@@ -28,24 +28,21 @@ type replacementReplay struct {
 	staleHolds []postings.OpenHold
 }
 
-func (r *Rebuilder) isDeferring(shard int) bool {
-	return r.replacements[shard] != nil && len(r.replacements[shard].deferred.Records) > 0
+func (r *Rebuilder) isDeferring() bool {
+	return r.replacement != nil && len(r.replacement.deferred.Records) > 0
 }
 
 // deferRecord reports whether a stream record, which is no marker, must wait for the next marker.
-func (r *Rebuilder) deferRecord(l *ledger.Ledger, record []byte) bool {
-	shard := l.GetShard()
+func (r *Rebuilder) deferRecord(record []byte) bool {
+	l := r.Ledger
 	payload, _ := stream.SplitRecord(record)
-	if !r.isDeferring(shard) && !postings.IsPadding(payload) && !postings.IsEncodedSummary(payload) && !needsLostCut(l, payload) {
+	if !r.isDeferring() && !postings.IsPadding(payload) && !postings.IsEncodedSummary(payload) && !needsLostCut(l, payload) {
 		return false
 	}
-	if r.replacements == nil {
-		r.replacements = map[int]*replacementReplay{}
+	if r.replacement == nil {
+		r.replacement = new(replacementReplay)
 	}
-	if r.replacements[shard] == nil {
-		r.replacements[shard] = new(replacementReplay)
-	}
-	deferred := &r.replacements[shard].deferred
+	deferred := &r.replacement.deferred
 	deferred.Start, deferred.Records = l.History.GetStreamEnd(l.GetRegion()), append(deferred.Records, record...)
 	return true
 }
@@ -59,9 +56,10 @@ func needsLostCut(l *ledger.Ledger, payload []byte) bool {
 
 // replayDeferred replays a replacement and the records up to the marker next. The cuts of the gap are lost, so it first applies
 // the other origins' postings that next covers, which include theirs.
-func (r *Rebuilder) replayDeferred(l *ledger.Ledger, next *cut.Cut) error {
-	replay, region := r.replacements[l.GetShard()], l.GetRegion()
-	if !r.isDeferring(l.GetShard()) {
+func (r *Rebuilder) replayDeferred(next *cut.Cut) error {
+	l := r.Ledger
+	replay, region := r.replacement, l.GetRegion()
+	if !r.isDeferring() {
 		return nil
 	}
 	period := SummarizedPeriod{Shard: l.GetShard(), After: l.History.GetCut().Vector[region]}
@@ -71,7 +69,7 @@ func (r *Rebuilder) replayDeferred(l *ledger.Ledger, next *cut.Cut) error {
 	l.History.OverrideCut(l.History.GetCut().Number, &next.Vector)
 	records, earlierHolds := replay.deferred.Records, l.Holds.OpenHolds.Clone()
 	replay.deferred = stream.Backlog{}
-	err := visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(l, record) })
+	err := visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(record) })
 	if period.Until = l.History.GetSummaryTimestamp(region); period.Until > period.After {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, period)
 		earlierHolds.Ascend(func(hold postings.OpenHold) bool {
@@ -84,12 +82,13 @@ func (r *Rebuilder) replayDeferred(l *ledger.Ledger, next *cut.Cut) error {
 
 // releaseSummarizedHolds voids the holds whose state a replacement hides. What each of them still held is unknown, so its void
 // releases nothing, and one release per account returns the held amount that no other hold explains.
-func (r *Rebuilder) releaseSummarizedHolds(l *ledger.Ledger) error {
-	replay := r.replacements[l.GetShard()]
+func (r *Rebuilder) releaseSummarizedHolds() error {
+	l := r.Ledger
+	replay := r.replacement
 	if replay == nil {
 		return nil
 	}
-	if r.isDeferring(l.GetShard()) {
+	if r.isDeferring() {
 		return fmt.Errorf("%w: no marker follows the last replacement of shard %d", postings.ErrInvariant, l.GetShard())
 	}
 	adjusted, err := listAdjustedStaleHolds(l)
@@ -102,13 +101,13 @@ func (r *Rebuilder) releaseSummarizedHolds(l *ledger.Ledger) error {
 		return err
 	}
 	for _, open := range replay.staleHolds {
-		if err := r.voidStaleHold(l, open); err != nil {
+		if err := r.voidStaleHold(open); err != nil {
 			return err
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(unexplained)) {
 		for _, amount := range postings.SplitSum(unexplained[key]) {
-			if err := r.postVoid(RepairRelease, l, key, postings.Name{}, &postings.Progress{Released: amount}); err != nil {
+			if err := r.postVoid(RepairRelease, key, postings.Name{}, &postings.Progress{Released: amount}); err != nil {
 				return err
 			}
 		}
@@ -145,7 +144,8 @@ func listAdjustedStaleHolds(l *ledger.Ledger) (stale []postings.OpenHold, err er
 }
 
 // voidStaleHold closes the hold of open, and removes open from the open holds, which a lost adjustment may have done.
-func (r *Rebuilder) voidStaleHold(l *ledger.Ledger, open postings.OpenHold) error {
+func (r *Rebuilder) voidStaleHold(open postings.OpenHold) error {
+	l := r.Ledger
 	// A void can take the sequence number of a lost follow-up, and so expose later ones.
 	for {
 		hold, err := resolveOpenHold(l, open)
@@ -154,7 +154,7 @@ func (r *Rebuilder) voidStaleHold(l *ledger.Ledger, open postings.OpenHold) erro
 			return err
 		}
 		next := postings.Progress{Sequence: last.Sequence + 1, Hold: open, PayeeKey: last.PayeeKey}
-		if err := r.postVoid(RepairVoid, l, hold.Account, hold.PaymentName, &next); err != nil {
+		if err := r.postVoid(RepairVoid, hold.Account, hold.PaymentName, &next); err != nil {
 			return err
 		}
 	}

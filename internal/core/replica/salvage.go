@@ -73,6 +73,9 @@ func decodeSalvagedRecord(records [][]byte, cluster *config.Cluster) (*wire.Node
 	if !found {
 		return nil, 0, fmt.Errorf("%w: it belongs to node %s, which is not in the configuration", ErrWrongDisk, record.NodeName)
 	}
+	if downVersion := cluster.Regions[node.Region()].Restore.DownVersion; record.RestoreVersion < downVersion {
+		return nil, 0, fmt.Errorf("%w: configuration version %d fenced its region, so its last records may depend on lost ones", ErrWrongDisk, downVersion)
+	}
 	return record, node, compareNodeRecords(record, newNodeRecord(cluster, node))
 }
 

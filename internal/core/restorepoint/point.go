@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
@@ -45,7 +46,8 @@ type pointFile struct{ start, end, bodyOffset uint64 }
 
 // restorePointHeader is the content of a header.
 type restorePointHeader struct {
-	// RestoreID is config.Restore.GetID of the region. A restore may replace records, so it invalidates all restore points.
+	// RestoreID is config.Restore.GetID of the region. A restore may replace records, so it invalidates the restore points
+	// from its RestorePointLimit on.
 	RestoreID, UploadID, MetadataSize uint64
 }
 
@@ -127,16 +129,17 @@ func (b *Builder) EncodeHeader(restoreID, uploadID uint64) []byte {
 	return encoded
 }
 
-// Open returns the restore point of the replica at position, or nil if there is none with restoreID.
+// Open returns the restore point of the replica at position, or nil if there is none that is valid after restore, the region's last.
 // options.Archive must be blocking.
-func Open(options ledger.Options, position int, restoreID uint64) (*Point, error) {
+func Open(options ledger.Options, position int, restore *config.Restore) (*Point, error) {
 	var header restorePointHeader
 	headerLocation, _ := GetLocations(options.Shard, position, 0)
 	encoded, err := options.Archive.Read(headerLocation, 0, binary.Size(header))
 	if err == nil {
 		_, err = binary.Decode(encoded, binary.LittleEndian, &header)
 	}
-	if errors.Is(err, os.ErrNotExist) || err == nil && header.RestoreID != restoreID {
+	limit := restore.GetRestorePointLimit(header.RestoreID)
+	if errors.Is(err, os.ErrNotExist) || err == nil && limit == 0 {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -147,10 +150,15 @@ func Open(options ledger.Options, position int, restoreID uint64) (*Point, error
 	if err == nil {
 		err = p.decodeMetadata(options, metadata)
 	}
-	if err == nil {
-		err = p.loadCatalog()
+	if err != nil {
+		return nil, err
 	}
-	return p, err
+	for origin := range p.origins {
+		if p.GetStreamSummary(origin).GetLastTimestamp(origin) >= limit {
+			return nil, nil
+		}
+	}
+	return p, p.loadCatalog()
 }
 
 func (p *Point) decodeMetadata(options ledger.Options, metadata []byte) error {

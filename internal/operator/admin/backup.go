@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
@@ -81,6 +83,14 @@ func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offse
 	return nil, nil
 }
 
+// listStreamNodes returns the serving nodes of region, with the replicas of shard first, so that no node forwards the streams of all shards.
+func (o *Operator) listStreamNodes(region, shard int) (names []string) {
+	for _, id := range o.Cluster.PlaceGroups(region)[shard][:config.ReplicaCount] {
+		names = append(names, o.Cluster.GetNode(id).Name)
+	}
+	return append(names, slices.DeleteFunc(o.listServingNodes(region), func(name string) bool { return slices.Contains(names, name) })...)
+}
+
 // fetchStream extends a stream of archive from a region, and returns the end of that region's copy. The archive
 // stays shorter if the region lacks a part of the history.
 func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, region, shard, origin int) (backup.StreamEnd, error) {
@@ -88,7 +98,7 @@ func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, reg
 		copy: backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, endOffset: math.MaxUint64,
 		minimumVersion: o.Cluster.Regions[origin].Restore.Version,
 	}
-	names, summary := o.listServingNodes(region), &archive.Shards[shard].Streams[origin]
+	names, summary := o.listStreamNodes(region, shard), &archive.Shards[shard].Streams[origin]
 	progressTime := time.Now()
 	err := o.waitUntil(ctx, func() (string, error) {
 		nodeIndex := o.preferredNodeIndex.Load()

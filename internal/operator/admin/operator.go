@@ -46,8 +46,7 @@ func Connect(ctx context.Context, endpoints *client.Endpoints, logger *log.Logge
 	return ConnectToPeers(ctx, endpoints, nil, logger)
 }
 
-// ConnectToPeers is Connect for a session that never calls the nodes of excludedRegions.
-func ConnectToPeers(ctx context.Context, endpoints *client.Endpoints, excludedRegions []string, logger *log.Logger) (*Operator, error) {
+func newOperator(endpoints *client.Endpoints, excludedRegions []string, logger *log.Logger) *Operator {
 	o := &Operator{endpoints: endpoints, logger: logger, addresses: map[string]string{}, excludedRegions: excludedRegions}
 	for name, region := range endpoints.Regions {
 		for _, node := range region.Nodes {
@@ -56,6 +55,12 @@ func ConnectToPeers(ctx context.Context, endpoints *client.Endpoints, excludedRe
 			}
 		}
 	}
+	return o
+}
+
+// ConnectToPeers is Connect for a session that never calls the nodes of excludedRegions.
+func ConnectToPeers(ctx context.Context, endpoints *client.Endpoints, excludedRegions []string, logger *log.Logger) (*Operator, error) {
+	o := newOperator(endpoints, excludedRegions, logger)
 	if len(o.addresses) == 0 {
 		return nil, errors.New("the endpoints list no node of another region; to restore every region, pass the configuration file")
 	}

@@ -8,7 +8,6 @@ import (
 	"log"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/operator/backup"
-	"woodhaven.example/escrowdb/internal/storage"
 )
 
 // Restore rebuilds the disks of some regions, whose nodes must be stopped.
@@ -28,14 +26,19 @@ type Restore struct {
 	Endpoints *client.Endpoints
 	// Cluster is the newest configuration. Run replaces it with the one that fences the old disks.
 	Cluster *config.Cluster
-	Regions []int
+	// Regions are rebuilt. DownRegions are only fenced, and need a restore of their own later.
+	Regions, DownRegions []int
 	// Sources holds backups and salvaged disks.
 	Sources []*backup.Archive
 	// ReadObject is nil to ignore the restore points in the object stores, and replay the whole history.
 	ReadObject backup.ObjectReader
-	// OutputDirectory must not exist. It receives a data directory per node, cluster.json and report.json.
+	// OutputDirectory must not exist. It receives cluster.json, report.json and, without StartWorkers, a data directory per node.
 	OutputDirectory string
 	Logger          *log.Logger
+
+	// workers is nil without StartWorkers.
+	workers           *remoteBuilder
+	remoteSourceCount int
 }
 
 // RestoreReport is the content of report.json.
@@ -47,7 +50,7 @@ type RestoreReport struct {
 // Run gathers the longest copy of every stream, writes the disks, and fences the regions. A fence cannot be undone, so it
 // follows a complete rebuild.
 func (r *Restore) Run(ctx context.Context) (_ *RestoreReport, err error) {
-	if r.Peers == nil && len(r.Sources) == 0 {
+	if r.Peers == nil && len(r.Sources)+r.remoteSourceCount == 0 {
 		return nil, errors.New("no region survives, so at least one backup or salvaged disk is needed")
 	}
 	name, err := r.findRunningNode(ctx)
@@ -84,7 +87,7 @@ func (r *Restore) Run(ctx context.Context) (_ *RestoreReport, err error) {
 
 func (r *Restore) listPeers() (peers []int) {
 	for region := range r.Cluster.Regions {
-		if !slices.Contains(r.Regions, region) {
+		if !slices.Contains(r.Regions, region) && !slices.Contains(r.DownRegions, region) {
 			peers = append(peers, region)
 		}
 	}
@@ -96,30 +99,38 @@ func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err er
 	// A closed region and replays need version.V4. checkInputs has found that the surviving nodes support it.
 	r.Cluster = r.Cluster.Clone()
 	r.Cluster.ClusterVersion = max(r.Cluster.GetClusterVersion(), version.V4)
-	merged, err := backup.Open(filepath.Join(r.OutputDirectory, ".streams"), r.Cluster, true)
+	if r.workers != nil {
+		return r.runBuilder(ctx, r.workers, stopTime)
+	}
+	local, err := openWorkspace(r.OutputDirectory, r.Cluster, func(config.NodeID) bool { return true })
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, merged.Close(), os.RemoveAll(merged.Directory)) }()
-	gatherer := &backup.Gatherer{Archive: merged, Peers: restorePeers{ctx, r.Peers}, PeerRegions: r.listPeers(), Sources: r.Sources}
-	if merged.WorkerCount = runtime.GOMAXPROCS(0); r.ReadObject != nil {
-		count, err := gatherer.LoadRestorePoints(r.Cluster, r.Regions, r.ReadObject)
+	defer func() { err = errors.Join(err, local.Close()) }()
+	local.Peers, local.PeerRegions, local.Sources, local.ReadObject = restorePeers{ctx, r.Peers}, r.listPeers(), r.Sources, r.ReadObject
+	return r.runBuilder(ctx, local, stopTime)
+}
+
+func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTime time.Time) (*RestoreReport, error) {
+	planner := &backup.Planner{Builder: builder, Regions: r.Regions, DownRegions: r.DownRegions, PeerRegions: r.listPeers()}
+	if r.ReadObject != nil {
+		count, err := planner.LoadRestorePoints()
 		if err != nil {
 			return nil, fmt.Errorf("%w; if that store is lost, pass --full-history", err)
 		}
 		r.Logger.Printf("%d of %d shards start from a restore point", count, len(r.Regions)*r.Cluster.ShardCount)
 	}
-	r.Logger.Printf("Gathering the history from %d regions and %d archives", len(gatherer.PeerRegions), len(r.Sources))
-	if _, err := gatherer.GatherStreams(); err != nil {
+	r.Logger.Printf("Gathering the history from %d regions and %d archives", len(planner.PeerRegions), len(r.Sources)+r.remoteSourceCount)
+	if _, err := planner.GatherStreams(); err != nil {
 		return nil, err
 	}
-	next := gatherer.NewFence(r.Cluster, r.Regions, stopTime)
-	if err := next.Validate(); err != nil {
+	next, err := planner.NewFence(r.Cluster, stopTime)
+	if err != nil {
 		return nil, err
 	}
 	r.Cluster = next
-	report, err := r.rebuildRegions(gatherer)
-	if err != nil && r.ReadObject != nil {
+	report, err := r.rebuildRegions(planner)
+	if err != nil && r.ReadObject != nil && !errors.Is(err, errNoAnswer) {
 		return nil, fmt.Errorf("%w; --full-history restores without the object stores", err)
 	} else if err != nil || r.Peers == nil {
 		return report, err
@@ -129,62 +140,35 @@ func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err er
 	if err := r.Peers.Apply(ctx, next); err != nil {
 		return nil, err
 	}
-	rebuiltEnds := r.listStreamEnds(merged)
-	if err := r.Peers.waitUntil(ctx, gatherer.GatherStreams); err != nil || slices.Equal(rebuiltEnds, r.listStreamEnds(merged)) {
+	rebuiltEnds := listStreamEnds(planner)
+	if err := r.Peers.waitUntil(ctx, planner.GatherStreams); err != nil || slices.Equal(rebuiltEnds, listStreamEnds(planner)) {
 		return report, err
 	}
 	r.Logger.Printf("The other regions received more records before the fence")
-	return r.rebuildRegions(gatherer)
+	return r.rebuildRegions(planner)
 }
 
-// listStreamEnds returns the ends of the restored regions' streams.
-func (r *Restore) listStreamEnds(merged *backup.Archive) (ends []stream.Cursor) {
-	for _, shard := range merged.Shards {
-		for _, region := range r.Regions {
+// listStreamEnds returns the ends of the fenced regions' streams.
+func listStreamEnds(planner *backup.Planner) (ends []stream.Cursor) {
+	for _, shard := range planner.Gathered.Shards {
+		for _, region := range planner.ListFencedRegions() {
 			ends = append(ends, shard.Streams[region].End)
 		}
 	}
 	return ends
 }
 
-func (r *Restore) rebuildRegions(gatherer *backup.Gatherer) (*RestoreReport, error) {
+// rebuildRegions replaces the disks of an earlier call.
+func (r *Restore) rebuildRegions(planner *backup.Planner) (*RestoreReport, error) {
 	// A nil slice would be encoded as null.
-	report, scratchDirectory := &RestoreReport{Warnings: append([]string{}, gatherer.Warnings...)}, filepath.Join(r.OutputDirectory, ".scratch")
+	report := &RestoreReport{Warnings: append([]string{}, planner.Warnings...)}
 	for _, region := range r.Regions {
-		r.Logger.Printf("Rebuilding %s, with %d bytes of history", r.Cluster.Regions[region].Name, gatherer.Archive.GetSize())
-		regionReport, err := r.rebuildRegion(gatherer, region, scratchDirectory)
-		if err := errors.Join(err, os.RemoveAll(scratchDirectory)); err != nil {
+		r.Logger.Printf("Rebuilding %s, with %d bytes of history", r.Cluster.Regions[region].Name, planner.Gathered.GetSize())
+		regionReport, err := planner.Rebuild(r.Cluster, region, time.Now())
+		if err != nil {
 			return nil, err
 		}
 		report.Regions = append(report.Regions, regionReport)
 	}
 	return report, nil
-}
-
-// rebuildRegion replaces the data directories of an earlier call.
-func (r *Restore) rebuildRegion(gatherer *backup.Gatherer, region int, scratchDirectory string) (_ *backup.RegionReport, err error) {
-	var disks []*storage.OSFS
-	defer func() {
-		for _, disk := range disks {
-			err = errors.Join(err, disk.Close())
-		}
-	}()
-	openDirectory := func(path string) (storage.FS, error) {
-		if err := os.RemoveAll(path); err != nil {
-			return nil, err
-		}
-		disk, err := storage.NewOSFS(path)
-		if err == nil {
-			disks = append(disks, disk)
-		}
-		return disk, err
-	}
-	scratch, err := openDirectory(scratchDirectory)
-	if err != nil {
-		return nil, err
-	}
-	resumeTimestamp := gatherer.GetResumeTimestamp(r.Cluster, region)
-	return gatherer.Archive.Rebuild(r.Cluster, region, resumeTimestamp, time.Now(), scratch, func(node config.NodeID) (storage.FS, error) {
-		return openDirectory(filepath.Join(r.OutputDirectory, r.Cluster.GetNode(node).Name))
-	})
 }

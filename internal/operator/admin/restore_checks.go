@@ -8,9 +8,12 @@ import (
 	"maps"
 	"math"
 	"os"
+	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
 // CheckPreconditions changes nothing. It accepts running nodes of a region that does not serve, which Run does not.
@@ -21,11 +24,18 @@ func (r *Restore) CheckPreconditions(ctx context.Context) error {
 	return r.checkInputs(ctx)
 }
 
-func (r *Restore) checkInputs(ctx context.Context) error {
-	if _, err := os.Lstat(r.OutputDirectory); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(fmt.Errorf("the output directory is %s, expected one that does not exist", r.OutputDirectory), err)
-	}
-	for _, source := range r.Sources {
+// checkSources returns an error if a restore of regions from cluster must not use one of sources.
+func checkSources(sources []*backup.Archive, cluster *config.Cluster, regions []int) error {
+	for _, source := range sources {
+		// A restore of all regions may return to a backup from before the fence.
+		if stored, err := config.Load(source.GetConfigPath()); err == nil && (source.Cut == nil || len(regions) < len(cluster.Regions)) {
+			for _, region := range regions {
+				if stored.Regions[region].Restore.Version < cluster.Regions[region].Restore.DownVersion {
+					return fmt.Errorf("archive %s predates the fence of %s, so its records may depend on lost ones; omit it",
+						source.Directory, cluster.Regions[region].Name)
+				}
+			}
+		}
 		// Damage in an unencrypted archive would pass for a diverged copy. In an encrypted one, it fails the read that needs it.
 		if source.KeySHA256 != "" {
 			continue
@@ -34,6 +44,16 @@ func (r *Restore) checkInputs(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
+}
+
+func (r *Restore) checkInputs(ctx context.Context) error {
+	if _, err := os.Lstat(r.OutputDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("the output directory is %s, expected one that does not exist", r.OutputDirectory), err)
+	}
+	if err := checkSources(r.Sources, r.Cluster, r.Regions); err != nil {
+		return err
+	}
 	for _, peer := range r.listPeers() {
 		err := r.Peers.waitUntil(ctx, func() (string, error) {
 			for _, status := range r.Peers.FetchStatuses(ctx, peer) {
@@ -41,7 +61,7 @@ func (r *Restore) checkInputs(ctx context.Context) error {
 					return "", nil
 				}
 			}
-			return fmt.Sprintf("region %s is not ready, and may hold records that the restore must not reuse; if it stays down, restore it too",
+			return fmt.Sprintf("region %s is not ready, and may hold records that the restore must not reuse; if it stays down, pass --fence %[1]s",
 				r.Cluster.Regions[peer].Name), nil
 		})
 		if err != nil {
@@ -67,7 +87,7 @@ func (r *Restore) findRunningNode(ctx context.Context) (runningName string, err 
 		return "", nil
 	}
 	session := &Operator{endpoints: r.Endpoints, addresses: map[string]string{}}
-	for _, region := range r.Regions {
+	for _, region := range slices.Concat(r.Regions, r.DownRegions) {
 		for _, node := range r.Cluster.Regions[region].Nodes {
 			if node.IsServing() {
 				session.addresses[node.Name] = node.GRPCAddress

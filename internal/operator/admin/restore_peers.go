@@ -18,7 +18,7 @@ func (p restorePeers) FetchStream(archive *backup.Archive, from backup.StreamCop
 }
 
 func (p restorePeers) ReadChunk(region int, request *pb.ReadStreamRequest) (data []byte, err error) {
-	for _, name := range p.operator.listServingNodes(region) {
+	for _, name := range p.operator.listStreamNodes(region, int(request.GetShard())) {
 		answer := callNodes(p.ctx, p.operator, []string{name}, func(ctx context.Context, node pb.LedgerClient) (*pb.ReadStreamResponse, error) {
 			return node.ReadStream(ctx, request)
 		})[name]

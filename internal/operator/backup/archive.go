@@ -34,11 +34,15 @@ const (
 type Archive struct {
 	Manifest
 	Directory string
+	// LocalShards has the shards that a restore processes on this machine. Open lists all.
+	LocalShards []int
 	// WorkerCount is the number of shards that a restore processes at once. Up to 1, it starts no goroutine for them.
 	WorkerCount int
 	lock        *os.File
 	// key is nil unless the archive is encrypted.
 	key []byte
+	// readRemotely is nil unless the files are on another machine.
+	readRemotely func(chunk ChunkRange) ([]byte, error)
 	// restorePoints is indexed by shard and region. It is nil except in the archive of a Gatherer.
 	restorePoints [][]*restorepoint.Point
 }
@@ -79,6 +83,9 @@ func Open(directory string, cluster *config.Cluster, create bool) (_ *Archive, e
 		}
 	}
 	a := &Archive{Directory: directory}
+	for shard := range cluster.ShardCount {
+		a.LocalShards = append(a.LocalShards, shard)
+	}
 	if a.lock, err = os.Open(directory); err != nil {
 		return nil, err
 	}
@@ -95,6 +102,12 @@ func Open(directory string, cluster *config.Cluster, create bool) (_ *Archive, e
 		return nil, errors.Join(fmt.Errorf("archive %s: %w", directory, err), a.Close())
 	}
 	return a, nil
+}
+
+// NewRemoteArchive returns an element of Gatherer.Sources for an archive on another machine, whose ReadChunk read calls. name is used
+// in messages.
+func NewRemoteArchive(name string, manifest Manifest, read func(chunk ChunkRange) ([]byte, error)) *Archive {
+	return &Archive{Manifest: manifest, Directory: name, readRemotely: read}
 }
 
 func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
@@ -156,8 +169,8 @@ func (a *Archive) Save() error {
 }
 
 // GetSize returns the total length of the streams and their fragments.
-func (a *Archive) GetSize() (size uint64) {
-	for _, shard := range a.Shards {
+func (m *Manifest) GetSize() (size uint64) {
+	for _, shard := range m.Shards {
 		for _, summary := range shard.Streams {
 			size += summary.End.Offset
 		}
@@ -169,9 +182,9 @@ func (a *Archive) GetSize() (size uint64) {
 }
 
 // GetOldestMarker returns the newest cut of origin that all shards contain.
-func (a *Archive) GetOldestMarker(origin int) cut.Cut {
-	oldest := a.Shards[0].Streams[origin].Marker
-	for _, shard := range a.Shards {
+func (m *Manifest) GetOldestMarker(origin int) cut.Cut {
+	oldest := m.Shards[0].Streams[origin].Marker
+	for _, shard := range m.Shards {
 		if marker := shard.Streams[origin].Marker; marker.Number < oldest.Number {
 			oldest = marker
 		}
@@ -245,10 +258,24 @@ func (a *Archive) GetSource(shard, origin int) Source {
 	}
 }
 
+// ChunkRange is a part of the file of a stream.
+type ChunkRange struct {
+	Shard, Origin int
+	Start, End    uint64
+}
+
+// ReadChunk returns the first bytes of chunk.
+func (a *Archive) ReadChunk(chunk ChunkRange) ([]byte, error) {
+	return a.readChunk(chunk.Shard, chunk.Origin, chunk.Start, chunk.End)
+}
+
 // readChunk reads from offset in the first length bytes of a stream's file.
 func (a *Archive) readChunk(shard, origin int, offset, length uint64) ([]byte, error) {
 	if offset >= length {
 		return nil, nil
+	}
+	if a.readRemotely != nil {
+		return a.readRemotely(ChunkRange{shard, origin, offset, length})
 	}
 	file, err := a.openStream(shard, origin, false)
 	if err != nil {
@@ -295,11 +322,11 @@ func (a *Archive) ForEachStream(visit func(shard, origin int) error) error {
 	return nil
 }
 
-// forEachShard calls visit with every shard, from WorkerCount goroutines, and returns the first error.
+// forEachShard calls visit with each of LocalShards, from WorkerCount goroutines, and returns the first error.
 func (a *Archive) forEachShard(visit func(shard int) error) error {
 	var workers errgroup.Group
 	workers.SetLimit(a.WorkerCount)
-	for shard := range a.Shards {
+	for _, shard := range a.LocalShards {
 		if a.WorkerCount > 1 {
 			workers.Go(func() error { return visit(shard) })
 		} else if err := visit(shard); err != nil {
@@ -307,6 +334,15 @@ func (a *Archive) forEachShard(visit func(shard int) error) error {
 		}
 	}
 	return workers.Wait()
+}
+
+// mapShards is forEachShard, and returns the results in the order of LocalShards.
+func mapShards[Result any](a *Archive, compute func(shard int) (Result, error)) ([]Result, error) {
+	results := make([]Result, len(a.LocalShards))
+	return results, a.forEachShard(func(shard int) (err error) {
+		results[slices.Index(a.LocalShards, shard)], err = compute(shard)
+		return err
+	})
 }
 
 // Summaries describes a prefix of each stream, by shard and origin.

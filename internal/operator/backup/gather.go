@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
@@ -48,21 +46,27 @@ type Gatherer struct {
 	PeerRegions []int
 	// Sources holds backups and salvaged disks.
 	Sources []*Archive
-	// Warnings names each copy in Sources that differs from the one used.
-	Warnings []string
 
-	shards []gatheredShard
-	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
-	// continue from there, so the peers must reach it first.
-	requiredTimestamp cut.Timestamp
+	shards []shardGathering
 }
 
-type gatheredShard struct {
+// GatheredShard is the result of a pass over the streams of one shard.
+type GatheredShard struct {
+	Shard int
+	// Streams is indexed by origin.
+	Streams []history.StreamSummary
+	// UnmetCondition says why a peer may have more, if it may.
+	UnmetCondition string
+	// Warnings names each copy in Sources that differs from the one used.
+	Warnings []string
+	// HasReplacement means that the pass has replaced lost records with summaries.
+	HasReplacement bool
+}
+
+type shardGathering struct {
+	GatheredShard
 	// fetched is, by origin, the prefix of the stream that a peer or a restore point has too. The rest is rewritten in each pass.
 	fetched []history.StreamSummary
-	// unmetCondition and warnings are those of the last pass.
-	unmetCondition string
-	warnings       []string
 }
 
 // isTrimming reports whether all regions return to the cut of one backup.
@@ -70,50 +74,27 @@ func (g *Gatherer) isTrimming() bool {
 	return len(g.PeerRegions) == 0 && len(g.Sources) == 1 && g.Sources[0].Cut != nil
 }
 
-// GatherStreams makes one pass over all streams. Unless it returns an unmet condition, no peer has more of a restored region.
-func (g *Gatherer) GatherStreams() (unmetCondition string, err error) {
-	if g.isTrimming() {
-		return "", g.Archive.TrimFrom(g.Sources[0])
-	}
+// GatherStreams makes one pass over the streams of Archive.LocalShards.
+func (g *Gatherer) GatherStreams() ([]GatheredShard, error) {
 	if g.shards == nil {
 		for _, shard := range g.Archive.Shards {
-			g.shards = append(g.shards, gatheredShard{fetched: slices.Clone(shard.Streams)})
+			g.shards = append(g.shards, shardGathering{fetched: slices.Clone(shard.Streams)})
 		}
 	}
-	if err := g.Archive.forEachShard(g.gatherShard); err != nil {
-		return "", err
-	}
-	g.Warnings = nil
-	for _, shard := range g.shards {
-		unmetCondition, g.Warnings = cmp.Or(unmetCondition, shard.unmetCondition), append(g.Warnings, shard.warnings...)
-	}
-	if unmetCondition == "" && g.getPeerTimestamp() < g.requiredTimestamp {
-		unmetCondition = fmt.Sprintf("the timestamps of the other regions have not reached %v", convertTimestamp(g.requiredTimestamp))
-	}
-	return unmetCondition, nil
-}
-
-// getPeerTimestamp returns the newest timestamp that a surviving region has closed, or 0.
-func (g *Gatherer) getPeerTimestamp() (timestamp cut.Timestamp) {
-	for _, peer := range g.PeerRegions {
-		timestamp = max(timestamp, g.Archive.GetOldestMarker(peer).Vector[peer])
-	}
-	return timestamp
-}
-
-// GetResumeTimestamp returns the timestamp from which region continues under fence, a result of NewFence. It is 0 if no
-// peer can confirm the end of the lost period.
-func (g *Gatherer) GetResumeTimestamp(fence *config.Cluster, region int) cut.Timestamp {
-	if g.requiredTimestamp == 0 {
-		return 0
-	}
-	periods := fence.Regions[region].Restore.LostPeriods
-	return periods[len(periods)-1].Until
+	return mapShards(g.Archive, func(shard int) (_ GatheredShard, err error) {
+		gathered := &g.shards[shard].GatheredShard
+		if *gathered = (GatheredShard{Shard: shard}); g.isTrimming() {
+			err = g.Archive.trimFrom(g.Sources[0], shard)
+		} else {
+			err = g.gatherShard(shard)
+		}
+		gathered.Streams = slices.Clone(g.Archive.Shards[shard].Streams)
+		return *gathered, err
+	})
 }
 
 func (g *Gatherer) gatherShard(shard int) error {
 	gathered := &g.shards[shard]
-	gathered.unmetCondition, gathered.warnings = "", nil
 	// A replacement needs the openings of the peers, so their streams come first.
 	for _, isPeer := range []bool{true, false} {
 		for origin := range gathered.fetched {
@@ -124,7 +105,7 @@ func (g *Gatherer) gatherShard(shard int) error {
 			if err != nil {
 				return err
 			}
-			gathered.unmetCondition = cmp.Or(gathered.unmetCondition, unmetCondition)
+			gathered.UnmetCondition = cmp.Or(gathered.UnmetCondition, unmetCondition)
 		}
 	}
 	return nil
@@ -191,8 +172,8 @@ func (g *Gatherer) gatherStream(shard, origin int) (unmetCondition string, err e
 func (g *Gatherer) mergeSources(shard, origin int) error {
 	warnings, err := g.Archive.mergeStream(g.Sources, shard, origin)
 	for _, warning := range warnings {
-		if gathered := &g.shards[shard]; !slices.Contains(gathered.warnings, warning) {
-			gathered.warnings = append(gathered.warnings, warning)
+		if gathered := &g.shards[shard]; !slices.Contains(gathered.Warnings, warning) {
+			gathered.Warnings = append(gathered.Warnings, warning)
 		}
 	}
 	return err
@@ -223,6 +204,7 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	if err != nil {
 		return err
 	}
+	g.shards[nearest.Shard].HasReplacement = true
 	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
 		data, replacement = replacement, nil
 		return data, nil
@@ -276,33 +258,4 @@ func (a *Archive) buildReplacement(shard, origin int, netChange *netchange.NetCh
 		return nil, err
 	}
 	return gap.BuildReplacement(openings, &a.Shards[shard].Streams[origin].Marker, nextCut)
-}
-
-// maxMarkerAge bounds the time from the last marker of a healthy region to its fetch.
-const maxMarkerAge = 3 * time.Second
-
-// NewFence returns the successor of cluster that records the restore of regions from the gathered streams.
-func (g *Gatherer) NewFence(cluster *config.Cluster, regions []int, stopTime time.Time) *config.Cluster {
-	next := cluster.NewSuccessor()
-	for _, region := range regions {
-		next.MarkRestored(region)
-		next.AddLostPeriod(region, g.getLostPeriod(region, stopTime), stopTime)
-	}
-	if peerTimestamp := g.getPeerTimestamp(); peerTimestamp >= cut.MinWallTimestamp {
-		g.requiredTimestamp = min(uint64(stopTime.UnixNano()), peerTimestamp+uint64(maxMarkerAge))
-	}
-	return next
-}
-
-// getLostPeriod returns the period in which region, whose nodes were stopped at stopTime, may have lost writes. It trusts
-// stopTime, which must precede the fetches, only as far as the peers' timestamps agree.
-func (g *Gatherer) getLostPeriod(region int, stopTime time.Time) config.LostPeriod {
-	period := config.LostPeriod{After: g.Archive.GetOldestMarker(region).Vector[region], Until: uint64(stopTime.UnixNano())}
-	if peerTimestamp := g.getPeerTimestamp(); peerTimestamp > 0 {
-		period.Until = min(max(period.Until, peerTimestamp), peerTimestamp+uint64(maxMarkerAge))
-	}
-	for _, shard := range g.Archive.Shards {
-		period.Until = max(period.Until, shard.Streams[region].Latest, shard.Streams[region].Marker.Vector[region])
-	}
-	return period
 }

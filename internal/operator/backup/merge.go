@@ -20,6 +20,9 @@ func (a *Archive) mergeStream(sources []*Archive, shard, origin int) (warnings [
 		return cmp.Or(cmp.Compare(getRank(y), getRank(x)), cmp.Compare(y.Shards[shard].Index, x.Shards[shard].Index))
 	})
 	for _, source := range sources {
+		if source.getCopiedEnd(shard, origin) <= a.Shards[shard].Streams[origin].End.Offset {
+			continue
+		}
 		if err := a.Extend(shard, origin, source.getPatchedSource(sources, shard, origin)); errors.Is(err, stream.ErrFork) {
 			warnings = append(warnings, fmt.Sprintf("the rest of %s is ignored: %v", source.getPath(shard, origin), err))
 		} else if err != nil {
@@ -29,17 +32,16 @@ func (a *Archive) mergeStream(sources []*Archive, shard, origin int) (warnings [
 	return warnings, nil
 }
 
-// TrimFrom fills an archive, which has at most restore points, with exactly the state at the cut of backup. It changes offsets, so it is only for a
+// trimFrom fills a shard, which has at most restore points, with exactly the state at the cut of backup. It changes offsets, so it is only for a
 // cluster in which every region is restored.
-func (a *Archive) TrimFrom(backup *Archive) error {
+func (a *Archive) trimFrom(backup *Archive, shard int) error {
 	last := *backup.Cut
-	for _, shard := range backup.Shards {
-		for _, summary := range shard.Streams {
+	for _, manifest := range backup.Shards {
+		for _, summary := range manifest.Streams {
 			last.Number = max(last.Number, summary.Marker.Number+1)
 		}
 	}
-	return a.ForEachStream(func(shard, origin int) error {
-		prefix := a.Shards[shard].Streams[origin]
+	for origin, prefix := range a.Shards[shard].Streams {
 		trimmer := rebuild.StreamTrimmer{Origin: origin, RegionCount: len(a.Shards[shard].Streams), Cut: last, End: prefix.End}
 		var kept []byte
 		flush := func() error {
@@ -58,6 +60,9 @@ func (a *Archive) TrimFrom(backup *Archive) error {
 			return err
 		}
 		kept = append(kept, trimmer.Finish()...)
-		return flush()
-	})
+		if err := flush(); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -80,7 +80,7 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 	options.Archive = r.NewCache(region)
 	var points []*restorepoint.Point
 	for position := range config.ReplicaCount {
-		point, err := restorepoint.Open(options, position, cluster.Regions[region].Restore.GetID())
+		point, err := restorepoint.Open(options, position, &cluster.Regions[region].Restore)
 		if err == nil && point != nil && isUsable(point) {
 			points = append(points, point)
 		} else if err := dropIncomplete(err); err != nil {
@@ -100,9 +100,9 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 	return nil, nil
 }
 
-// LoadRestorePoints makes the streams of an empty Archive continue those of the restore points of regions, and returns the
+// StartAtRestorePoints makes the streams of an empty Archive continue those of the restore points of regions, and returns the
 // number of these. cluster must not record the restore yet.
-func (g *Gatherer) LoadRestorePoints(cluster *config.Cluster, regions []int, read ObjectReader) (count int, err error) {
+func (g *Gatherer) StartAtRestorePoints(cluster *config.Cluster, regions []int, read ObjectReader) (count int, err error) {
 	a := g.Archive
 	a.restorePoints = make([][]*restorepoint.Point, len(a.Shards))
 	err = a.forEachShard(func(shard int) (err error) {

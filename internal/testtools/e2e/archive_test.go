@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/storage/objectstore"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
@@ -118,18 +123,28 @@ func TestArchivedHistoryGivesTheSameAnswers(t *testing.T) {
 	})
 }
 
-// TestRestoreStartsAtRestorePoints loses two disks of us while eu is down, so the newest writes are only on a disk with deleted history.
-func TestRestoreStartsAtRestorePoints(t *testing.T) {
-	c := startRecordingCluster(t)
-	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
-	accountID := c.openAccount(t, "us", 0)
-	archived := newPayment("us", accountID, "deposits", 100)
+// loseTwoDisksAfterRestorePoints loses two disks of us while eu is down, so the newest writes are only on a disk with deleted history. The
+// account has a balance of 120, of which the archived deposit made 100.
+func (c *recordingCluster) loseTwoDisksAfterRestorePoints(t *testing.T) (accountID string, archived httpRequest) {
+	accountID = c.openAccount(t, "us", 0)
+	archived = newPayment("us", accountID, "deposits", 100)
 	c.requireConfirmed(t, archived)
+	cluster, err := devcluster.LoadConfiguration(c.directory)
+	require.NoError(t, err)
+	key, err := credentials.ReadArchiveKey(filepath.Join(c.directory, "credentials"), "")
+	require.NoError(t, err)
+	bucket, err := objectstore.OpenArchive(t.Context(), cluster, 0, key)
+	require.NoError(t, err)
 	waitUntil(t, "both shards of us have a restore point", func() bool {
 		c.growHistory(t)
-		headers, err := filepath.Glob(filepath.Join(devcluster.GetArchiveDirectory(c.directory), "*", "us", "shard-*", "slot-[024]-0"))
-		require.NoError(t, err)
-		return len(headers) >= 4
+		headerCount := 0
+		for slot := range cluster.ShardCount * config.ReplicaCount {
+			name := fmt.Sprintf("shard-%d/slot-%d-0", slot/config.ReplicaCount, slot%config.ReplicaCount*2)
+			if _, err := bucket.GetRange(t.Context(), name, 0, archive.PageSize); err == nil {
+				headerCount++
+			}
+		}
+		return headerCount > config.ReplicaCount
 	})
 	c.applyRegionFault(t, "kill", "eu")
 	// Every later commit needs us-1.
@@ -139,7 +154,14 @@ func TestRestoreStartsAtRestorePoints(t *testing.T) {
 	c.applyFault(t, "kill us-1")
 	c.removeDisks(t, "us-2", "us-3")
 	c.applyRegionFault(t, "start", "eu")
+	c.requireSuccess(t, "cluster", "wait", "--region", "eu")
+	return accountID, archived
+}
 
+func TestRestoreStartsAtRestorePoints(t *testing.T) {
+	c := startRecordingCluster(t)
+	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
+	accountID, archived := c.loseTwoDisksAfterRestorePoints(t)
 	store := devcluster.GetArchiveDirectory(c.directory)
 	require.NoError(t, os.Rename(store, store+".unmounted"))
 	require.Contains(t, c.requireFailure(t, "restore", "us", "--accept-data-loss"), "pass --full-history")

@@ -68,12 +68,34 @@ func (s *simulation) getObjectReader() backup.ObjectReader {
 	}
 }
 
-func (s *simulation) loadRestorePoints(gatherer *backup.Gatherer, regions ...int) {
-	if read := s.getObjectReader(); read != nil {
-		count, err := gatherer.LoadRestorePoints(s.cluster, regions, read)
+// newRestorePlanner returns the planner of a restore of the lost regions, which has loaded their restore points. It gathers into merged.
+func (s *simulation) newRestorePlanner(merged *backup.Archive, sources []*backup.Archive, lost []int, down ...int) *backup.Planner {
+	planner := &backup.Planner{Regions: lost, DownRegions: down}
+	for region := range s.regions {
+		if !slices.Contains(planner.ListFencedRegions(), region) {
+			planner.PeerRegions = append(planner.PeerRegions, region)
+		}
+	}
+	planner.Builder = &backup.LocalBuilder{
+		Gatherer: backup.Gatherer{Archive: merged, Peers: restorePeers{s}, PeerRegions: planner.PeerRegions, Sources: sources},
+		Cluster:  s.cluster, ReadObject: s.getObjectReader(), OpenDisk: s.openRestoredDisk,
+		OpenScratch: func() (storage.FS, error) { return memfs.New(), nil },
+	}
+	if s.getObjectReader() != nil {
+		count, err := planner.LoadRestorePoints()
 		requireRestoreStep(err)
 		s.counters["sim_restore_points_used"] += uint64(count)
 	}
+	return planner
+}
+
+// openRestoredDisk also schedules the start of the node.
+func (s *simulation) openRestoredDisk(id config.NodeID) (storage.FS, error) {
+	target := s.regions[id.Region()].nodes[id.Index()]
+	target.replaceDisk(memfs.New())
+	target.cluster = s.cluster
+	s.scheduleAfter(s.random.drawUniform(100*time.Millisecond), target.startProcess)
+	return target.disk, nil
 }
 
 // openArchive returns an empty archive on the real file system.
@@ -89,24 +111,20 @@ func (s *simulation) openArchive() (archive *backup.Archive, remove func()) {
 func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup.RegionReport, []string) {
 	merged, remove := s.openArchive()
 	defer remove()
-	gatherer := s.gatherAndFence(merged, sources, lost)
-	return s.rebuildRegion(merged, lost, gatherer.GetResumeTimestamp(s.cluster, lost)), gatherer.Warnings
+	planner := s.newRestorePlanner(merged, sources, []int{lost})
+	s.gatherAndFence(planner)
+	return s.rebuildRegion(planner, lost), planner.Warnings
 }
 
-// gatherAndFence fills merged with all that survives of the lost regions.
-func (s *simulation) gatherAndFence(merged *backup.Archive, sources []*backup.Archive, lost ...int) *backup.Gatherer {
+// gatherAndFence gathers all that survives of the regions that planner fences.
+func (s *simulation) gatherAndFence(planner *backup.Planner) {
 	s.cluster = s.cluster.Clone()
 	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V4)
-	gatherer, stopTime := &backup.Gatherer{Archive: merged, Peers: restorePeers{s}, Sources: sources}, epoch.Add(s.now+s.operator.clockError)
-	for region := range s.regions {
-		if !slices.Contains(lost, region) {
-			gatherer.PeerRegions = append(gatherer.PeerRegions, region)
-		}
-	}
-	s.loadRestorePoints(gatherer, lost...)
-	_, err := gatherer.GatherStreams()
+	stopTime := epoch.Add(s.now + s.operator.clockError)
+	_, err := planner.GatherStreams()
 	requireRestoreStep(err)
-	next := gatherer.NewFence(s.cluster, lost, stopTime)
+	next, err := planner.NewFence(s.cluster, stopTime)
+	requireRestoreStep(err)
 	s.cluster = next
 	for _, peer := range s.nodes {
 		if running := peer.process; running != nil {
@@ -115,9 +133,9 @@ func (s *simulation) gatherAndFence(merged *backup.Archive, sources []*backup.Ar
 	}
 	for deadline := s.now + recoveryTimeout; ; {
 		s.runFor(10 * statusPollInterval)
-		unmetCondition, err := gatherer.GatherStreams()
+		unmetCondition, err := planner.GatherStreams()
 		if requireRestoreStep(err); unmetCondition == "" {
-			return gatherer
+			return
 		}
 		if s.counters["sim_restore_waits"]++; s.now > deadline {
 			failRun("restore: %v after the fence, %s", recoveryTimeout, unmetCondition)
@@ -125,14 +143,8 @@ func (s *simulation) gatherAndFence(merged *backup.Archive, sources []*backup.Ar
 	}
 }
 
-func (s *simulation) rebuildRegion(merged *backup.Archive, region int, resumeTimestamp uint64) *backup.RegionReport {
-	report, err := merged.Rebuild(s.cluster, region, resumeTimestamp, epoch.Add(s.now), memfs.New(), func(id config.NodeID) (storage.FS, error) {
-		target := s.regions[region].nodes[id.Index()]
-		target.replaceDisk(memfs.New())
-		target.cluster = s.cluster
-		s.scheduleAfter(s.random.drawUniform(100*time.Millisecond), target.startProcess)
-		return target.disk, nil
-	})
+func (s *simulation) rebuildRegion(planner *backup.Planner, region int) *backup.RegionReport {
+	report, err := planner.Rebuild(s.cluster, region, epoch.Add(s.now))
 	requireRestoreStep(err)
 	return report
 }

@@ -109,15 +109,44 @@ func TestRegionIsRestoredAndServesWhileAnotherStaysDown(t *testing.T) {
 		}
 		r.runFor(2 * time.Second)
 		r.loseRegion()
-		gatherer := r.gatherAndFence(r.newArchive(), nil, 0, down)
-		r.rebuildRegion(gatherer.Archive, 0, gatherer.GetResumeTimestamp(r.cluster, 0))
+		planner := r.newRestorePlanner(r.newArchive(), nil, []int{0, down})
+		r.gatherAndFence(planner)
+		r.rebuildRegion(planner, 0)
 		r.openRegion(0)
 		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, budgets: map[string]int64{}}, balances: map[string]int64{}}
 		opening := loss.newOpening(0)
 		loss.runRound([]*replayedWrite{opening})
 		require.Equal(r.t, pb.Status_confirmed, opening.answer.Status)
 
-		r.rebuildRegion(gatherer.Archive, down, gatherer.GetResumeTimestamp(r.cluster, down))
+		r.rebuildRegion(planner, down)
+		r.openRegion(down)
+		r.requireConsistency()
+	})
+}
+
+// The down region's newest restore points have writes that its fence has lost.
+func TestFencedRegionIsRestoredLaterFromEarlierRestorePoints(t *testing.T) {
+	forEachArchivingSeed(t, func(r restoreRun) {
+		const down = 2
+		objects, loss := r.regions[down].store.objects, &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, region: down}}
+		earlier := maps.Clone(objects)
+		maps.DeleteFunc(earlier, func(name string, _ []byte) bool { return !strings.HasPrefix(name, "shard-0/slot-") })
+		r.runFor(time.Second)
+		loss.changeIsolation(1)
+		r.runFor(2 * time.Second)
+		for _, target := range r.regions[down].nodes {
+			target.cutPower()
+		}
+		loss.changeIsolation(-1)
+		r.loseRegion()
+		planner := r.newRestorePlanner(r.newArchive(), nil, []int{0}, down)
+		r.gatherAndFence(planner)
+		r.rebuildRegion(planner, 0)
+		r.openRegion(0)
+
+		maps.Copy(objects, earlier)
+		r.simulation.restoreRegion(down, nil)
+		require.Greater(r.t, r.counters["sim_restore_points_used"], uint64(r.cluster.ShardCount))
 		r.openRegion(down)
 		r.requireConsistency()
 	})
@@ -143,10 +172,13 @@ func TestSalvageOfDeletedHistory(t *testing.T) {
 		gatherShard := func(usesRestorePoints bool, source *backup.Archive) (backup.ShardManifest, error) {
 			gatherer := &backup.Gatherer{Archive: r.newArchive(), Sources: []*backup.Archive{source}}
 			if usesRestorePoints {
-				r.loadRestorePoints(gatherer, 0)
+				_, err := gatherer.StartAtRestorePoints(r.cluster, []int{0}, r.getObjectReader())
+				require.NoError(r.t, err)
 			}
-			_, err := gatherer.GatherStreams()
-			require.Empty(r.t, gatherer.Warnings)
+			shards, err := gatherer.GatherStreams()
+			for _, shard := range shards {
+				require.Empty(r.t, shard.Warnings)
+			}
 			return gatherer.Archive.Shards[0], err
 		}
 		whole, err := salvage(r.getObjectReader(), true)

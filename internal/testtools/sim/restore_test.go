@@ -157,18 +157,19 @@ func (r restoreRun) restoreAllFromBackup() {
 	for _, target := range r.nodes {
 		target.cutPower()
 	}
-	gatherer, next := &backup.Gatherer{Archive: r.newArchive(), Sources: []*backup.Archive{archive}}, r.cluster.NewSuccessor()
+	next := r.cluster.NewSuccessor()
 	var regions []int
 	for region := range r.regions {
 		regions = append(regions, region)
 		next.MarkRestored(region)
 	}
-	r.loadRestorePoints(gatherer, regions...)
-	_, err := gatherer.GatherStreams()
+	planner := r.newRestorePlanner(r.newArchive(), []*backup.Archive{archive}, regions)
+	_, err := planner.GatherStreams()
 	require.NoError(r.t, err)
+	require.NoError(r.t, planner.Builder.SetFence(next))
 	r.cluster = next
 	for region := range r.regions {
-		require.Empty(r.t, r.rebuildRegion(gatherer.Archive, region, 0).Repairs)
+		require.Empty(r.t, r.rebuildRegion(planner, region).Repairs)
 		r.openRegion(region)
 	}
 	r.requireConsistency()

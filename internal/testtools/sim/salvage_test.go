@@ -123,10 +123,10 @@ func TestRestoreJoinsSalvagedDisksWithDifferentLostBlocks(t *testing.T) {
 		require.ErrorContains(t, err, "shard 0: 4088 bytes of the stream of us")
 		gatherer.Sources = append(gatherer.Sources, archive)
 	}
-	_, err := gatherer.GatherStreams()
+	gathered, err := gatherer.GatherStreams()
 	require.NoError(t, err)
-	require.Empty(t, gatherer.Warnings)
 	for shard, expected := range r.intact.Shards {
+		require.Empty(t, gathered[shard].Warnings)
 		require.Equal(t, expected.Streams, gatherer.Archive.Shards[shard].Streams)
 	}
 }

@@ -44,6 +44,11 @@ type StreamSummary struct {
 	Marker cut.Cut
 }
 
+// GetLastTimestamp returns the highest timestamp of a posting or marker. origin is that of the stream.
+func (s StreamSummary) GetLastTimestamp(origin int) cut.Timestamp {
+	return max(s.Latest, s.Marker.Vector[origin])
+}
+
 // Extend adds the whole records at the start of data, and returns their size. It returns stream.ErrFork for a record
 // whose running hash does not continue the prefix.
 func (s *StreamSummary) Extend(data []byte, regionCount int) (size int, err error) {

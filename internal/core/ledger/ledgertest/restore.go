@@ -174,25 +174,48 @@ func (c *Cluster) RestoreRegion(lengths StreamLengths) []rebuild.Repair {
 }
 
 func (c *Cluster) rebuildRegion(streams [ShardCount][]byte) []rebuild.Repair {
-	rebuilder := &rebuild.Rebuilder{RegionName: "us", NamePrefix: fmt.Sprint("restore-", c.Now), Floor: cut.Cut{Number: math.MaxUint64}}
+	floor := cut.Cut{Number: math.MaxUint64}
 	c.Replicas[US] = NewCluster(c.T).Replicas[US]
-	for shard, records := range streams {
+	for _, records := range streams {
 		var summary history.StreamSummary
 		_, err := summary.Extend(records, RegionCount)
-		if require.NoError(c.T, err); summary.Marker.Number < rebuilder.Floor.Number {
-			rebuilder.Floor = summary.Marker
+		if require.NoError(c.T, err); summary.Marker.Number < floor.Number {
+			floor = summary.Marker
 		}
-		c.Replicas[US][shard].Restores.EnableReplay(time.Unix(0, int64(c.Now)))
-		rebuilder.Shards = append(rebuilder.Shards, c.Replicas[US][shard].Ledger)
 	}
+	var rebuilders []*rebuild.Rebuilder
 	for shard, records := range streams {
-		require.NoError(c.T, rebuilder.ReplayRecords(shard, EU, c.ReadStream(EU, shard)))
-		for ; len(records) > 0; records = records[stream.GetRecordSize(records):] {
-			require.NoError(c.T, rebuilder.ReplayRecords(shard, US, records[:stream.GetRecordSize(records)]))
+		rebuilder := &rebuild.Rebuilder{
+			Ledger: c.Replicas[US][shard].Ledger, ShardCount: ShardCount, RegionName: "us", NamePrefix: fmt.Sprint("restore-", c.Now), Floor: floor,
 		}
+		rebuilder.Ledger.Restores.EnableReplay(time.Unix(0, int64(c.Now)))
+		require.NoError(c.T, rebuilder.ReplayRecords(EU, c.ReadStream(EU, shard)))
+		for ; len(records) > 0; records = records[stream.GetRecordSize(records):] {
+			require.NoError(c.T, rebuilder.ReplayRecords(US, records[:stream.GetRecordSize(records)]))
+		}
+		rebuilders = append(rebuilders, rebuilder)
 	}
-	repairs, err := rebuilder.Repair()
-	require.NoError(c.T, err)
+	return RepairShards(c.T, rebuilders)
+}
+
+// RepairShards runs all rounds of the repair on the shards of a region.
+func RepairShards(t require.TestingT, rebuilders []*rebuild.Rebuilder) (repairs []rebuild.Repair) {
+	inboxes := make([][]rebuild.Message, len(rebuilders))
+	for round := range rebuild.RoundCount {
+		nextInboxes := make([][]rebuild.Message, len(rebuilders))
+		for shard, rebuilder := range rebuilders {
+			outbox, err := rebuilder.RunRound(round, inboxes[shard])
+			require.NoError(t, err)
+			for receiver, message := range outbox {
+				nextInboxes[receiver] = append(nextInboxes[receiver], message)
+			}
+		}
+		inboxes = nextInboxes
+	}
+	for _, rebuilder := range rebuilders {
+		require.Equal(t, rebuilders[0].GetLastCut(), rebuilder.GetLastCut())
+		repairs = append(repairs, rebuilder.Repairs...)
+	}
 	return repairs
 }
 

@@ -1,0 +1,185 @@
+package rebuild
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// Message is what one shard sends to another, or to itself, in a round of the repair.
+type Message struct {
+	// Cuts has the sender's cuts after the floor.
+	Cuts []cut.Cut
+	// HasReplacement means that the sender's own stream has one.
+	HasReplacement bool
+	// Postings name an account of the receiver. The round says what they are.
+	Postings []TailPosting
+	// OpeningVector covers the openings in other regions that the sender needs, and that no surviving cut covers.
+	OpeningVector cut.Vector
+	// UnlistedCredits is the part of a result of addUnlistedCredits for the accounts of the receiver.
+	UnlistedCredits map[string]money.Sum
+}
+
+// outbox is indexed by the receiving shard.
+type outbox []Message
+
+func (o outbox) getMessage(accountID string) *Message { return &o[ids.GetShard(accountID, len(o))] }
+
+func (o outbox) addPosting(accountID string, posting TailPosting) {
+	message := o.getMessage(accountID)
+	message.Postings = append(message.Postings, posting)
+}
+
+func listPostings(inbox []Message) (list []TailPosting) {
+	for _, message := range inbox {
+		list = append(list, message.Postings...)
+	}
+	return list
+}
+
+var rounds = [...]func(r *Rebuilder, inbox []Message, output outbox) error{
+	(*Rebuilder).sendExpectedCredits,
+	(*Rebuilder).matchCredits,
+	(*Rebuilder).completeCoveredPayments,
+	(*Rebuilder).completeRemainingPayments,
+	(*Rebuilder).settleHolds,
+	(*Rebuilder).postFeedCorrections,
+}
+
+// RoundCount is the number of rounds of a repair.
+const RoundCount = len(rounds)
+
+// RunRound does one round of the repair, after the last ReplayRecords. inbox has the message of each shard from the previous round,
+// and the result has one for each shard.
+//
+// The repair completes every transfer of which a half survives, and brings all shards to the same cut. An added posting
+// keeps the timestamp of its other half, so that every cut holds both or neither.
+func (r *Rebuilder) RunRound(round int, inbox []Message) ([]Message, error) {
+	output := make(outbox, r.ShardCount)
+	return output, rounds[round](r, inbox, output)
+}
+
+func (r *Rebuilder) sendExpectedCredits(_ []Message, output outbox) error {
+	for shard := range output {
+		output[shard].Cuts, output[shard].HasReplacement = r.cuts, r.replacement != nil
+	}
+	for _, credit := range r.expectedCredits {
+		output.addPosting(credit.PayeeID, credit)
+	}
+	r.cuts, r.expectedCredits = nil, nil
+	return nil
+}
+
+// matchCredits keeps the expected credits that the shard lacks, and sends each credit without a debit to the shard of its payer.
+func (r *Rebuilder) matchCredits(inbox []Message, output outbox) (err error) {
+	for _, message := range inbox {
+		for _, marker := range message.Cuts {
+			r.addCut(marker)
+		}
+		r.needsFeedCorrections = r.needsFeedCorrections || message.HasReplacement
+	}
+	type creditKey struct {
+		timestamp        cut.Timestamp
+		payerID, payeeID string
+		amount           int64
+	}
+	surplus := map[creditKey]int{}
+	getKey := func(credit *TailPosting) creditKey {
+		return creditKey{credit.Timestamp, credit.PayerID, credit.PayeeID, credit.Amount}
+	}
+	for index := range r.credits {
+		surplus[getKey(&r.credits[index])]++
+	}
+	for _, message := range inbox {
+		for _, credit := range message.Postings {
+			if surplus[getKey(&credit)]--; surplus[getKey(&credit)] < 0 {
+				r.unmatched = append(r.unmatched, credit)
+			}
+		}
+	}
+	for _, credit := range r.credits {
+		if surplus[getKey(&credit)] <= 0 {
+			continue
+		}
+		if credit.IsDebitLost = true; credit.GetSource() == postings.KindRefund {
+			if credit.OriginalAmount, err = r.findOriginalAmount(&credit); err != nil {
+				return err
+			}
+		}
+		output.addPosting(credit.PayerID, credit)
+	}
+	r.credits = nil
+	return nil
+}
+
+func comparePayments(a, b TailPosting) int {
+	return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.PayerID, b.PayerID))
+}
+
+// completeCoveredPayments posts the missing halves up to the first that needs a lost cut. It sends each hold to the shard of its payee.
+func (r *Rebuilder) completeCoveredPayments(inbox []Message, output outbox) error {
+	r.unmatched = append(r.unmatched, listPostings(inbox)...)
+	slices.SortStableFunc(r.unmatched, comparePayments)
+	if err := r.completePayments(); err != nil {
+		return err
+	}
+	vector, err := r.findOpeningVector()
+	for shard := range output {
+		output[shard].OpeningVector = vector
+	}
+	for _, hold := range r.holds {
+		output.addPosting(hold.PayeeID, hold)
+	}
+	return err
+}
+
+// completeRemainingPayments first replaces the lost cuts with one that covers the needed openings. It returns to its payer's shard each
+// hold whose stored key no longer is that of its payee.
+func (r *Rebuilder) completeRemainingPayments(inbox []Message, output outbox) error {
+	next := r.GetLastCut()
+	for _, message := range inbox {
+		next.Vector.Merge(&message.OpeningVector)
+	}
+	if next.Number++; next.Vector != r.GetLastCut().Vector {
+		r.addCut(next)
+	}
+	if err := r.applyCutsBefore(math.MaxUint64); err != nil {
+		return err
+	}
+	if err := r.completePayments(); err != nil {
+		return err
+	}
+	if len(r.unmatched) > 0 {
+		return fmt.Errorf("the opening of account %q is in no source", r.unmatched[0].getRepairedAccountID())
+	}
+	for _, hold := range listPostings(inbox) {
+		if key, found := r.Ledger.Accounts.FindAccount([]byte(hold.PayeeID)); !found || key != hold.GetProgress().PayeeKey {
+			output.addPosting(hold.PayerID, hold)
+		}
+	}
+	return nil
+}
+
+func (r *Rebuilder) settleHolds(inbox []Message, output outbox) error {
+	if err := r.releaseSummarizedHolds(); err != nil {
+		return err
+	}
+	for _, hold := range listPostings(inbox) {
+		if err := r.voidOrphanedHold(hold); err != nil {
+			return err
+		}
+	}
+	if err := r.Ledger.RepayAdvances(); err != nil {
+		return err
+	}
+	if err := restartLaggingHolds(r.Ledger); err != nil || !r.needsFeedCorrections {
+		return err
+	}
+	return r.sendUnlistedCredits(output)
+}

@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+)
+
+// remoteBuilder implements backup.Builder with the RestoreWorker of each node.
+type remoteBuilder struct {
+	ctx     context.Context
+	job     restoreJob
+	workers map[config.NodeID]*workerClient
+}
+
+// maxListedErrors bounds the errors that a call to all workers reports.
+const maxListedErrors = 10
+
+// callWorkers calls all workers concurrently, and returns their responses in the order of restoreJob.Nodes.
+func (m workerMethod[Request, Response]) callWorkers(b *remoteBuilder, request Request) ([]Response, error) {
+	body, err := encodeGob(request)
+	if err != nil {
+		return nil, err
+	}
+	responses, failures := make([]Response, len(b.job.Nodes)), make([]error, len(b.job.Nodes))
+	var calls sync.WaitGroup
+	for index, id := range b.job.Nodes {
+		calls.Go(func() { failures[index] = b.workers[id].postRequest(b.ctx, string(m), body, &responses[index]) })
+	}
+	calls.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > maxListedErrors {
+		failures = append(failures[:maxListedErrors], fmt.Errorf("%d more nodes have failed", len(failures)-maxListedErrors))
+	}
+	return responses, errors.Join(failures...)
+}
+
+func runStep[Request any](b *remoteBuilder, method workerMethod[Request, empty], request Request) error {
+	_, err := method.callWorkers(b, request)
+	return err
+}
+
+func (b *remoteBuilder) LoadRestorePoints(regions []int) (total int, _ error) {
+	counts, err := loadRestorePointsMethod.callWorkers(b, regions)
+	for _, count := range counts {
+		total += count
+	}
+	return total, err
+}
+
+func (b *remoteBuilder) GatherStreams() ([]backup.GatheredShard, error) {
+	shards, err := gatherStreamsMethod.callWorkers(b, empty{})
+	return slices.Concat(shards...), err
+}
+
+func (b *remoteBuilder) SetFence(fence *config.Cluster) error {
+	return runStep(b, setFenceMethod, encodedCluster{fence})
+}
+
+func (b *remoteBuilder) ReplayShards(plan backup.RegionPlan) error {
+	return runStep(b, replayShardsMethod, plan)
+}
+
+func (b *remoteBuilder) RunRound(round int) error { return runStep(b, runRoundMethod, round) }
+
+func (b *remoteBuilder) FinishShards() ([]backup.BuiltShard, error) {
+	shards, err := finishShardsMethod.callWorkers(b, empty{})
+	return slices.Concat(shards...), err
+}
+
+func (b *remoteBuilder) WriteDisks(shards []backup.BuiltShard) error {
+	shards = slices.Clone(shards)
+	for index := range shards {
+		shards[index].Repairs = nil // There can be millions, and only the report needs them.
+	}
+	return runStep(b, writeDisksMethod, shards)
+}
+
+// listWorkerNodes returns the nodes of the restored regions, except skippedNames.
+func (r *Restore) listWorkerNodes(skippedNames []string) (nodes []config.NodeID, _ error) {
+	for _, name := range skippedNames {
+		if id, found := r.Cluster.FindNode(name); !found || !slices.Contains(r.Regions, id.Region()) {
+			return nil, fmt.Errorf("--skip-node is %q, expected a node of a restored region", name)
+		}
+	}
+	isSkipped := func(id config.NodeID) bool { return slices.Contains(skippedNames, r.Cluster.GetNode(id).Name) }
+	for _, region := range r.Regions {
+		for index, group := range r.Cluster.PlaceGroups(region) {
+			if present := slices.DeleteFunc(slices.Clone(group[:config.ReplicaCount]), isSkipped); len(present) <= config.ReplicaCount/2 {
+				return nil, fmt.Errorf("--skip-node leaves %d replicas of group %d of %s, expected a majority; give a skipped node a new host",
+					len(present), index, r.Cluster.Regions[region].Name)
+			}
+		}
+	}
+	for id := range r.Cluster.IterateNodes() {
+		if slices.Contains(r.Regions, id.Region()) && !isSkipped(id) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes, nil
+}
+
+// assignBuilders gives each shard to that of its replicas in region, among nodes, which has the fewest shards so far.
+func assignBuilders(cluster *config.Cluster, region int, nodes []config.NodeID) (builders []config.NodeID) {
+	shardCounts := map[config.NodeID]int{}
+	for _, group := range cluster.PlaceGroups(region)[:cluster.ShardCount] {
+		replicas := slices.DeleteFunc(slices.Clone(group[:config.ReplicaCount]), func(id config.NodeID) bool { return !slices.Contains(nodes, id) })
+		builder := slices.MinFunc(replicas, func(a, b config.NodeID) int { return cmp.Compare(shardCounts[a], shardCounts[b]) })
+		builders, shardCounts[builder] = append(builders, builder), shardCounts[builder]+1
+	}
+	return builders
+}
+
+// StartWorkers makes Run build on the nodes. It waits for the RestoreWorker of each node except skippedNames, has them salvage their disks, and
+// adds their revocations to r.Cluster. r.Endpoints needs the certificate of the authority.
+func (r *Restore) StartWorkers(ctx context.Context, skippedNames []string) error {
+	nodes, err := r.listWorkerNodes(skippedNames)
+	if err != nil {
+		return err
+	}
+	// The regions of one restore must get the same streams, so one node gathers a shard and builds it for each of them.
+	builder := &remoteBuilder{ctx: ctx, job: restoreJob{
+		ID: rand.Text(), Cluster: encodedCluster{r.Cluster}, Endpoints: r.Endpoints, Regions: r.Regions, PeerRegions: r.listPeers(),
+		Nodes: nodes, Builders: assignBuilders(r.Cluster, r.Regions[0], nodes), UsesRestorePoints: r.ReadObject != nil,
+	}}
+	if builder.workers, err = builder.job.newClients(""); err != nil {
+		return err
+	}
+	err = (&Operator{logger: r.Logger}).waitUntil(ctx, func() (string, error) {
+		err := runStep(builder, checkMethod, empty{})
+		if errors.Is(err, errNoAnswer) {
+			return err.Error() + "\nStart it, or pass --skip-node", nil
+		}
+		return "", err
+	})
+	if err != nil {
+		return err
+	}
+	r.Logger.Printf("Salvaging the disks of %d nodes", len(nodes))
+	inventories, err := startMethod.callWorkers(builder, builder.job)
+	if err != nil {
+		return err
+	}
+	var sources []remoteSource
+	for _, inventory := range inventories {
+		if inventory.Warning != "" {
+			r.Logger.Print(inventory.Warning)
+		}
+		r.Cluster, sources = r.Cluster.MergeCredentials(inventory.Configuration.Cluster), append(sources, inventory.Sources...)
+	}
+	r.workers, r.remoteSourceCount = builder, len(sources)
+	return runStep(builder, setSourcesMethod, sources)
+}
+
+// InstallDisks follows StartWorkers and Run. Each worker installs r.Cluster and its new disk, and exits.
+func (r *Restore) InstallDisks() error {
+	if err := runStep(r.workers, installMethod, encodedCluster{r.Cluster}); err != nil {
+		return fmt.Errorf("%w\nstart each such node with the restored cluster.json and an empty data directory, "+
+			"or repeat the restore if two of them share a group", err)
+	}
+	return nil
+}

@@ -1,0 +1,213 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/rebuild"
+)
+
+// Builder does the steps of a restore that handle the data of shards. A step returns once all of its shards have finished it.
+type Builder interface {
+	// LoadRestorePoints selects a restore point for each shard of regions, and returns the number that it found.
+	LoadRestorePoints(regions []int) (count int, err error)
+	// GatherStreams extends every stream to its longest copy.
+	GatherStreams() ([]GatheredShard, error)
+	// SetFence passes the configuration that records the restore. A later GatherStreams needs peers that run it.
+	SetFence(fence *config.Cluster) error
+	// ReplayShards discards the shards of an earlier call.
+	ReplayShards(plan RegionPlan) error
+	// RunRound is rebuild.Rebuilder.RunRound.
+	RunRound(round int) error
+	// FinishShards completes the files of the shards.
+	FinishShards() ([]BuiltShard, error)
+	// WriteDisks copies those files to new disks. shards has all shards of the region, in order.
+	WriteDisks(shards []BuiltShard) error
+}
+
+// Planner makes the decisions of a restore that concern all shards, and orders the steps of a Builder. It holds only the end of
+// each stream, so its memory does not depend on the accounts or the history.
+type Planner struct {
+	Builder Builder
+	// Regions are rebuilt, DownRegions are only fenced, and PeerRegions survive.
+	Regions, DownRegions, PeerRegions []int
+	// Gathered describes the streams after GatherStreams. Warnings names each copy in a backup or salvaged disk that differs from them.
+	Gathered Manifest
+	Warnings []string
+
+	hasRestorePoints, hasReplacement bool
+	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
+	// continue from there, so the peers must reach it first.
+	requiredTimestamp cut.Timestamp
+}
+
+// LoadRestorePoints is optional, and precedes the other steps.
+func (p *Planner) LoadRestorePoints() (count int, err error) {
+	count, err = p.Builder.LoadRestorePoints(p.Regions)
+	p.hasRestorePoints = count > 0
+	return count, err
+}
+
+// ListFencedRegions returns the regions that are no peers.
+func (p *Planner) ListFencedRegions() []int { return slices.Concat(p.Regions, p.DownRegions) }
+
+// GatherStreams makes one pass over all streams. Unless it returns an unmet condition, no peer has more of a fenced region.
+func (p *Planner) GatherStreams() (unmetCondition string, err error) {
+	shards, err := p.Builder.GatherStreams()
+	if err != nil {
+		return "", err
+	}
+	p.Gathered.Shards, p.Warnings = make([]ShardManifest, len(shards)), nil
+	for _, shard := range shards {
+		p.Gathered.Shards[shard.Shard].Streams, p.hasReplacement = shard.Streams, p.hasReplacement || shard.HasReplacement
+		unmetCondition, p.Warnings = cmp.Or(unmetCondition, shard.UnmetCondition), append(p.Warnings, shard.Warnings...)
+	}
+	if unmetCondition == "" && p.getPeerTimestamp() < p.requiredTimestamp {
+		unmetCondition = fmt.Sprintf("the timestamps of the other regions have not reached %v", convertTimestamp(p.requiredTimestamp))
+	}
+	return unmetCondition, nil
+}
+
+// getPeerTimestamp returns the newest timestamp that a surviving region has closed, or 0.
+func (p *Planner) getPeerTimestamp() (timestamp cut.Timestamp) {
+	for _, peer := range p.PeerRegions {
+		timestamp = max(timestamp, p.getCompleteTimestamp(peer))
+	}
+	return timestamp
+}
+
+// getCompleteTimestamp returns the timestamp up to which the streams have every posting of origin.
+func (p *Planner) getCompleteTimestamp(origin int) cut.Timestamp {
+	return p.Gathered.GetOldestMarker(origin).Vector[origin]
+}
+
+// maxMarkerAge bounds the time from the last marker of a healthy region to its fetch.
+const maxMarkerAge = 3 * time.Second
+
+// NewFence returns the successor of cluster that records the restore from the gathered streams, and passes it to the builder.
+func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config.Cluster, error) {
+	next := cluster.NewSuccessor()
+	for _, region := range p.ListFencedRegions() {
+		next.MarkRestored(region)
+		next.AddLostPeriod(region, p.getLostPeriod(region, stopTime), stopTime)
+	}
+	for _, region := range p.DownRegions {
+		next.Regions[region].Restore.DownVersion = next.Version
+	}
+	if peerTimestamp := p.getPeerTimestamp(); peerTimestamp >= cut.MinWallTimestamp {
+		p.requiredTimestamp = min(uint64(stopTime.UnixNano()), peerTimestamp+uint64(maxMarkerAge))
+	}
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	return next, p.Builder.SetFence(next)
+}
+
+// getLostPeriod returns the period in which region, whose nodes were stopped at stopTime, may have lost writes. It trusts
+// stopTime, which must precede the fetches, only as far as the peers' timestamps agree.
+func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPeriod {
+	period := config.LostPeriod{After: p.getCompleteTimestamp(region), Until: uint64(stopTime.UnixNano())}
+	if peerTimestamp := p.getPeerTimestamp(); peerTimestamp > 0 {
+		period.Until = min(max(period.Until, peerTimestamp), peerTimestamp+uint64(maxMarkerAge))
+	}
+	for _, shard := range p.Gathered.Shards {
+		period.Until = max(period.Until, shard.Streams[region].GetLastTimestamp(region))
+	}
+	// An earlier restore point may have the records that a replacement stands for, under the same running hash.
+	if !p.hasReplacement && (p.hasRestorePoints || slices.Contains(p.DownRegions, region)) {
+		period.RestorePointLimit = math.MaxUint64
+		for _, fenced := range p.ListFencedRegions() {
+			period.RestorePointLimit = min(period.RestorePointLimit, p.getCompleteTimestamp(fenced))
+		}
+	}
+	return period
+}
+
+// checkDownRegions returns an error if the surviving records of a down region depend on lost ones. The peers would apply them once
+// a restored region has passed the lost timestamps. For a region that is rebuilt, its replay detects that.
+func (p *Planner) checkDownRegions(cluster *config.Cluster) error {
+	for _, down := range p.DownRegions {
+		var applied cut.Vector
+		for _, shard := range p.Gathered.Shards {
+			applied.Merge(&shard.Streams[down].Marker.Vector)
+		}
+		for _, origin := range p.ListFencedRegions() {
+			if origin != down && applied[origin] > p.getCompleteTimestamp(origin) {
+				return fmt.Errorf("region %s had applied the postings of %s until %v, which survive only until %v; wait for %[1]s, or salvage its disks",
+					cluster.Regions[down].Name, cluster.Regions[origin].Name, convertTimestamp(applied[origin]), convertTimestamp(p.getCompleteTimestamp(origin)))
+			}
+		}
+	}
+	return nil
+}
+
+// Rebuild has the builder write the disks of a region. fence is the result of NewFence, and restoreTime is the present.
+func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Time) (*RegionReport, error) {
+	if err := p.checkDownRegions(fence); err != nil {
+		return nil, err
+	}
+	settings, plan := fence.Regions[region], RegionPlan{Region: region, Floor: p.Gathered.GetOldestMarker(region), RestoreTime: restoreTime}
+	if periods := settings.Restore.LostPeriods; p.requiredTimestamp > 0 {
+		plan.ResumeTimestamp = periods[len(periods)-1].Until
+	}
+	shards, err := p.buildRegion(plan)
+	if err != nil {
+		return nil, fmt.Errorf("rebuild region %s: %w", settings.Name, err)
+	}
+	// A nil slice would be encoded as null.
+	report := &RegionReport{
+		Region: settings.Name, CompleteUntil: convertTimestamp(plan.Floor.Vector[region]), Repairs: []rebuild.Repair{}, SummarizedPeriods: []SummarizedPeriod{},
+	}
+	for index, shard := range shards {
+		report.ShardsCompleteUntil = append(report.ShardsCompleteUntil, convertTimestamp(p.Gathered.Shards[index].Streams[region].GetLastTimestamp(region)))
+		report.Repairs = append(report.Repairs, shard.Repairs...)
+		for _, period := range shard.SummarizedPeriods {
+			report.SummarizedPeriods = append(report.SummarizedPeriods,
+				SummarizedPeriod{Shard: period.Shard, After: convertTimestamp(period.After), Until: convertTimestamp(period.Until)})
+		}
+	}
+	return report, nil
+}
+
+func (p *Planner) buildRegion(plan RegionPlan) ([]BuiltShard, error) {
+	err := p.Builder.ReplayShards(plan)
+	for round := 0; err == nil && round < rebuild.RoundCount; round++ {
+		err = p.Builder.RunRound(round)
+	}
+	if err != nil {
+		return nil, err
+	}
+	shards, err := p.Builder.FinishShards()
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(shards, func(a, b BuiltShard) int { return cmp.Compare(a.Shard, b.Shard) })
+	return shards, p.Builder.WriteDisks(shards)
+}
+
+func convertTimestamp(timestamp cut.Timestamp) time.Time { return time.Unix(0, int64(timestamp)).UTC() }
+
+// RegionReport says what a rebuilt region may have lost, and what was added to it.
+type RegionReport struct {
+	Region string `json:"region"`
+	// CompleteUntil is the time up to which every write of the region survives.
+	CompleteUntil time.Time `json:"complete_until"`
+	// ShardsCompleteUntil is, by shard, the time up to which the writes that it decided survive. Later ones are lost,
+	// unless Repairs lists them.
+	ShardsCompleteUntil []time.Time      `json:"shards_complete_until"`
+	Repairs             []rebuild.Repair `json:"repairs"`
+	// SummarizedPeriods precede CompleteUntil.
+	SummarizedPeriods []SummarizedPeriod `json:"summarized_periods"`
+}
+
+// SummarizedPeriod is a period whose writes on one shard are in effect, but have no IDs until they are replayed.
+type SummarizedPeriod struct {
+	Shard int       `json:"shard"`
+	After time.Time `json:"after"`
+	Until time.Time `json:"until"`
+}
