@@ -80,6 +80,7 @@ func newRootCommand() *cobra.Command {
 	set.BoolVar(&f.options.StealsCPU, "steal-cpu", false, "with --charge-cpu, take 105 ms from every node in the same 400 ms of every 2 s")
 	set.IntVar(&f.options.ClientCount, "clients", 0, "with --charge-cpu, SDK clients per region; 0 sends each operation as a unary call")
 	set.DurationVar(&f.options.WarmUp, "warm-up", 0, "start of the load that the metrics of --workload omit")
+	set.BoolVar(&f.options.SkipsVerification, "skip-verification", false, "end when the load has been answered, and check only those answers")
 	set.BoolVar(&f.printsLog, "log", false, "print the faults and the nodes' logs of one seed")
 	set.BoolVar(&f.options.SkipWitnessCheck, "skip-witness-check", false,
 		"start nodes without asking their witnesses, which the rollback fault should expose")

@@ -49,6 +49,8 @@ type Options struct {
 	StealsCPU bool
 	// ClientCount applies with ChargesCPU, and is the number of SDK clients per region. With 0, each operation is a unary call.
 	ClientCount int
+	// SkipsVerification ends the run when the load has been answered. Only the answers are then checked, not the final state.
+	SkipsVerification bool
 	// ChangeMembership adds, drains and removes nodes of two regions during the load.
 	ChangeMembership bool
 	// EnvelopeSize overrides that of turn.Tuning.
@@ -189,11 +191,10 @@ func (s *simulation) runPhases() {
 	injector.healAll()
 	s.client.isLoading = false
 	s.setProcessors(false)
-	s.verifyCluster()
-	injector.verifyRepairs()
-	if injector.losesRegion && !s.options.ChangeMembership {
-		s.undoObjectDamage()
-		s.loseAndRestoreRegion()
+	if s.options.SkipsVerification {
+		s.client.waitForCalls()
+	} else {
+		s.runFinalPhases(injector)
 	}
 	for _, node := range s.nodes {
 		node.collectCounters()
@@ -203,6 +204,15 @@ func (s *simulation) runPhases() {
 	}
 	if count := s.counters["replica_differences"]; count > 0 {
 		failRun("%d comparisons found replicas that differ at the same applied index", count)
+	}
+}
+
+func (s *simulation) runFinalPhases(injector *injector) {
+	s.verifyCluster()
+	injector.verifyRepairs()
+	if injector.losesRegion && !s.options.ChangeMembership {
+		s.undoObjectDamage()
+		s.loseAndRestoreRegion()
 	}
 }
 
