@@ -56,6 +56,10 @@ func (o *Outbox) ObserveNewLeader(shard int, previous config.NodeID) {
 			state := &o.getPeer(node).proxy
 			state.isSelected, state.roundCount = true, int(elapsed/o.turn.Tuning.BusyRoundInterval)+1
 		}
+		// The last leader may be dead, and no probe would show that.
+		if last := o.getPeer(previous); o.isMeshRoute(last) {
+			last.proxy.localTime = o.turn.Now + recoveryDelay
+		}
 	}
 	o.selectProxies(func(follower *peer) bool { return follower.proxy.isSelected })
 	o.reviewTime = 0

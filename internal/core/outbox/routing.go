@@ -54,11 +54,26 @@ func (o *Outbox) routeEnvelope(lane *outboxLane) {
 	// A peer that is sent less than one envelope per statusLifetime is not worth a probe.
 	if preferred := o.updatePath(target); preferred != route.current && o.turn.Now >= route.probeTime &&
 		o.turn.Now-route.statusTime < statusLifetime {
-		o.sendProbe(target, preferred)
+		if o.isMeshRoute(target) && !route.hasRecentTimeout(o.turn.Now) {
+			route.current, route.keepaliveTime = preferred, o.turn.Now+keepaliveInterval
+		} else {
+			o.sendProbe(target, preferred)
+		}
 	}
 	if isUrgent := lane.content == urgentContent && !o.isRemote(target.node); !route.isDirect() && o.isProxiedEnvelopeDue(lane, isUrgent) {
 		o.sendProxied(lane, isUrgent)
 	}
+}
+
+// isMeshRoute reports whether the route to target is one of so many that their direct paths saturate a leader. Probes would then
+// be slow for that very reason, and keep the leader saturated (journal/thousand-machines.md). So such a route takes a new
+// path without a probe, unless one has timed out recently.
+func (o *Outbox) isMeshRoute(target *peer) bool {
+	return !o.isRemote(target.node) && o.turn.HasManyShards()
+}
+
+func (r *route) hasRecentTimeout(now time.Duration) bool {
+	return r.timeoutTime != 0 && now-r.timeoutTime <= 2*maxBackoff
 }
 
 // needsDirectPath reports whether the envelope of lane is for a Raft peer, or has catch-up traffic, which would delay the rounds.
@@ -112,13 +127,12 @@ func (o *Outbox) sendProxied(lane *outboxLane, isUrgent bool) {
 
 // updatePath leaves a path with a proxy that either end has withdrawn. It returns the preferred path.
 //
-// With many shards, a route within the region moves to the remaining proxies without a probe: on the direct path, the repeats
-// and probes of all its routes would saturate the leader. If the new path fails, its timeout leads to the direct one.
+// A mesh route moves to the remaining proxies. If the new path fails, its timeout leads to the direct one.
 func (o *Outbox) updatePath(target *peer) path {
 	preferred := o.getPreferredPath(target)
 	switch route := &target.route; {
 	case route.isWithin(route.current, preferred):
-	case preferred == route.direct || o.isRemote(target.node) || !o.turn.HasManyShards():
+	case preferred == route.direct || !o.isMeshRoute(target):
 		o.returnToDirectPath(target)
 	default:
 		route.current = preferred
@@ -192,7 +206,7 @@ func (o *Outbox) ObserveEnvelope(from config.NodeID, envelope *wire.Envelope) {
 func (o *Outbox) adoptProbedPath(target *peer) {
 	route := &target.route
 	roundTrip := o.turn.Now - route.probe.sendTime
-	if !o.isRemote(target.node) && roundTrip > probeRoundTripFactor*o.turn.Tuning.BusyRoundInterval+o.spacing {
+	if !o.isRemote(target.node) && !o.isMeshRoute(target) && roundTrip > probeRoundTripFactor*o.turn.Tuning.BusyRoundInterval+o.spacing {
 		return
 	}
 	if route.probeTime = 0; route.isWithin(route.current, route.probe.path) && route.isWithin(route.probe.path, o.getPreferredPath(target)) {
@@ -237,7 +251,7 @@ func (o *Outbox) reviewPath(target *peer) {
 	if o.updatePath(target); !route.hasTimedOut(now - route.roundTrip - route.ackDelay - timeoutFactor*o.turn.Tuning.BusyRoundInterval) {
 		return
 	}
-	if now-route.timeoutTime > 2*maxBackoff {
+	if !route.hasRecentTimeout(now) {
 		route.backoff = 0
 	}
 	route.backoff = min(max(2*route.backoff, probeInterval), maxBackoff)
