@@ -54,6 +54,10 @@ type Envelope struct {
 	// The sender's cluster file, for a receiver with another digest.
 	Configuration       []byte `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	ConfigurationDigest uint64 `protobuf:"fixed64,40,opt,name=configuration_digest,json=configurationDigest,proto3" json:"configuration_digest,omitempty"`
+	// From cluster version 4, a receiver with another digest is first sent placement_request. It answers with placement_answer
+	// if only the placements differ, and otherwise with configuration.
+	PlacementRequest *PlacementSummary `protobuf:"bytes,92,opt,name=placement_request,json=placementRequest,proto3" json:"placement_request,omitempty"`
+	PlacementAnswer  *PlacementSummary `protobuf:"bytes,93,opt,name=placement_answer,json=placementAnswer,proto3" json:"placement_answer,omitempty"`
 	// Those of the sender's region, in the sender's configuration.
 	MembershipVersion uint64 `protobuf:"varint,41,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	RestoreVersion    uint64 `protobuf:"varint,42,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
@@ -274,6 +278,20 @@ func (x *Envelope) GetConfigurationDigest() uint64 {
 		return x.ConfigurationDigest
 	}
 	return 0
+}
+
+func (x *Envelope) GetPlacementRequest() *PlacementSummary {
+	if x != nil {
+		return x.PlacementRequest
+	}
+	return nil
+}
+
+func (x *Envelope) GetPlacementAnswer() *PlacementSummary {
+	if x != nil {
+		return x.PlacementAnswer
+	}
+	return nil
 }
 
 func (x *Envelope) GetMembershipVersion() uint64 {
@@ -2868,7 +2886,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xc1\x11\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xdb\x12\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2898,7 +2916,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\ffingerprints\x18\x1e \x03(\v2\x1a.escrowdb.wire.FingerprintR\ffingerprints\x123\n" +
 	"\x15configuration_version\x18\x14 \x01(\x04R\x14configurationVersion\x12$\n" +
 	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\x121\n" +
-	"\x14configuration_digest\x18( \x01(\x06R\x13configurationDigest\x12-\n" +
+	"\x14configuration_digest\x18( \x01(\x06R\x13configurationDigest\x12L\n" +
+	"\x11placement_request\x18\\ \x01(\v2\x1f.escrowdb.wire.PlacementSummaryR\x10placementRequest\x12J\n" +
+	"\x10placement_answer\x18] \x01(\v2\x1f.escrowdb.wire.PlacementSummaryR\x0fplacementAnswer\x12-\n" +
 	"\x12membership_version\x18) \x01(\x04R\x11membershipVersion\x12'\n" +
 	"\x0frestore_version\x18* \x01(\x04R\x0erestoreVersion\x12J\n" +
 	"\x13membership_proposal\x18+ \x01(\v2\x19.escrowdb.wire.MembershipR\x12membershipProposal\x120\n" +
@@ -3182,17 +3202,18 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*WitnessQuery)(nil),          // 29: escrowdb.wire.WitnessQuery
 	(*WitnessAnswer)(nil),         // 30: escrowdb.wire.WitnessAnswer
 	(*DiskPosition)(nil),          // 31: escrowdb.wire.DiskPosition
-	(*Membership)(nil),            // 32: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 33: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 34: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 35: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 36: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 37: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 38: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 39: escrowdb.wire.Request
-	(*Response)(nil),              // 40: escrowdb.wire.Response
-	(*Cursor)(nil),                // 41: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 42: escrowdb.wire.Cut
+	(*PlacementSummary)(nil),      // 32: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 33: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 34: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 35: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 36: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 37: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 38: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 39: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 40: escrowdb.wire.Request
+	(*Response)(nil),              // 41: escrowdb.wire.Response
+	(*Cursor)(nil),                // 42: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 43: escrowdb.wire.Cut
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	31, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -3213,51 +3234,53 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	29, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
 	30, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	5,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	32, // 18: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	33, // 19: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	4,  // 20: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	11, // 21: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	11, // 22: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	9,  // 23: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	25, // 24: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	34, // 25: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	35, // 26: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	2,  // 27: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	1,  // 28: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	36, // 29: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	37, // 30: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	7,  // 31: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	38, // 32: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	10, // 33: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	39, // 34: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	40, // 35: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	41, // 36: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	41, // 37: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	42, // 38: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	20, // 39: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	42, // 40: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	42, // 41: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	23, // 42: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	26, // 43: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	27, // 44: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	28, // 45: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	12, // 46: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	13, // 47: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	26, // 48: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	41, // 49: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	24, // 50: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	41, // 51: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	41, // 52: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	41, // 53: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	41, // 54: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	24, // 55: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	41, // 56: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	31, // 57: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	32, // 18: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	32, // 19: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	33, // 20: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	34, // 21: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	4,  // 22: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	11, // 23: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	11, // 24: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	9,  // 25: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	25, // 26: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	35, // 27: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	36, // 28: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	2,  // 29: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	1,  // 30: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	37, // 31: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	38, // 32: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	7,  // 33: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	39, // 34: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	10, // 35: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	40, // 36: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	41, // 37: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	42, // 38: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	42, // 39: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	43, // 40: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	20, // 41: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	43, // 42: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	43, // 43: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	23, // 44: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	26, // 45: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	27, // 46: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	28, // 47: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	12, // 48: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	13, // 49: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	26, // 50: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	42, // 51: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	24, // 52: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	42, // 53: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	42, // 54: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	42, // 55: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	42, // 56: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	24, // 57: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	42, // 58: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	31, // 59: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

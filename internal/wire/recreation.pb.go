@@ -179,6 +179,132 @@ func (x *ReplicaReport) GetDiskSize() uint64 {
 	return 0
 }
 
+// PlacementSummary describes the sender's configuration. Cluster version 4.
+type PlacementSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Covers everything but the placements and the versions below.
+	SettingsDigest       uint64 `protobuf:"fixed64,1,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
+	ConfigurationVersion uint64 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	// The envelope's digest can be newer.
+	ConfigurationDigest uint64 `protobuf:"fixed64,4,opt,name=configuration_digest,json=configurationDigest,proto3" json:"configuration_digest,omitempty"`
+	// Indexed by region.
+	Regions       []*RegionPlacement `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementSummary) Reset() {
+	*x = PlacementSummary{}
+	mi := &file_internal_wire_recreation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementSummary) ProtoMessage() {}
+
+func (x *PlacementSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recreation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementSummary.ProtoReflect.Descriptor instead.
+func (*PlacementSummary) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PlacementSummary) GetSettingsDigest() uint64 {
+	if x != nil {
+		return x.SettingsDigest
+	}
+	return 0
+}
+
+func (x *PlacementSummary) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *PlacementSummary) GetConfigurationDigest() uint64 {
+	if x != nil {
+		return x.ConfigurationDigest
+	}
+	return 0
+}
+
+func (x *PlacementSummary) GetRegions() []*RegionPlacement {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+// RegionPlacement is one version of a region's placement.
+type RegionPlacement struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	MembershipVersion uint64                 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	// The region's groups as in the cluster file. Only a receiver with a lower version is sent them.
+	Groups        []byte `protobuf:"bytes,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionPlacement) Reset() {
+	*x = RegionPlacement{}
+	mi := &file_internal_wire_recreation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionPlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionPlacement) ProtoMessage() {}
+
+func (x *RegionPlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recreation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionPlacement.ProtoReflect.Descriptor instead.
+func (*RegionPlacement) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RegionPlacement) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
+func (x *RegionPlacement) GetGroups() []byte {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 var File_internal_wire_recreation_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recreation_proto_rawDesc = "" +
@@ -197,7 +323,15 @@ const file_internal_wire_recreation_proto_rawDesc = "" +
 	"\tis_placed\x18\x04 \x01(\bR\bisPlaced\x12\x1f\n" +
 	"\vmemory_size\x18\x05 \x01(\x04R\n" +
 	"memorySize\x12\x1b\n" +
-	"\tdisk_size\x18\x06 \x01(\x04R\bdiskSizeB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\tdisk_size\x18\x06 \x01(\x04R\bdiskSize\"\xdd\x01\n" +
+	"\x10PlacementSummary\x12'\n" +
+	"\x0fsettings_digest\x18\x01 \x01(\x06R\x0esettingsDigest\x123\n" +
+	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x121\n" +
+	"\x14configuration_digest\x18\x04 \x01(\x06R\x13configurationDigest\x128\n" +
+	"\aregions\x18\x03 \x03(\v2\x1e.escrowdb.wire.RegionPlacementR\aregions\"X\n" +
+	"\x0fRegionPlacement\x12-\n" +
+	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x16\n" +
+	"\x06groups\x18\x02 \x01(\fR\x06groupsB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_recreation_proto_rawDescOnce sync.Once
@@ -211,18 +345,21 @@ func file_internal_wire_recreation_proto_rawDescGZIP() []byte {
 	return file_internal_wire_recreation_proto_rawDescData
 }
 
-var file_internal_wire_recreation_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_wire_recreation_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_recreation_proto_goTypes = []any{
-	(*NodeReport)(nil),    // 0: escrowdb.wire.NodeReport
-	(*ReplicaReport)(nil), // 1: escrowdb.wire.ReplicaReport
+	(*NodeReport)(nil),       // 0: escrowdb.wire.NodeReport
+	(*ReplicaReport)(nil),    // 1: escrowdb.wire.ReplicaReport
+	(*PlacementSummary)(nil), // 2: escrowdb.wire.PlacementSummary
+	(*RegionPlacement)(nil),  // 3: escrowdb.wire.RegionPlacement
 }
 var file_internal_wire_recreation_proto_depIdxs = []int32{
 	1, // 0: escrowdb.wire.NodeReport.replicas:type_name -> escrowdb.wire.ReplicaReport
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: escrowdb.wire.PlacementSummary.regions:type_name -> escrowdb.wire.RegionPlacement
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recreation_proto_init() }
@@ -236,7 +373,7 @@ func file_internal_wire_recreation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recreation_proto_rawDesc), len(file_internal_wire_recreation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

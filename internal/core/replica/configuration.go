@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -17,7 +18,8 @@ import (
 type configurationExchange struct {
 	// encoded is nil until the configuration is first sent.
 	encoded []byte
-	digest  uint64
+	// settingsDigest omits the placements.
+	digest, settingsDigest uint64
 	// lastReceived is the last configuration from a peer, which other peers are likely to send too. The envelope's digest
 	// does not identify it, since the sender's configuration can change while the envelope waits.
 	lastReceived []byte
@@ -27,7 +29,7 @@ type configurationExchange struct {
 }
 
 func (e *configurationExchange) setCluster(cluster *config.Cluster) {
-	e.encoded, e.digest = nil, cluster.ComputeDigest()
+	e.encoded, e.digest, e.settingsDigest = nil, cluster.ComputeDigest(), cluster.ComputeSettingsDigest()
 }
 
 // SetCluster merges a configuration into the running one. Its memberships must be committed; see ProposeMembership.
@@ -152,18 +154,14 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 			state.lastReceived = bytes.Clone(envelope.Configuration)
 		}
 	}
+	if envelope.PlacementAnswer != nil {
+		h.adoptPlacements(envelope.PlacementAnswer)
+	}
 	if sender := h.Cluster.GetNode(from); h.Err != nil || sender == nil || sender.State == config.NodeRemoved {
 		return false
 	}
-	if envelope.ConfigurationDigest != state.digest && h.Now >= state.sendTimes[from] {
-		state.sendTimes[from] = h.Now + timing.RemoteResendInterval
-		// An empty envelope makes a peer with a higher version send first, which usually ends the difference.
-		if reply := h.outbox.GetEnvelope(from, false); envelope.ConfigurationVersion <= h.Cluster.Version {
-			if state.encoded == nil {
-				state.encoded = h.Cluster.Encode()
-			}
-			reply.Configuration = state.encoded
-		}
+	if envelope.ConfigurationDigest != state.digest {
+		h.answerOtherDigest(from, envelope)
 	}
 	if envelope.RestoreVersion < h.Cluster.Regions[from.Region()].Restore.Version {
 		return false
@@ -175,4 +173,30 @@ func (h *Host) exchangeConfiguration(from config.NodeID, envelope *wire.Envelope
 		}
 	}
 	return true
+}
+
+// answerOtherDigest takes an envelope whose sender runs another configuration.
+func (h *Host) answerOtherDigest(from config.NodeID, envelope *wire.Envelope) {
+	state := &h.membership
+	if request := envelope.PlacementRequest; request != nil && request.ConfigurationDigest != state.digest {
+		h.answerPlacementRequest(from, request)
+	}
+	if h.Now < state.sendTimes[from] {
+		return
+	}
+	if state.sendTimes[from] = h.Now + timing.RemoteResendInterval; h.ClusterVersion >= version.V4 {
+		h.outbox.GetEnvelope(from, false).PlacementRequest = h.summarizePlacements()
+	} else {
+		h.sendConfiguration(from, envelope.ConfigurationVersion)
+	}
+}
+
+// sendConfiguration sends an empty envelope instead if peerVersion is higher. The peer then sends first, which usually ends the difference.
+func (h *Host) sendConfiguration(to config.NodeID, peerVersion uint64) {
+	if state, envelope := &h.membership, h.outbox.GetEnvelope(to, false); peerVersion <= h.Cluster.Version {
+		if state.encoded == nil {
+			state.encoded = h.Cluster.Encode()
+		}
+		envelope.Configuration = state.encoded
+	}
 }

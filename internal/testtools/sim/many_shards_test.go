@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const manyShardCount = 24
@@ -52,4 +54,54 @@ func TestRoutesOfAKilledProxyMoveToTheOtherProxy(t *testing.T) {
 	run.client.waitForCalls()
 	run.resolveOutcomes()
 	run.finishRun()
+}
+
+// A saturated leader answers each probe late, and would stay saturated without its proxies.
+func TestLeaderWithSlowRoundTripsUsesItsProxies(t *testing.T) {
+	t.Parallel()
+	run := startScriptedRun(t, newManyShardsOptions(t), func(*scenario) {})
+	run.network.observe = nil
+	run.runFor(2 * time.Second)
+	home := run.regions[regionUS]
+	leader, isMember := home.nodes[home.placement[1][0].Index()], func(other *node) bool { return slices.Contains(home.placement[1], other.id) }
+	for _, from := range home.nodes {
+		for _, to := range home.nodes {
+			if !isMember(from) && isMember(to) {
+				run.network.links[from.index][to.index].delay = 150 * time.Millisecond
+			}
+		}
+	}
+	run.loadStart = run.now
+	run.runLoad(time.Second)
+	directCount := 0
+	run.network.observe = func(sent message) {
+		if sent.from == leader && !isMember(sent.to) {
+			directCount++
+		}
+	}
+	run.runLoad(time.Second)
+	require.Less(t, directCount, 100, "only leader notices and payee requests take the direct path")
+	run.finishRun()
+}
+
+func TestConcurrentMovesSpreadWithoutTheClusterFile(t *testing.T) {
+	t.Parallel()
+	runOnTwoRegions(t, func(s *simulation, _ string) {
+		s.network.observe = func(sent message) {
+			envelope := new(wire.Envelope)
+			require.NoError(t, envelope.UnmarshalVTUnsafe(sent.payload))
+			require.Empty(t, envelope.Configuration, "from %s to %s", sent.from.name, sent.to.name)
+		}
+		expected := s.cluster
+		for index, home := range s.regions {
+			next, gateway := s.cluster.NewRegionSuccessor(index), home.servers[0].process
+			slices.Reverse(next.Regions[index].Groups[0].Replicas)
+			gateway.enqueueInput(func() { gateway.host.ProposeMembership(next) })
+			expected = expected.Merge(next)
+		}
+		s.runFor(convergenceLimit)
+		for _, target := range s.nodes {
+			require.Equal(t, expected.ComputeDigest(), target.process.host.Cluster.ComputeDigest(), target.name)
+		}
+	})
 }
