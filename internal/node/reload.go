@@ -40,17 +40,22 @@ type reloader struct {
 	proposal atomic.Pointer[config.Cluster]
 
 	switchMutex sync.Mutex
+	// hostCluster is the last configuration of the Host, which each later one includes.
+	hostCluster *config.Cluster
 
 	fileMutex sync.Mutex
 	// stored is the newest running configuration that the file has held.
 	stored *config.Cluster
+	// writtenContent is the file that this node wrote last, which holds writtenCluster and needs no parsing.
+	writtenContent []byte
+	writtenCluster *config.Cluster
 	// lastContent and lastCluster are the file and the running configuration at the last comparison.
 	lastContent []byte
 	lastCluster *config.Cluster
 }
 
 func newReloader(path string, cluster *config.Cluster, node config.NodeID, logger *slog.Logger) *reloader {
-	r := &reloader{path: path, node: node, logger: logger, stored: cluster}
+	r := &reloader{path: path, node: node, logger: logger, stored: cluster, hostCluster: cluster}
 	r.current.Store(cluster)
 	return r
 }
@@ -71,8 +76,8 @@ func (r *reloader) reloadFile() {
 		return
 	}
 	r.lastContent, r.lastCluster = content, current
-	var next *config.Cluster
-	if err == nil {
+	next := r.writtenCluster
+	if err == nil && (next == nil || !bytes.Equal(content, r.writtenContent)) {
 		next, err = config.Parse(content)
 	}
 	if err == nil {
@@ -86,7 +91,10 @@ func (r *reloader) reloadFile() {
 
 // reconcileFile merges an edit of the file into the running configuration, and stores what the file lacks.
 func (r *reloader) reconcileFile(file, current *config.Cluster) error {
-	if file.ComputeDigest() == current.ComputeDigest() {
+	if file == r.stored && file != current {
+		return r.storeCluster(current)
+	}
+	if file == current || file.ComputeDigest() == current.ComputeDigest() {
 		r.stored = current
 		return nil
 	}
@@ -111,11 +119,15 @@ func (r *reloader) reconcileFile(file, current *config.Cluster) error {
 }
 
 func (r *reloader) storeCluster(cluster *config.Cluster) error {
-	if err := cluster.Save(r.path); err != nil {
+	content, err := cluster.Encode(), cluster.Validate()
+	if err == nil {
+		err = config.WriteFile(r.path, content)
+	}
+	if err != nil {
 		r.logger.Error("cannot write the configuration file", "error", err)
 		return fmt.Errorf("cannot store version %d in %s: check that its directory is writable", cluster.Version, r.path)
 	}
-	r.stored, r.lastCluster = cluster, nil
+	r.stored, r.lastCluster, r.writtenContent, r.writtenCluster = cluster, nil, content, cluster
 	return nil
 }
 
@@ -175,8 +187,25 @@ func (r *reloader) commitMembership(ctx context.Context, next *config.Cluster) e
 func (r *reloader) adoptCluster(next *config.Cluster) {
 	r.switchMutex.Lock()
 	defer r.switchMutex.Unlock()
-	current := r.current.Load()
-	if next = current.Merge(next); next == current {
+	r.switchCluster(r.current.Load().Merge(next))
+}
+
+// adoptHostCluster is adoptCluster for a configuration that the Host has switched to. It mostly needs no merge, which takes
+// 10 ms with 1,000 nodes.
+func (r *reloader) adoptHostCluster(next *config.Cluster) {
+	r.switchMutex.Lock()
+	defer r.switchMutex.Unlock()
+	merged := next
+	if current := r.current.Load(); current != r.hostCluster {
+		merged = current.Merge(next)
+	}
+	r.hostCluster = next
+	r.switchCluster(merged)
+}
+
+// switchCluster requires switchMutex.
+func (r *reloader) switchCluster(next *config.Cluster) {
+	if next == r.current.Load() {
 		return
 	}
 	for _, subscriber := range r.subscribers {
