@@ -182,4 +182,4 @@ func IsLoopback(address string) bool {
 
 // GetIdleScale returns the factor by which the region's nodes lengthen the intervals of the messages that they send to
 // every other node of it, so that their rate does not grow with the region.
-func (r *Region) GetIdleScale() int { return 1 + len(r.Nodes)/32 }
+func (r *Region) GetIdleScale() int { return 1 + 2*(len(r.Nodes)/32) }
