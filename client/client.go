@@ -199,13 +199,3 @@ func (s signal) notify() {
 	default:
 	}
 }
-
-// waitFor returns true after duration, or false when ctx ends first.
-func waitFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

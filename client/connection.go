@@ -68,7 +68,7 @@ func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, 
 	return socket, err
 }
 
-// resetSocket makes gRPC dial again. After a power loss, TCP would take minutes to give up on the old socket, and
+// resetSocket makes gRPC dial again. After a power loss, TCP would take minutes to time out the old socket, and
 // gRPC's keepalive interval is at least 10 s.
 func (c *connection) resetSocket() {
 	if socket := c.socket.Swap(nil); socket != nil {

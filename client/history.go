@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const (
@@ -86,7 +87,7 @@ func (c *Client) followChanges(
 				return
 			}
 			if !page.GetHasMore() || isStalled {
-				waitFor(ctx, feedPollInterval)
+				timing.WaitFor(ctx, feedPollInterval)
 			}
 		}
 	}

@@ -26,7 +26,7 @@ const (
 // since. A slow operation looks the same as a paused process or a lost machine, so a silent node with pending work is
 // sent a probe, an empty batch, which a running server answers at once. Without an answer the work moves to other
 // nodes; the stream stays open, and the next message on it makes the node responsive again. Silence is counted in
-// ticks, not measured by the clock, so that a stall of the client's own process does not condemn every node.
+// ticks, not measured by the clock, so that a stall of the client's own process does not mark every node as silent.
 type node struct {
 	client     *Client
 	index      int
@@ -85,7 +85,7 @@ func (n *node) getBatchInterval() time.Duration {
 	return max(n.client.options.BatchInterval, min(pace, MaxBatchInterval))
 }
 
-// getDueTime returns when to give up on an attempt that was enqueued at enqueueTime.
+// getDueTime returns the deadline of an attempt that was enqueued at enqueueTime.
 func (n *node) getDueTime(enqueueTime time.Time) time.Time {
 	return enqueueTime.Add(n.client.options.BatchInterval + n.client.options.AttemptTimeout + resultGracePeriod)
 }

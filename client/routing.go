@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const (
@@ -68,7 +69,7 @@ func (c *Client) trackLeaders() {
 			c.staleLeaders.notify()
 		}
 		for range minLeaderRefreshInterval / electionRefreshInterval {
-			if !waitFor(c.lifetime, electionRefreshInterval) || c.leaderSource.Load() != nil {
+			if !timing.WaitFor(c.lifetime, electionRefreshInterval) || c.leaderSource.Load() != nil {
 				break
 			}
 		}

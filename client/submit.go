@@ -69,7 +69,7 @@ type operation struct {
 	failureCount int
 	lastError    *attemptError
 	lastNode     *node
-	// dueTime is when to give up on the current attempt or, in the retry queue, when to start the next.
+	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
 }
 

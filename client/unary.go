@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // MaxPageSize is the limit on the entries in one page.
@@ -134,7 +135,7 @@ func callUnary[Request proto.Message, Response any](
 			if rejection := c.findRejection(); rejection != nil {
 				return nil, rejection
 			}
-			waitFor(ctx, tickInterval)
+			timing.WaitFor(ctx, tickInterval)
 			continue
 		}
 		response, err := runAttempt(target)
@@ -147,6 +148,6 @@ func callUnary[Request proto.Message, Response any](
 			return nil, lastError
 		}
 		failureCount++
-		waitFor(ctx, max(lastError.retryDelay, computeBackoff(failureCount, lastError.code)))
+		timing.WaitFor(ctx, max(lastError.retryDelay, computeBackoff(failureCount, lastError.code)))
 	}
 }

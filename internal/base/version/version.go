@@ -55,6 +55,14 @@ func (r Range) Check(name string, value Number) error {
 	return nil
 }
 
+// Require returns an error that names feature if the cluster version current is below required.
+func Require(current, required Number, feature string) error {
+	if current < required {
+		return fmt.Errorf("the cluster version is %d, but %s needs %d; run escrowdb cluster upgrade", current, feature, required)
+	}
+	return nil
+}
+
 // GetRelease returns the module version of this binary, which the Go toolchain derives from the Git tag or commit.
 var GetRelease = sync.OnceValue(func() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {

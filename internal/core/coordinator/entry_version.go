@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"fmt"
-
 	"google.golang.org/protobuf/proto"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -31,8 +29,8 @@ func getEntryVersion(entry *wire.Cut) version.Number {
 // The replica must lead.
 func (c *Replica) ProposeEntry(entry *wire.Cut) (bool, error) {
 	if current := c.turn.ClusterVersion; current < version.Latest {
-		if required := getEntryVersion(entry); required > current {
-			return false, fmt.Errorf("the cluster version is %d, but a coordinator entry needs %d; run escrowdb cluster upgrade", current, required)
+		if err := version.Require(current, getEntryVersion(entry), "a coordinator entry"); err != nil {
+			return false, err
 		}
 	}
 	return c.leader.group.Propose(wire.Marshal(entry)), nil

@@ -58,9 +58,6 @@ func GetCommandVersion(command []byte) version.Number {
 	return used.getVersion()
 }
 
-// GetKindVersion returns the cluster version from which a posting of kind k may be made.
-func GetKindVersion(k postings.Kind) version.Number { return commandLimits{kind: k}.getVersion() }
-
 // AppendVersion appends the command from which the shard applies the rules of number, which is at least version.V4.
 func AppendVersion(entry []byte, number version.Number) []byte {
 	return binary.AppendUvarint(append(entry, commandVersion), uint64(number))

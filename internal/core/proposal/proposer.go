@@ -114,8 +114,8 @@ func (p *Proposer) OpenCommand() *Proposal {
 // AddWrite queues a write command, unless the cluster version does not allow it.
 func (p *Proposer) AddWrite(write *ledger.Write) error {
 	if current := p.turn.ClusterVersion; current < version.Latest {
-		if required := ledger.GetCommandVersion(ledger.AppendWrite(nil, write)); required > current {
-			return fmt.Errorf("the cluster version is %d, but this write needs %d; run escrowdb cluster upgrade", current, required)
+		if err := version.Require(current, ledger.GetCommandVersion(ledger.AppendWrite(nil, write)), "this write"); err != nil {
+			return err
 		}
 	}
 	open := p.OpenCommand()

@@ -20,8 +20,7 @@ const (
 	campaignStagger = 30 * time.Millisecond
 	// quorumTimeout is the silence of a majority after which a leader steps down. It also limits a handover.
 	quorumTimeout = 480 * time.Millisecond
-	// maxTickStep limits what one tick adds to the silence, so that a replica does not blame the leader for its own
-	// stall.
+	// maxTickStep limits what one tick adds to the silence, so that a replica's own stall does not count as the leader's.
 	maxTickStep = 40 * time.Millisecond
 	// The timeout grows by twice the excess of the longest recent stall over healthyStall, as on a saturated machine. A
 	// stall is forgotten at the rate of 1/stallDecay. One above maxStall is a fault, not load, and does not count.

@@ -51,7 +51,7 @@ type Node interface {
 	GetIncarnation(node config.NodeID) uint64
 	// IsPlacementCurrent reports whether the node knows of no configuration newer than its own.
 	IsPlacementCurrent() bool
-	// IsStopping reports whether this node wants to give up leadership.
+	// IsStopping reports whether this node is stopping, and so must hand over leadership.
 	IsStopping() bool
 	// CanLead reports whether another node is healthy enough to take over leadership.
 	CanLead(node config.NodeID) bool

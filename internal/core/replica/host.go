@@ -285,18 +285,6 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 		done(index, &wire.Response{Status: status})
 	case h.Err != nil || h.disk.stalled:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, "the node's disk is failing or stalled"))
-	case request.Operation == wire.Operation_UNFREEZE && request.Terms.GetRelatedId() != "" && h.ClusterVersion < version.V4:
-		// A leader of version 3 would ignore freeze_id, and lift every freeze.
-		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf(
-			"the cluster version is %d, but freeze_id needs %d; run escrowdb cluster upgrade", h.ClusterVersion, version.V4)))
-	case h.ClusterVersion < version.V4 && request.HasPlacement():
-		// A leader of version 3 would ignore the rights regions of an opening, and forget a hint.
-		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf(
-			"the cluster version is %d, but rights_regions and hints need %d; run escrowdb cluster upgrade", h.ClusterVersion, version.V4)))
-	case h.ClusterVersion < version.V4 && request.HasCardOptions():
-		// A leader of version 3 would ignore the options.
-		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the cluster version is %d, but adjustments, allow_excess, "+
-			"allow_missing and a capture's payees need %d; run escrowdb cluster upgrade", h.ClusterVersion, version.V4)))
 	default:
 		h.router.Submit(request, index, done)
 	}

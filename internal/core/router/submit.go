@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,12 +20,11 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	switch {
 	case lostToken != nil:
 		done(index, lostToken)
+	case r.turn.ClusterVersion < version.V4 && findFeatureOfV4(request) != "":
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V4, findFeatureOfV4(request)).Error()))
 	case !hasPriority(request, r.countPending()) && !r.admission.admitRequest(r.countPending()):
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
-	case r.turn.ClusterVersion < version.V4 && isReadOfV4(request):
-		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("the cluster version is %d, but this read needs %d; run escrowdb cluster upgrade",
-			r.turn.ClusterVersion, version.V4)))
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
 		read := &snapshotRead{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
 		read.start()
@@ -42,10 +40,21 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	}
 }
 
-// isReadOfV4 reports whether request has an operation or a field that a node of an earlier version does not know.
-func isReadOfV4(request *wire.Request) bool {
-	return request.Operation == wire.Operation_LIST_HOLDS || request.Operation == wire.Operation_LIST_REFUNDS ||
-		request.CutOff != nil || request.Position.GetFeedStart() > 0 || (request.Statement != nil && request.NewestFirst)
+// findFeatureOfV4 names an operation or a field of request that a leader of version 3 would ignore, or returns "".
+func findFeatureOfV4(request *wire.Request) string {
+	switch {
+	case request.Operation == wire.Operation_UNFREEZE && request.Terms.GetRelatedId() != "":
+		return "freeze_id"
+	case request.HasPlacement():
+		return "rights_regions or a hint"
+	case request.HasCardOptions():
+		return "an adjustment, allow_excess, allow_missing or a capture with payees"
+	case request.Operation == wire.Operation_LIST_HOLDS || request.Operation == wire.Operation_LIST_REFUNDS ||
+		request.CutOff != nil || request.Position.GetFeedStart() > 0 || (request.Statement != nil && request.NewestFirst):
+		return "this read"
+	default:
+		return ""
+	}
 }
 
 // CallAll sends requests[i] to shards[i]. It calls succeed with all the responses, or fail with the first failure.

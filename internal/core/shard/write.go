@@ -175,7 +175,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		if len(result.PayeeID) > 0 {
 			l.setCapturePayee(operation, result.PayeeID, response)
 		} else if operation.Operation == wire.Operation_HOLD || operation.Operation == wire.Operation_ADJUST_HOLD {
-			// A hold credits nobody.
+			// A hold credits no account.
 			operation.ResolvedPayees, response.HoldDeadline = nil, result.HoldDeadline
 		}
 		l.credits.ReplyAfterCredits(operation, response)

@@ -126,7 +126,7 @@ func (c *Check) IsVouched(now time.Duration) bool {
 }
 
 // pickIncarnation starts the second round for an empty disk, in which the witnesses record its incarnation. Without
-// those records, nobody could vouch for it after a crash.
+// those records, no witness could vouch for it after a crash.
 func (c *Check) pickIncarnation(now time.Duration) {
 	generation := c.highestIncarnation>>incarnationRandomBits + 1
 	c.starts = []*wire.DiskPosition{{Incarnation: generation<<incarnationRandomBits | uint64(c.random.Uint32())}}

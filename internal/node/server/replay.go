@@ -76,9 +76,8 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 		return nil, newFieldError("writes length", len(message.Writes), "expected 1 to %d", MaxReplayWrites)
 	}
 	// A node of an earlier version would execute a replay as a new write.
-	if current := s.cluster.Load().GetClusterVersion(); current < version.V4 {
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"the cluster version is %d, but a replay needs %d; run escrowdb cluster upgrade", current, version.V4)
+	if err := version.Require(s.cluster.Load().GetClusterVersion(), version.V4, "a replay"); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/operator/provision"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 )
@@ -187,10 +188,5 @@ func retryUntilTimeout(ctx context.Context, timeout time.Duration, attempt func(
 // waitForNextPoll returns false if ctx ends first.
 func waitForNextPoll(ctx context.Context) bool {
 	const pollInterval = 50 * time.Millisecond
-	select {
-	case <-time.After(pollInterval):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return timing.WaitFor(ctx, pollInterval)
 }

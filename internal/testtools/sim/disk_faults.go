@@ -70,7 +70,7 @@ func (i *injector) corruptDisk() {
 	i.s.regions[target.id.Region()].damagedNode, target.isCorrupt = target, true
 }
 
-// rollBackDisk copies a disk, lets the cluster run without faults so that every witness hears from the node, and then
+// rollBackDisk copies a disk, lets the cluster run without faults so that every witness receives its position, and then
 // restores the copy. Further faults can strike before the node restarts.
 func (i *injector) rollBackDisk() {
 	s := i.s

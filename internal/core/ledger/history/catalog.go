@@ -65,7 +65,7 @@ func DecodeCatalogRecord(encoded []byte) (*wire.Segment, error) {
 	return record, cmp.Or(record.UnmarshalVT(reader.ReadBytes()), reader.Err())
 }
 
-// loadRecentRecords is called after catalog has got another length.
+// loadRecentRecords is called after the length of catalog has changed.
 func (t *SegmentTable) loadRecentRecords() error {
 	for number := t.CountUploaded(); number < int(t.catalog.Length)/t.GetRecordSize(); number++ {
 		record, err := t.loadRecord(number)

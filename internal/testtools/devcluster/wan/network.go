@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 )
 
@@ -90,10 +91,7 @@ func (n *Network) Close() {
 // sleepUntil returns false if ctx ends before deadline.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
 	if duration := time.Until(deadline); duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
+		timing.WaitFor(ctx, duration)
 	}
 	return ctx.Err() == nil
 }
