@@ -49,6 +49,7 @@ type Log struct {
 	scheduledLength   uint64 // bytes handed to the scheduler
 	writtenLength     uint64 // bytes in the file
 	syncedLength      uint64 // bytes that a scheduled sync covers
+	prefix            prefixState
 	isDirectorySynced bool
 	isClosed          bool
 	isRestoring       bool
@@ -109,7 +110,7 @@ func OpenLog(fs FS, s Scheduler, name string, state LogState) (*Log, error) {
 func newLog(fs FS, s Scheduler, name string, start, fileLength uint64) *Log {
 	return &Log{
 		fs: fs, scheduler: s, name: name, seed: getNameSeed(name), start: start, active: extent{start: fileLength},
-		scheduledLength: fileLength, writtenLength: fileLength, syncedLength: fileLength,
+		scheduledLength: fileLength, writtenLength: fileLength, syncedLength: fileLength, prefix: prefixState{initialSize: getLogFileSize(start)},
 	}
 }
 

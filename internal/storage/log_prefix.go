@@ -19,18 +19,34 @@ func (s LogState) IsBlockDeleted(fileOffset int64) bool { return fileOffset < ge
 // DeletePrefix omits the whole blocks before offset, which is at most the log's length, from later states.
 func (l *Log) DeletePrefix(offset uint64) { l.start = max(l.start, offset-offset%logBlockPayloadSize) }
 
-// FreePrefix frees the disk space before start, which must be that of a durable state. It does nothing on a file system
-// without sparse files.
-func (l *Log) FreePrefix(start uint64) {
-	if start == 0 || l.isClosed {
-		return
-	}
+// prefixState tracks the disk space of the deleted blocks. That of the file's bytes from freedSize to freeableSize is still allocated.
+type prefixState struct {
+	freedSize, freeableSize int64
+	// initialSize is that of the prefix at the opening. It is a hole, unless a restart has interrupted the steps.
+	initialSize int64
+	isScheduled bool
+}
+
+// ReleasePrefix lets StartFreeStep free the disk space before start, which must be that of a durable state.
+func (l *Log) ReleasePrefix(start uint64) {
+	l.prefix.freeableSize = max(l.prefix.freeableSize, getLogFileSize(start))
+}
+
+// HasFreeStep reports whether StartFreeStep may be called.
+func (l *Log) HasFreeStep() bool {
+	return l.prefix.freedSize < l.prefix.freeableSize && !l.prefix.isScheduled && !l.isClosed
+}
+
+// StartFreeStep frees about removalStepSize more bytes. It does nothing on a file system without sparse files.
+func (l *Log) StartFreeStep() {
+	size := min(l.prefix.freeableSize, max(l.prefix.freedSize, l.prefix.initialSize)+removalStepSize)
+	l.prefix.freedSize, l.prefix.isScheduled = size, true
 	l.scheduler.Schedule(LaneHistory, func() error {
-		if err := l.laneFile.PunchHole(0, getLogFileSize(start)); !errors.Is(err, errors.ErrUnsupported) {
+		if err := l.laneFile.PunchHole(0, size); !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}
 		return nil
-	}, nil)
+	}, func() { l.prefix.isScheduled = false })
 }
 
 // OpenSuffix returns an empty log in the file of l that begins at start, the GetStart of another replica. Both logs stay usable,

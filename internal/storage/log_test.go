@@ -19,6 +19,32 @@ func requireLogRange(t *testing.T, log *storage.Log, content []byte, offset, len
 	return data
 }
 
+func TestLogFreesItsPrefixInBoundedSteps(t *testing.T) {
+	const stepSize, start = 2 << 20, 1200 * storage.LogBlockPayloadSize
+	fs, scheduler, content := memfs.New(), &memfs.Scheduler{}, bytes.Repeat([]byte{1}, 3*stepSize)
+	log, err := storage.OpenLog(fs, scheduler, "history", storage.LogState{})
+	require.NoError(t, err)
+	log.Append(content)
+	log.Sync(func(storage.LogState) {})
+	require.NoError(t, scheduler.RunAll())
+	file, err := fs.Open("history")
+	require.NoError(t, err)
+	log.DeletePrefix(start)
+	require.False(t, log.HasFreeStep(), "no durable state omits the prefix yet")
+
+	var holeSizes []int
+	for log.ReleasePrefix(start); log.HasFreeStep(); {
+		log.StartFreeStep()
+		require.NoError(t, scheduler.RunAll())
+		stored := make([]byte, len(content))
+		_, err := file.ReadAt(stored, 0)
+		require.NoError(t, err)
+		holeSizes = append(holeSizes, (len(stored)-len(bytes.TrimLeft(stored, "\x00")))&^4095)
+	}
+	require.Equal(t, []int{stepSize, 2 * stepSize, 1200 * 4096}, holeSizes)
+	requireLogRange(t, log, content, start, len(content)-start)
+}
+
 func TestLogRecoversSyncedStateAfterCrashes(t *testing.T) {
 	runSeeds(t, 25, func(t *testing.T, random *rand.Rand) {
 		fs := memfs.New()

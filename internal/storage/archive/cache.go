@@ -252,7 +252,10 @@ func (c *Cache) startFetch(page pageID, lastIndex uint64) *fetch {
 	c.store.GetRange(name, int(page.index%pagesPerObject)*PageSize, int(end.index-page.index)*PageSize, func(data []byte, err error) {
 		c.fetchCount--
 		for next := page; next != end; next.index++ {
-			delete(c.fetches, next)
+			// Otherwise the reader would at once request the range again from each of its later pages.
+			if delete(c.fetches, next); err != nil && !IsDamage(err) {
+				c.failedPages[next] = true
+			}
 			size := min(len(data), PageSize)
 			if payload := next.verifyPage(data[:size]); payload != nil {
 				c.pages.add(next, slices.Clone(payload))

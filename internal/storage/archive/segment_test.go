@@ -152,6 +152,20 @@ func TestScrubFindsAFlippedBit(t *testing.T) {
 	require.True(t, IsDamage(scrubAll()))
 }
 
+func TestPollingReaderRepeatsEachRequestOncePerRetryDelay(t *testing.T) {
+	s, requestCount := newTestSegment(t), 0
+	s.store.IsDown = true
+	cache := NewCache(s.store, func(string, error) { requestCount++ })
+	for now := time.Duration(0); now < 3*RetryDelay; now += RetryDelay / 10 {
+		cache.Tick(now)
+		_, err := cache.Read(s.SelectSection(SectionStreams), 0, 100)
+		require.NotNil(t, FindMiss(err))
+		cache.Prefetch(s.SelectSection(SectionStreams), 0, objectPayloadSize)
+		s.store.RunRound()
+	}
+	require.Equal(t, 2*3, requestCount)
+}
+
 func TestAbandonedUploadDeletesItsObjects(t *testing.T) {
 	s := startTestSegment(t)
 	s.runUntil(func() bool {

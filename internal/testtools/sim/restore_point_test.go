@@ -160,6 +160,26 @@ func TestRestoreOfEveryRegionStartsAtRestorePoints(t *testing.T) {
 	})
 }
 
+func TestRestorePointsWaitForTheSegmentsOfAnOutage(t *testing.T) {
+	f := startArchiveFixture(t)
+	f.regions[regionUS].store.fault, f.client.isLoading = storeDown, true
+	// The backlog then exceeds one object. The first restore points that have failed are due again soon afterwards.
+	for range 70 {
+		f.growHistory()
+	}
+	initialSize := f.sumCounter(regionUS, "archive_restore_point_bytes_uploaded")
+	for range 20 {
+		f.growHistory()
+	}
+	require.Equal(t, initialSize, f.sumCounter(regionUS, "archive_restore_point_bytes_uploaded"))
+
+	f.regions[regionUS].store.fault = storeHealthy
+	initialCount := f.sumCounter(regionUS, "archive_restore_points_uploaded")
+	for deadline := f.now + time.Minute; f.sumCounter(regionUS, "archive_restore_points_uploaded") == initialCount; f.growHistory() {
+		require.Less(t, f.now, deadline, "no restore point follows the outage")
+	}
+}
+
 func TestSalvageOfDeletedHistory(t *testing.T) {
 	forEachArchivingSeed(t, func(r restoreRun) {
 		r.loseRegion()

@@ -18,16 +18,17 @@ const (
 	taskImage
 	taskImageRemoval
 	taskFilter
+	taskFreeHistory
 )
 
 // fileTaskOrder gives the index every other step, since only its backlog slows payments down.
-var fileTaskOrder = [...]fileTask{taskIndex, taskSync, taskIndex, taskImage, taskIndex, taskImageRemoval, taskIndex, taskFilter}
+var fileTaskOrder = [...]fileTask{taskIndex, taskSync, taskIndex, taskImage, taskIndex, taskImageRemoval, taskIndex, taskFilter, taskIndex, taskFreeHistory}
 
 // findFileTask returns the next task that can run a step, and the number of tasks before it that cannot.
 func (f *Files) findFileTask() (task fileTask, skippedCount int, found bool) {
 	isReady := [...]bool{
 		taskIndex: f.index.Keys.HasPendingStep(), taskFilter: f.index.Filter.Index.HasPendingStep(), taskSync: len(f.steps.syncs) > 0,
-		taskImage: f.canContinueImage(), taskImageRemoval: f.steps.imageRemover.HasPendingStep(),
+		taskImage: f.canContinueImage(), taskImageRemoval: f.steps.imageRemover.HasPendingStep(), taskFreeHistory: f.findFreeableLog() != nil,
 	}
 	for skippedCount := range fileTaskOrder {
 		if task := fileTaskOrder[(f.steps.stepCount+skippedCount)%len(fileTaskOrder)]; isReady[task] {
@@ -35,6 +36,16 @@ func (f *Files) findFileTask() (task fileTask, skippedCount int, found bool) {
 		}
 	}
 	return 0, 0, false
+}
+
+// findFreeableLog returns a history log that can run a step of freeing its deleted blocks, or nil.
+func (f *Files) findFreeableLog() *storage.Log {
+	for index := range f.history.CountLogs() {
+		if log := f.history.GetLog(index).File; log.HasFreeStep() {
+			return log
+		}
+	}
+	return nil
 }
 
 // HasFileStep reports whether RunFileStep has work.
@@ -59,6 +70,8 @@ func (f *Files) RunFileStep() error {
 		f.steps.syncs[0], f.steps.syncs = nil, f.steps.syncs[1:]
 	case taskImage:
 		return f.continueImage()
+	case taskFreeHistory:
+		f.findFreeableLog().StartFreeStep()
 	case taskImageRemoval:
 		f.steps.imageRemover.StartStep(f.options.FS, f.options.Scheduler, storage.LaneHistory)
 	}

@@ -110,6 +110,9 @@ func (f *Files) continueImage() error {
 	return nil
 }
 
+// IsWritingImage reports whether an image has been started and is not complete.
+func (f *Files) IsWritingImage() bool { return f.images.file != nil }
+
 // GetImage returns the newest complete account image, or nil.
 func (f *Files) GetImage() *wire.AccountImage { return f.images.current }
 

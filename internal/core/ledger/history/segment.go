@@ -18,7 +18,7 @@ type archiveState struct {
 	Subtotals Log
 	// FirstOrder is the order of the shard's first posting. No segment indexes an ID by an earlier time.
 	FirstOrder uint64
-	// FreedCount is the number of deleted segments whose disk space has been freed since the ledger was opened.
+	// FreedCount is the number of deleted segments whose disk space has been released since the ledger was opened.
 	FreedCount int
 	// FreezeChanges replaces the history for listTimeOrderedFreezes once a segment is sealed.
 	FreezeChanges map[postings.AccountKey][]*wire.FreezeChange
@@ -156,12 +156,12 @@ func (s *Store) DeletePrefixes(count int) {
 	}
 }
 
-// FreeDeletedHistory is called once a checkpoint with files is durable.
+// FreeDeletedHistory is called once a checkpoint with files is durable. Each log then frees its space in steps.
 func (s *Store) FreeDeletedHistory(files *wire.LedgerFiles) {
 	if int(files.DeletedSegmentCount) > s.Archive.FreedCount {
 		s.Archive.FreedCount = int(files.DeletedSegmentCount)
 		for index, file := range files.Logs {
-			s.GetLog(index).File.FreePrefix(file.Start)
+			s.GetLog(index).File.ReleasePrefix(file.Start)
 		}
 	}
 }

@@ -18,6 +18,11 @@ type Environment struct {
 	Background *background.Budget
 }
 
+// getLocalSize returns the size of the history that a replica keeps.
+func (e Environment) getLocalSize() uint64 {
+	return e.Tuning.LocalHistory / uint64(max(e.HostedShardCount, 1))
+}
+
 // NewEnvironment returns an Environment that refers to parts of context.
 func NewEnvironment(context *turn.Context) Environment {
 	return Environment{

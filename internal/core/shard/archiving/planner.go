@@ -67,7 +67,7 @@ func (p *Planner) Tick(replicatedOffset uint64) {
 	if p.peers.Tick(); p.turn.Tuning.LocalHistory == 0 {
 		return
 	}
-	localSize := p.turn.Tuning.LocalHistory / uint64(max(p.turn.HostedShardCount, 1))
+	localSize := p.turn.getLocalSize()
 	segmentSize := min(localSize/segmentsPerLocalHistory+1, maxSegmentSize)
 	applied, proposed := p.ledger.History.GetArchiveProgress(), &p.proposed
 	// The first seal starts the subtotals and the retention of open holds.

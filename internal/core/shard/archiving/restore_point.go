@@ -18,6 +18,9 @@ const intervalsPerLocalHistory = 4
 // restorePointRetryDelay is the wait after an upload has failed. A replica writes no image during an upload.
 const restorePointRetryDelay = 30 * time.Second
 
+// storeCostPerByte is the CPU time that the driver takes to encrypt, upload and read back a byte (journal/archive.md).
+const storeCostPerByte = 5 * time.Nanosecond
+
 // restorePointWriter uploads a replica's restorepoint.Point.
 //
 // The replicas take turns by the size of the shard's history, and the leader skips its turn. So they need no messages, and an interrupted
@@ -41,7 +44,7 @@ type restorePointWriter struct {
 func (w *restorePointWriter) needsBase() bool { return w.builder != nil && !w.builder.IsFinished() }
 
 func (w *restorePointWriter) getEpoch() uint64 {
-	return restorepoint.GetEpoch(w.ledger, w.turn.Tuning.LocalHistory/uint64(max(w.turn.HostedShardCount, 1))/intervalsPerLocalHistory)
+	return restorepoint.GetEpoch(w.ledger, w.turn.getLocalSize()/intervalsPerLocalHistory)
 }
 
 // handleTick starts no upload unless isEligible is set.
@@ -65,12 +68,19 @@ func (w *restorePointWriter) handleTick(isEligible bool) {
 	}
 }
 
+// wouldDelayDeletion reports whether segments or an image are outstanding. A restore point would upload the waiting segments a second
+// time, and would suspend the image.
+func (w *restorePointWriter) wouldDelayDeletion() bool {
+	waitingSize := w.ledger.History.GetSizeAfter(w.ledger.History.GetArchiveProgress().UploadedCount)
+	return waitingSize > max(w.turn.getLocalSize()/2, archive.MaxObjectSize) || w.ledger.Files.IsWritingImage()
+}
+
 func (w *restorePointWriter) startDueUpload() {
 	shard, epoch := w.ledger.GetShard(), w.getEpoch()
 	position := slices.Index(w.turn.Placement[w.turn.Region][shard][:config.ReplicaCount], w.turn.Node)
 	// A region that has just been restored has no restore point. An epoch falls when the interval doubles.
 	isDue := int(epoch%config.ReplicaCount) == position && epoch+1 != w.nextEpoch || w.nextEpoch == 0 && w.turn.Cluster.IsClosed(w.turn.Region)
-	if !isDue || position < 0 || w.turn.Now < w.retryTime {
+	if !isDue || position < 0 || w.turn.Now < w.retryTime || w.wouldDelayDeletion() {
 		return
 	}
 	if w.builder = restorepoint.NewBuilder(w.ledger); w.builder == nil {
@@ -94,6 +104,7 @@ func (w *restorePointWriter) runStep() (hasMore bool) {
 		return false
 	}
 	w.turn.Counters["archive_restore_point_bytes_uploaded"] += uint64(len(data))
+	w.turn.Background.ChargeDeferredWork(time.Duration(len(data)) * storeCostPerByte)
 	if w.upload.Append(data); w.builder.IsFinished() {
 		w.upload.Close()
 	}

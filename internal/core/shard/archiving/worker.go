@@ -112,6 +112,10 @@ func (w *Worker) ReceiveChunk(from config.NodeID, message *wire.SegmentUpload) {
 // The replica starts a restore point only if it isHealthyFollower.
 func (w *Worker) Tick(isLeader, isHealthyFollower bool) {
 	if w.ledger.History.GetArchive() != nil {
+		// A restore point pins the local history, so the segments that a new image covers are deleted first.
+		if count := w.ledger.Files.DeleteSegments(); count > 0 {
+			w.turn.Counters["archive_segments_deleted"] += uint64(count)
+		}
 		w.restorePoints.handleTick(isHealthyFollower)
 	}
 	w.ledger.Files.SetBasePinned(w.turn.Now < w.pinnedUntil || w.restorePoints.needsBase())
@@ -128,9 +132,6 @@ func (w *Worker) Tick(isLeader, isHealthyFollower bool) {
 	w.repairer.handleTick(isLeader)
 	if w.ledger.Index.HasFilterStep() {
 		w.turn.Background.OfferStep(w.runFilterStep)
-	}
-	if count := w.ledger.Files.DeleteSegments(); count > 0 {
-		w.turn.Counters["archive_segments_deleted"] += uint64(count)
 	}
 }
 
