@@ -119,3 +119,51 @@ The generator's own lag is part of every latency. Allow 8 cores for fault runs a
 
 The record takes 52 bytes per account, 60 per payment and 40 per read. That computes to 5.7 GB for 10 minutes of `peak`
 at 60,000/s with 40 million accounts. The garbage collector adds a quarter, and 256 MiB.
+
+## A thousand nodes
+
+The target run has 40 million accounts, 132 million payments, 62 shards and faults. These figures are from a shared 32-core machine with a
+load average of 50 to 190, so only CPU times and counts compare. The server was a stub with 190 listeners and 62 leaders per region, without
+TLS, that answers reads after 200 ms. It keeps no history and few IDs, so its runs show costs, not correctness. Each figure is one run.
+
+### The generator
+
+| `peak` at 75,000/s, `GOMAXPROCS=8` | A collection every | CPU per collection |
+| --- | --- | --- |
+| Before | 1.2 s | 210 to 740 ms |
+| 1 GiB between collections, and cached tokens no longer keep their results alive | 4.5 s | 150 to 270 ms |
+
+The two changes were not measured apart. A payment with its read allocates about 3 KB and costs 15 to 19 µs, of which the dispatcher's
+goroutine has 15%. The effect on the lag could not be measured on that machine.
+
+**A late generator never recovered.** At 220,000/s over five starved parts, one reached 13 million outstanding requests. A late step sent
+8,192 requests and handled 2,048 answers, so the limit from [Outages](#outages) was itself a leak. A step now also handles as many answers as it
+sent. In the next run, at 100,000/s, latencies reached 37 s and the parts recovered.
+
+### The collector
+
+`go test ./internal/testtools/bench -run - -bench Collector -benchtime 1x -cpu 8 -recorded-seconds 55` has a quarter of the target's record.
+
+| Step, in CPU seconds | Before | After | Change |
+| --- | --- | --- | --- |
+| Group by account | 12, on one core | 32, on eight | Each worker scans the record for its range of accounts |
+| Check the parties | 18 | 10 | Load the openings of 64 writes together |
+| Sweep the accounts | 56 | 37 | Load an account's records together |
+
+The record takes 53 bytes per payment on the wire, with reads and openings and without the latencies. With a tenth of the target, five parts and
+950 listeners, the transfer took 4 s, the verification 9 s and the check 12 s, with 2.0 GB live. The verification now overlaps its regions and
+listings, since a read of a region with many shards takes about 200 ms, and there were 150 of them in a row.
+
+### Found by reading
+
+- **The payee tables would still be filling.** Opening gets faster with the shard count, but every node copies every account, and under load
+  at [70,000 a second](payee-table.md#the-fill). The load now waits for the tables.
+- **A second run's accounts would not fit** in the tables of 4 GiB machines. `--reuse-accounts` records each current balance as an opening, and
+  requires the earlier entries of a listing to add up to it. The traffic has its own seed: a repeated schedule would find its rights in place.
+  A surge within the first run was rejected, since an overload there would invalidate the whole report.
+- **`catch_up_seconds` could be too low.** A leader that missed a poll counted as caught up. The time also ran from the last link that came back,
+  so any later failover among 310 leaders restarted it. State is now kept by shard, and the time runs from the median shard's heal in the longest outage.
+- **One destroyed node delayed its region's samples** by the poll's timeout, and halved their rate. Samples now count on arrival.
+- **Any failure lost every figure.** Each part now prints an unchecked report of its own payments. Checking the surviving parts' records is unsound.
+
+`valid` still takes the worst part's lag. A percentile over all parts would pass more often, and would hide one slow generator.

@@ -80,6 +80,14 @@ func TestClosedLoopRunsTwiceOnOneCluster(t *testing.T) {
 	require.ErrorContains(t, err, "already has 80 accounts")
 }
 
+func TestLoadWaitsForThePayeeTables(t *testing.T) {
+	t.Parallel()
+	ledger := &fakeLedger{payeeTableSize: 4}
+	_, err := Run(t.Context(), newTestOptions(t, ledger, "retail"))
+	require.NoError(t, err)
+	require.Zero(t, ledger.payeeLookupCount)
+}
+
 func TestDuplicateExecutionIsAViolation(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions(t, &fakeLedger{skipDeduplication: true}, "circular")

@@ -39,6 +39,8 @@ type fakeLedger struct {
 	refusingRegion string
 	// hasEmptyStatements is a bug: every closing_balance is 0.
 	hasEmptyStatements bool
+	// payeeTableSize is the limit of each node's payee table, which grows by one entry per status.
+	payeeTableSize uint64
 
 	mutex               sync.Mutex
 	accounts            map[string]*fakeAccount
@@ -46,6 +48,8 @@ type fakeLedger struct {
 	paymentCount        uint64
 	inflow              int64
 	redundantTokenCount int
+	// payeeLookupCount counts the payments that met an incomplete payee table.
+	payeeLookupCount int
 }
 
 type fakeAccount struct {
@@ -57,8 +61,8 @@ type fakeAccount struct {
 type fakeNode struct {
 	pb.UnimplementedLedgerServer
 	*fakeLedger
-	region         string
-	executionCount uint64
+	region                     string
+	executionCount, payeeCount uint64
 }
 
 func startFakeCluster(t testing.TB, ledger *fakeLedger) *client.Endpoints {
@@ -96,6 +100,9 @@ func (n *fakeNode) executeWrite(kind pb.PaymentKind, accountID, id, payeeID stri
 		n.accounts[accountID] = &fakeAccount{}
 	} else {
 		n.executionCount++
+		if n.payeeCount < n.payeeTableSize {
+			n.payeeLookupCount++
+		}
 	}
 	account := n.accounts[accountID]
 	response := &pb.WriteResponse{Id: id, Status: pb.Status_refused, CrossRegion: !strings.HasPrefix(accountID, n.region)}
@@ -194,7 +201,9 @@ func (n *fakeNode) GetAudit(context.Context, *pb.GetAuditRequest) (*pb.Audit, er
 func (n *fakeNode) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.NodeStatus, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return &pb.NodeStatus{Ready: true, ShardCount: 2, Counters: map[string]uint64{cpuCounter: 1000 + 7*n.executionCount}}, nil
+	n.payeeCount = min(n.payeeCount+1, n.payeeTableSize)
+	counters := map[string]uint64{cpuCounter: 1000 + 7*n.executionCount, payeeTableGauge: n.payeeCount}
+	return &pb.NodeStatus{Ready: true, ShardCount: 2, Counters: counters}, nil
 }
 
 func (n *fakeNode) Execute(stream pb.Ledger_ExecuteServer) error {
