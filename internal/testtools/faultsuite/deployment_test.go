@@ -64,6 +64,7 @@ func (d *deployment) killNode(name string) {
 }
 
 func TestDeployedClusterIsChangedAndRestored(t *testing.T) {
+	t.Parallel()
 	d, ports := &deployment{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}, porttest.ListFreePorts(t, 13)
 	const host = " --host us,127.0.0.1,peer_port=%d,http_port=%d,grpc_port=%d,zone="
 	d.run("init"+host+"a"+host+"b"+host+"c --host us,127.0.0.1,witness,name=us-witness,peer_port=%d", ports[:10]...)

@@ -27,6 +27,7 @@ func (c *testCluster) runCommand(line string) string {
 
 // The load must outlast the commands, which take over 30 s on two cores.
 func TestGrowReplaceAndRestartUnderLoad(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	options := bench.Options{Interface: bench.InterfaceSDK, Rate: 1000, AccountCount: 10_000, Duration: 70 * time.Second, AssumeHealthy: true}
 	c.runLoad("peak", options, func() {
@@ -44,6 +45,7 @@ func TestGrowReplaceAndRestartUnderLoad(t *testing.T) {
 }
 
 func TestReplaceFailedNodeAndReturnReplicas(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 2)
 	c.runLoad("peak", bench.Options{Interface: bench.InterfaceSDK, Rate: 1000, AccountCount: 10_000, Duration: 30 * time.Second}, func() {
 		c.applyFaults("kill us-3")

@@ -16,6 +16,7 @@ import (
 )
 
 func TestReplicasOfDeadNodeAreRecreated(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 2, "--recreate-after", recreation.MinDelay.String())
 	c.runCommand("cluster add us-4 --region us --zone us-d --no-rebalance")
 	deadNode := c.waitForLeaders("us")["coordinator"]

@@ -13,6 +13,7 @@ import (
 )
 
 func TestFeedCursorsOfAllRegionsFailAfterARestore(t *testing.T) {
+	t.Parallel()
 	c, ctx, cursors := startCluster(t, 2), t.Context(), map[string]string{}
 	_, err := c.clients["eu"].CreateAccount(ctx, "eu.shop", "USD", 1)
 	require.NoError(t, err)

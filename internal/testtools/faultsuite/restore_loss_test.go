@@ -21,6 +21,7 @@ import (
 )
 
 func TestRestoreRefusesAHealthyRegion(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 2)
 	requireRefusal := func(expected string, arguments ...string) {
 		output, err := exec.CommandContext(t.Context(), executable, append([]string{"restore", "us", "--accept-data-loss"}, arguments...)...).
@@ -39,6 +40,7 @@ func TestRestoreRefusesAHealthyRegion(t *testing.T) {
 }
 
 func TestTokensOfLostWritesFailAfterARestore(t *testing.T) {
+	t.Parallel()
 	c, ctx := startCluster(t, 2), t.Context()
 	us := c.clients["us"]
 	_, err := c.clients["eu"].CreateAccount(ctx, "us.shop", "USD", 1)
@@ -63,6 +65,7 @@ func TestTokensOfLostWritesFailAfterARestore(t *testing.T) {
 }
 
 func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
+	t.Parallel()
 	const workerCount, depositCount = 200, 10_000
 	c, ctx := startCluster(t, len(restoreRegions)), t.Context()
 	us, eu := c.clients["us"], c.clients["eu"]

@@ -135,6 +135,7 @@ func (c *testCluster) spendBalances(accountIDs []string) {
 }
 
 func TestRegionIsRebuiltFromPeers(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, len(restoreRegions))
 	load := c.startThinLoad()
 	c.destroyDisks(listProcesses("us")...)
@@ -148,6 +149,7 @@ func TestRegionIsRebuiltFromPeers(t *testing.T) {
 }
 
 func TestRegionIsRebuiltFromBackupAndPeers(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, len(restoreRegions))
 	load, archive := c.startThinLoad(), t.TempDir()
 	c.runCommand("backup --region us " + archive)
@@ -169,6 +171,7 @@ func TestRegionIsRebuiltFromBackupAndPeers(t *testing.T) {
 }
 
 func TestClusterIsRestoredFromBackupTakenUnderLoad(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, len(restoreRegions))
 	load, archive := c.startThinLoad(), t.TempDir()
 	earlier, err := c.clients["eu"].GetAudit(t.Context())
@@ -188,6 +191,7 @@ func TestClusterIsRestoredFromBackupTakenUnderLoad(t *testing.T) {
 
 // The survivor is in sync when the other two disks are lost, so the checker must find no payment missing.
 func TestRegionIsRebuiltFromOneSurvivor(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, len(restoreRegions))
 	c.runLoad("peak", bench.Options{Interface: bench.InterfaceSDK, Rate: 1000, AccountCount: 10_000, Duration: 25 * time.Second}, func() {
 		c.requireConfirmation("us")

@@ -117,6 +117,7 @@ func (f *archiveFixture) requireSameEntries(region int) {
 }
 
 func TestArchivedPaymentsGiveTheRightAnswersInEveryRegion(t *testing.T) {
+	t.Parallel()
 	f := startArchiveFixture(t)
 	for region := range f.regions {
 		f.requireRetriesAndConflicts(region)
@@ -139,6 +140,7 @@ func TestArchivedPaymentsGiveTheRightAnswersInEveryRegion(t *testing.T) {
 }
 
 func TestPaymentsAndRetriesContinueWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
 	f := startArchiveFixture(t)
 	home := f.regions[regionUS]
 	home.store.fault, f.client.isLoading = storeDown, true
@@ -169,6 +171,7 @@ func damageEverySegment(store *objectStore) {
 }
 
 func TestReplicasThatCannotLeadYetRepairTheArchive(t *testing.T) {
+	t.Parallel()
 	f := startArchiveFixture(t)
 	f.runFor(time.Second)
 	home := f.regions[regionEU]
@@ -192,6 +195,7 @@ func TestReplicasThatCannotLeadYetRepairTheArchive(t *testing.T) {
 }
 
 func TestScrubRepairsObjectsFromParityAndFromAnotherRegion(t *testing.T) {
+	t.Parallel()
 	f := startArchiveFixture(t)
 	f.runFor(time.Second)
 	store := f.regions[regionEU].store

@@ -74,6 +74,7 @@ func (r *scriptedRun) runUntilCaughtUp() time.Duration {
 }
 
 func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		partition func(r *scriptedRun)
 		// heal runs after all links have been unblocked.
@@ -264,6 +265,7 @@ func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
 }
 
 func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(r *scriptedRun, servers []*node){
 		"elections in the partition": func(r *scriptedRun, servers []*node) {
 			for _, target := range servers {
@@ -296,6 +298,7 @@ func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
 
 // NetChangeBatchSize is so small that summing the backlog again takes several seconds.
 func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		damageFile func(disk *memfs.FS, name string)
 		isLoaded   bool
@@ -347,6 +350,7 @@ func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
 
 // One receiver commits slowly, so the sender's next leader or a relay hears of no staged net change, and sends another.
 func TestElectionAtTheSenderCausesNoDiscard(t *testing.T) {
+	t.Parallel()
 	for _, diskDelay := range []time.Duration{300 * time.Millisecond, 450 * time.Millisecond, 700 * time.Millisecond} {
 		t.Run(diskDelay.String(), func(t *testing.T) {
 			r := startCatchUpRun(t)

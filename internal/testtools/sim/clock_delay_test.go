@@ -22,6 +22,7 @@ func (r *clockRun) addInboundDelay(region int, delay time.Duration) {
 }
 
 func TestDelayedLinksExpireNoHoldEarly(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 600 * time.Millisecond, 5 * time.Second} {
 		for _, downtime := range []time.Duration{0, 10 * time.Second} {
 			t.Run(fmt.Sprint(delay, " with downtime ", downtime), func(t *testing.T) {

@@ -184,6 +184,7 @@ func (r *clockRun) runIsolatedClockError(duringError func()) {
 }
 
 func TestIsolatedRegionWithAClockAhead(t *testing.T) {
+	t.Parallel()
 	for name, run := range map[string]func(r *clockRun){
 		"expires no hold early": func(r *clockRun) {
 			holds := []string{r.createHold(regionUS, 7*24*time.Hour), r.createHold(regionAP, time.Hour)}
@@ -229,6 +230,7 @@ func TestIsolatedRegionWithAClockAhead(t *testing.T) {
 }
 
 func TestHostWithAWitnessHasOneVote(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{largeClockError, -largeClockError} {
 		for _, stoppedCount := range []int{0, 1} {
 			t.Run(fmt.Sprint(offset, " with ", stoppedCount, " stopped"), func(t *testing.T) {
@@ -251,6 +253,7 @@ func TestHostWithAWitnessHasOneVote(t *testing.T) {
 }
 
 func TestOneOfTwoRegionsHasAWrongClock(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-3 * time.Hour, 3 * time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {
 			r := startClockRun(t, 2)
@@ -270,6 +273,7 @@ func TestOneOfTwoRegionsHasAWrongClock(t *testing.T) {
 }
 
 func TestRestartWithoutAgreedTime(t *testing.T) {
+	t.Parallel()
 	const downtime = 2 * time.Hour
 	for _, offset := range []time.Duration{0, largeClockError, -largeClockError} {
 		t.Run(offset.String(), func(t *testing.T) {
@@ -310,6 +314,7 @@ func TestNewClusterIgnoresTheClockOfARegionThatStartsAlone(t *testing.T) {
 }
 
 func TestNewRegionServesBeforeItReachesAnother(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{0, largeClockError} {
 		t.Run(offset.String(), func(t *testing.T) {
 			r := newClockRun(t, 3)

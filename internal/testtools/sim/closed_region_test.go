@@ -21,6 +21,7 @@ func (r restoreRun) callUntilAnswered(region int, request *wire.Request) (respon
 }
 
 func TestRestoredRegionTakesNoWriteAndGrantsNothingUntilOpened(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, func(r restoreRun) {
 		home, peer := r.cluster.Regions[0].Name, r.cluster.Regions[1].Name
 		account := home + ".closed"
@@ -57,6 +58,7 @@ func TestRestoredRegionTakesNoWriteAndGrantsNothingUntilOpened(t *testing.T) {
 }
 
 func TestRestoredDiskRejectsTheConfigurationFromBeforeTheRestore(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, func(r restoreRun) {
 		r.loseRegion()
 		target, oldCluster := r.drawServer(0), r.cluster
@@ -73,6 +75,7 @@ func TestRestoredDiskRejectsTheConfigurationFromBeforeTheRestore(t *testing.T) {
 
 // The survivors restart without a majority, so their timestamps lag by their downtime.
 func TestTokenOfALostWriteFailsWhenTheSurvivorsLag(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, func(r restoreRun) {
 		r.client.isLoading = false
 		r.client.waitForCalls()

@@ -43,6 +43,7 @@ func (s *simulation) drainNode(target *node) {
 }
 
 func TestRevocationSurvivesADrainAcrossAPartition(t *testing.T) {
+	t.Parallel()
 	runOnTwoRegions(t, func(s *simulation, secret string) {
 		s.setRegionsPartitioned(1)
 		revoked, us, drained := s.cluster.NewSuccessor(), s.regions[regionUS].servers[0].process, s.regions[regionEU].servers[0]
@@ -60,6 +61,7 @@ func TestRevocationSurvivesADrainAcrossAPartition(t *testing.T) {
 }
 
 func TestEmptiedDiskRejoinsAfterDrainsOnBothSidesOfAPartition(t *testing.T) {
+	t.Parallel()
 	runOnTwoRegions(t, func(s *simulation, _ string) {
 		s.setRegionsPartitioned(1)
 		drained := []*node{s.regions[regionUS].servers[0], s.regions[regionEU].servers[0], s.regions[regionEU].servers[1]}
@@ -83,6 +85,7 @@ func TestEmptiedDiskRejoinsAfterDrainsOnBothSidesOfAPartition(t *testing.T) {
 }
 
 func TestOneOfTwoConcurrentChangesOfARegionIsCommitted(t *testing.T) {
+	t.Parallel()
 	runOnTwoRegions(t, func(s *simulation, _ string) {
 		servers := s.regions[regionUS].servers[:2]
 		for _, target := range servers {
@@ -101,6 +104,7 @@ func TestOneOfTwoConcurrentChangesOfARegionIsCommitted(t *testing.T) {
 
 // A file of format 1 from the other side of a partition has a high version for a region that it knows little about.
 func TestRegionSupersedesAMembershipThatItNeverCommitted(t *testing.T) {
+	t.Parallel()
 	runOnTwoRegions(t, func(s *simulation, secret string) {
 		foreign, drained, eu := s.cluster.Clone(), s.regions[regionUS].servers[0], s.regions[regionEU].servers[0].process
 		foreign.Version, foreign.Regions[regionUS].Version, foreign.Tokens = 20, 20, nil

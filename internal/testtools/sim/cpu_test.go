@@ -10,6 +10,7 @@ import (
 )
 
 func TestProcessorQueuesWorkAndFreezesAfterItsQuota(t *testing.T) {
+	t.Parallel()
 	p := &processor{slowdown: 2, periodEnd: quotaPeriod}
 	require.Equal(t, quota/2, p.addWork(0, quota/4))
 	require.Equal(t, quota, p.addWork(0, quota/4))
@@ -28,12 +29,14 @@ func runWithCPUCosts(t *testing.T, rate float64, clientCount int) Result {
 }
 
 func TestUnaryWritesBypassTheProxies(t *testing.T) {
+	t.Parallel()
 	result := runWithCPUCosts(t, 1500, 0)
 	require.Positive(t, result.Counters["envelopes_proxied"])
 	require.Less(t, result.Metrics.LocalP50Millis, 12.0)
 }
 
 func TestManyClientsAreRedirected(t *testing.T) {
+	t.Parallel()
 	result := runWithCPUCosts(t, 8000, 16)
 	require.Positive(t, result.Counters["sim_redirects"])
 	require.Less(t, result.Metrics.LocalP99Millis, 40.0)

@@ -25,6 +25,7 @@ func requireConfirmed(t *testing.T, response *wire.Response, expectedCrossRegion
 
 // The delays put the leader's failure before, during and after the arrival of the rights.
 func TestBorrowThatTheNextLeaderFinishesIsCrossRegion(t *testing.T) {
+	t.Parallel()
 	for delay := 20 * time.Millisecond; delay <= 200*time.Millisecond; delay += 30 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			run := startIdleAccounts(t, 1, 1, wholeBalance)

@@ -31,6 +31,7 @@ func (r *scriptedRun) waitForAppend(sender *node, timeout time.Duration) {
 
 // The faults are a restart, a power loss, two slow syncs and one lost message. No disk loses a synced byte.
 func TestConfirmedPaymentSurvivesPowerLossOfCandidate(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := startIdleAccounts(t, seed, 1, 100_000)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestFaultOfALeaderDelaysNoOtherShard(t *testing.T) {
+	t.Parallel()
 	for name, inject := range map[string]func(*node){
 		"kill":  (*node).killProcess,
 		"pause": func(target *node) { target.pausedUntil = target.s.now + time.Second },
@@ -24,6 +25,7 @@ func TestFaultOfALeaderDelaysNoOtherShard(t *testing.T) {
 }
 
 func TestStalledDiskOfALeaderDelaysNoShard(t *testing.T) {
+	t.Parallel()
 	// No payment of fundedTransfers borrows.
 	const fundedTransfers = `{name: funded, accounts: 2, rate: 1,
   populations: [{name: all, weight: 1, balance: 1000000, homes: {us: 1}}],

@@ -14,6 +14,7 @@ const fileCheckTimeout = 3 * time.Second
 
 // Two running nodes lose files, and restart while the third is down.
 func TestFilesLostWhileOpenAreRepaired(t *testing.T) {
+	t.Parallel()
 	for _, pattern := range []string{"wal.0*", "wal.manifest", "shard-*.stream-0", "shard-*.arrivals", "shard-*.index*", "shard-*.image-*", "*"} {
 		for _, loss := range fileLosses {
 			t.Run(loss.name+" "+pattern, func(t *testing.T) {

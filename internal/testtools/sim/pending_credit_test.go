@@ -15,6 +15,7 @@ import (
 
 // Each request follows the confirmation of a transfer whose credit is delayed for longer than a round trip between regions.
 func TestRequestsThatOvertakeACredit(t *testing.T) {
+	t.Parallel()
 	const creditDelay, shardCount = 700 * time.Millisecond, 2
 	withdrawal := func(paymentID string, localOnly bool) *wire.Request {
 		return &wire.Request{Operation: wire.Operation_WITHDRAW, PaymentId: paymentID, Amount: 100, LocalOnly: localOnly}

@@ -69,6 +69,7 @@ func TestOutvotedLeaderStopsServingAndRebuilds(t *testing.T) {
 }
 
 func TestRebuildSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r, replicas := startComparedShard(t, seed)

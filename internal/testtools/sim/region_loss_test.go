@@ -3,21 +3,35 @@ package sim
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
+// runRegionLossAlone runs only the last phase of the restore fault, on a small cluster.
+func (s *simulation) runRegionLossAlone() {
+	s.scenario = drawScenario(s.random, s.options)
+	for len(s.scenario.topology.Regions) != 2 || s.scenario.cluster.ShardCount < 2 {
+		s.scenario = drawScenario(s.random, s.options)
+	}
+	s.startCluster()
+	s.checker = checker.New(checker.Options{Regions: s.scenario.topology.Regions})
+	s.waitUntilRecovered()
+	s.loseAndRestoreRegion()
+}
+
 func TestRestoreFaultReachesEveryRepair(t *testing.T) {
+	t.Parallel()
 	missing := []string{
 		"repair_credit", "repair_debit", "repair_opening", "repair_hold", "repair_advance", "repair_void", "repair_release",
 		"replay_skipped", "replay_recorded", "replay_applied", "refund_limits", "lost_tokens",
 		"spent_expiries", "borrowed_debits", "pending_credits_lost", "debits_before_pending_credits", "captures_confirmed", "captures_refused",
 	}
 	for seed := uint64(1); seed <= 100 && len(missing) > 0; seed++ {
-		result := Run(Options{Seed: seed, Faults: []string{"restore"}, Duration: time.Second})
-		require.NoError(t, result.Err, "seed %d", seed)
-		missing = slices.DeleteFunc(missing, func(name string) bool { return result.Counters["sim_restore_"+name] > 0 })
+		s := newSimulation(Options{Seed: seed})
+		require.NoError(t, s.catchFailure(s.runRegionLossAlone), "seed %d", seed)
+		missing = slices.DeleteFunc(missing, func(name string) bool { return s.counters["sim_restore_"+name] > 0 })
 	}
 	require.Empty(t, missing)
 }

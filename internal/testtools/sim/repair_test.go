@@ -134,6 +134,7 @@ func TestFlippedBitsInTwoShardsOnTwoNodes(t *testing.T) {
 
 // The third replica is down, so each damaged one depends on the other, also if neither can open.
 func TestBothReplicasOfMajorityAreDamaged(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		pattern, counter string
 		offsets          [2]int

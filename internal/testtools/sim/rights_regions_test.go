@@ -24,6 +24,7 @@ func (r *scriptedRun) setRightsRegions(region int, names string) {
 }
 
 func TestPayrollInItsRightsRegionIsPaidDuringPartition(t *testing.T) {
+	t.Parallel()
 	const employeeCount, salary = 20_000, 300_000
 	for regions, expectedCount := range map[string]int{"": 18_200, "us": employeeCount} {
 		t.Run(regions, func(t *testing.T) {
@@ -95,6 +96,7 @@ func TestPlacementSurvivesPartitionAndRestart(t *testing.T) {
 
 // The regions find the account busy at different debits, so only some of their estimates include a large debit at home.
 func TestRightsOfNewlyBusyAccountDoNotBounce(t *testing.T) {
+	t.Parallel()
 	const balance = 1_000_000
 	for seed := uint64(4); seed < 6; seed++ {
 		for _, homeAmount := range []int64{10, 1000} {

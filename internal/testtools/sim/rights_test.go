@@ -62,6 +62,7 @@ func (r *scriptedRun) getMaxLatency() (latency time.Duration) {
 }
 
 func TestRegionsRaceForOneBalance(t *testing.T) {
+	t.Parallel()
 	const balance = 1_000_000
 	for seed, race := range []struct{ amount, debitsPerRegion int }{
 		{balance, 1}, {600_000, 1}, {500_000, 1}, {300_000, 2}, {200_000, 1}, {70_000, 5}, {10_000, 40},

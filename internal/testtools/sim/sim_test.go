@@ -12,6 +12,7 @@ import (
 )
 
 func TestFixedSeeds(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= 8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -24,6 +25,7 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestEachFaultAlone(t *testing.T) {
+	t.Parallel()
 	for index, name := range ListFaults() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +41,7 @@ func TestEachFaultAlone(t *testing.T) {
 }
 
 func TestSplitEnvelopesUnderAllFaults(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= 4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -87,10 +90,12 @@ func TestUsageOfLargerCluster(t *testing.T) {
 }
 
 func TestUnknownFault(t *testing.T) {
+	t.Parallel()
 	require.ErrorContains(t, Run(Options{Faults: []string{"flood"}}).Err, `unknown fault "flood"`)
 }
 
 func TestEventsRunInTimeOrder(t *testing.T) {
+	t.Parallel()
 	var loop eventLoop
 	var order []int
 	for index, delay := range []time.Duration{5, 1, 5, 9, 0, 5, 3} {

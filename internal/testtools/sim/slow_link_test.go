@@ -24,6 +24,7 @@ func (r *scriptedRun) getWorstLag() (lag time.Duration, missingSize uint64) {
 }
 
 func TestBacklogCrossesASlowLinkOnce(t *testing.T) {
+	t.Parallel()
 	const bytesPerSecond, shardCount = 64 << 10, 4
 	for name, test := range map[string]struct {
 		netChangeThreshold uint64

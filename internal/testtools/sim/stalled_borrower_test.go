@@ -14,6 +14,7 @@ import (
 
 // A region with a shard down makes no cut, so it cannot apply the grants that its other shards ask for.
 func TestStalledBorrowerDoesNotDrainItsLenders(t *testing.T) {
+	t.Parallel()
 	const balance, amount = 1_000_000, 150_000
 	for name, restartsLenders := range map[string]bool{"one leader": false, "changing leaders": true} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestClusterVersionRisesUnderLoad(t *testing.T) {
+	t.Parallel()
 	for index, faults := range [][]string{nil, {"partition", "power_loss"}} {
 		t.Run(fmt.Sprint(faults), func(t *testing.T) {
 			t.Parallel()
