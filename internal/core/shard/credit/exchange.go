@@ -218,7 +218,10 @@ func (e *Exchange) ReceiveAck(ack *wire.CreditAck) {
 		e.raiseForkAlarm(e.shard, shard)
 		return
 	}
-	e.peers[shard].sender.ReportGap(ack.GapPass)
+	// A deposed leader may lack acknowledged credits. No resend fills that gap, and each would be answered with another report.
+	if sender := &e.peers[shard].sender; ack.Cursor.GetOffset() >= sender.GetAcknowledged() {
+		sender.ReportGap(ack.GapPass)
+	}
 	e.releaseWaiters(shard)
 	e.sendBatches(shard)
 }
