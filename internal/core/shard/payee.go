@@ -23,7 +23,7 @@ func (l *Leader) resolvePayeeList(operation *call.Operation, payees []*pb.Payee)
 		payee, found := l.directory.findPayee(requested.To)
 		if operation.ResolvedPayees = append(operation.ResolvedPayees, payee); !found {
 			unresolved, shards = append(unresolved, index), append(shards, l.turn.GetShard(requested.To))
-			requests = append(requests, &wire.Request{Operation: wire.Operation_RESOLVE_PAYEE, Account: requested.To})
+			requests = append(requests, &wire.Request{Operation: wire.Operation_RESOLVE_PAYEE, Account: requested.To, Replay: operation.Replay})
 		}
 	}
 	if len(unresolved) == 0 {

@@ -114,8 +114,10 @@ func (l *Leader) servePaymentLookup(operation *call.Operation) {
 	}
 	l.group.Read(func() {
 		if !l.replyFromHistory(operation) {
-			l.reply(operation, query.NewNotFoundFailure(l.ledger, l.turn.Region, operation.PaymentId,
-				fmt.Sprintf("account %q has no payment %q", operation.Account, operation.PaymentId)))
+			l.barrier.AwaitOwner(operation, operation.PaymentId, func() {
+				l.reply(operation, query.NewNotFoundFailure(l.ledger, l.turn.Region, operation.PaymentId,
+					fmt.Sprintf("account %q has no payment %q", operation.Account, operation.PaymentId)))
+			})
 		}
 	})
 }

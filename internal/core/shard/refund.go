@@ -13,7 +13,7 @@ import (
 // also waits for the original's credit, which therefore precedes the refund on this shard.
 func (l *Leader) resolveOriginal(operation *call.Operation) {
 	payerID := operation.Payees[0].To
-	lookup := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: payerID, PaymentId: operation.Terms.GetRelatedId()}
+	lookup := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: payerID, PaymentId: operation.Terms.GetRelatedId(), Replay: operation.Replay}
 	l.callAll(operation, []int{l.turn.GetShard(payerID)}, []*wire.Request{lookup}, func(responses []*wire.Response) {
 		switch operation.OriginalAmount = getRefundableAmount(responses[0].Payment, operation.Account); {
 		case operation.OriginalAmount == 0:

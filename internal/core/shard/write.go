@@ -23,8 +23,7 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 	switch {
 	case l.turn.Cluster.IsClosed(l.turn.Region) && operation.Replay == nil:
 		l.turn.Counters["closed_rejections"]++
-		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "region %s is closed after a restore; retry once an operator has run "+
-			"`escrowdb replay` and `escrowdb open %[1]s`", l.turn.Cluster.Regions[l.turn.Region].Name)
+		l.reply(operation, call.NewClosedFailure(l.turn.Cluster.Regions[l.turn.Region].Name))
 	case l.proposer.IsOverloaded():
 		l.turn.Counters["overload_rejections"]++
 		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.CountWrites())

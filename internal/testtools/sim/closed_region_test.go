@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -55,6 +56,45 @@ func TestRestoredRegionTakesNoWriteAndGrantsNothingUntilOpened(t *testing.T) {
 			require.Zero(r.t, response.GetReason())
 		}
 	})
+}
+
+func TestClosedRegionDeniesNoLostWrite(t *testing.T) {
+	t.Parallel()
+	const peer = 1
+	f := startAPIFixture(t, "us", "sa")
+	f.confirmWrites(peer, `create_account {id: "sa.a" currency: "USD" opening_balance: 100}`)
+	f.runFor(time.Second)
+	loss := &regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: regionUS}}
+	loss.changeIsolation(1)
+	f.confirmWrites(regionUS, `create_account {id: "us.lost" currency: "USD" opening_balance: 1000}`, `deposit {account_id: "sa.a" id: "us.d" amount: 500}`)
+	for _, lost := range f.regions[regionUS].nodes {
+		lost.cutPower()
+	}
+	loss.changeIsolation(-1)
+	f.restoreRegion(regionUS, nil)
+	f.waitUntilRecovered()
+	f.runFor(2 * time.Second)
+
+	reads := []*wire.Request{
+		{Operation: wire.Operation_GET_ACCOUNT, Account: "us.lost"},
+		{Operation: wire.Operation_GET_PAYMENT, Account: "sa.a", PaymentId: "us.d"},
+	}
+	for _, request := range append(reads,
+		&wire.Request{Operation: wire.Operation_WITHDRAW, Account: "us.lost", PaymentId: "sa.w", Amount: 400},
+		&wire.Request{Operation: wire.Operation_TRANSFER, Account: "sa.a", PaymentId: "sa.t", Amount: 1, Payees: []*pb.Payee{{To: "us.lost", Amount: 1}}},
+	) {
+		for region := range f.regions {
+			require.Contains(t, f.callNode(f.drawServer(region), request).GetMessage(), "region us is closed", request)
+		}
+	}
+	withdrawal := &wire.Request{Operation: wire.Operation_WITHDRAW, Account: "sa.a", PaymentId: "sa.deposited", Amount: 600}
+	require.Equal(t, pb.Reason_rights_unavailable, f.callNode(f.drawServer(peer), withdrawal).GetReason())
+
+	f.openRegion(regionUS)
+	f.runFor(time.Second)
+	for _, request := range reads {
+		require.Equal(t, wire.Code_NOT_FOUND, f.callNode(f.drawServer(peer), request).GetCode(), request)
+	}
 }
 
 func TestRestoredDiskRejectsTheConfigurationFromBeforeTheRestore(t *testing.T) {

@@ -225,9 +225,15 @@ func (b *Barrier) IsPending(ticket Ticket) bool {
 }
 
 // AwaitOwner calls resume once the shard has every opening that the owner of accountID confirmed before now. If the
-// owner is unreachable, it fails the operation.
+// owner is unreachable, it fails the operation. So it does if the owner is closed, and may thus lack a confirmed opening,
+// unless the operation serves a replay.
 func (b *Barrier) AwaitOwner(operation *call.Operation, accountID string, resume func()) {
-	if b.turn.GetOwner(accountID) == b.turn.Region {
+	owner := b.turn.GetOwner(accountID)
+	if b.turn.Cluster.IsClosed(owner) && operation.Replay == nil {
+		b.reply(operation, call.NewClosedFailure(b.turn.Cluster.Regions[owner].Name))
+		return
+	}
+	if owner == b.turn.Region {
 		resume()
 		return
 	}

@@ -387,6 +387,8 @@ func (b *Borrower) findRefusal(debit *waitingDebit, view *rights.View) pb.Reason
 		} else {
 			allCovered = false
 		}
+		// A closed region may have lost a deposit that is yet to be replayed.
+		allCovered = allCovered && (region == b.turn.Region || !b.turn.Cluster.IsClosed(region))
 	}
 	switch {
 	case allCovered && balance < debit.amount:

@@ -68,3 +68,9 @@ func NewUnreachableFailure(id string) *wire.Response {
 	owner, _ := ids.Split(id)
 	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("region %s, which owns %q, is unreachable", owner, id))
 }
+
+// NewClosedFailure returns the failure of a request that the closed region regionName must decide.
+func NewClosedFailure(regionName string) *wire.Response {
+	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("region %s is closed after a restore; retry once an operator has run "+
+		"`escrowdb replay` and `escrowdb open %[1]s`", regionName))
+}
