@@ -45,3 +45,17 @@ the scan to the gap between two marks, an eighth as much, but would multiply the
 
 The simulator computes each final audit from the feed, and compares a feed from a time with the filtered whole. Seed 5 catches a
 `final` that is 1 s early, and a mark that ignores remote postings is caught too.
+
+## Inside a summarized period
+
+Each shard dates its summaries at the end of its own period. A cut-off inside one could hold half of a transfer, and was still called final.
+The postings are gone, so the only right answer is an error.
+
+| Source of the periods | Result |
+| --- | --- |
+| The timestamp of the last summary, which shards already kept | It would end all audits of earlier days. Used only for a summary that an earlier release received. |
+| The configuration | Not built. It would need the same fallback, and grow with the shard count. |
+| The last marker before each summary, noted as the stream arrives | Chosen. Every region derives the same bounds. |
+
+After a restore, the simulator audits every region at three writes' original timestamps. It requires the error exactly inside the report's periods, and
+otherwise balanced and equal audits. 60 of 60 seeds passed with `--faults restore`, with 29 cut-offs inside a period.

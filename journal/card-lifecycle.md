@@ -77,3 +77,15 @@ Making a capture's `amount` optional let the OpenAPI document accept a capture w
 `openapi-typescript` does not enforce the `anyOf` that now states it.
 
 A capture's credit decodes its `Progress` once more than before. Reading only the sequence number for the index removed one decoding on every replica.
+
+## Ending a hold that has expired
+
+`allow_excess` made an expired hold chargeable, but three paths still took an expiry as the end. Reading the code found the last two.
+
+| Path | Before | Now |
+| --- | --- | --- |
+| A void after the expiry | Refused, so nothing could prevent a late capture | With `allow_missing` it is confirmed, and releases 0. A plain void keeps its released behaviour. |
+| The replay of a lost void, after the hold has expired for lack of it | Only recorded, so a capture could follow a confirmed void | Applied |
+| A summarized void or excess capture of a hold that had expired earlier | The restore closed only open holds, so a second presentment was paid | Its replay voids the hold, whose state is then `unknown`. |
+
+A hold's `captured` saturated at 2^63-1. Wider totals would have changed the API's types for a case that no currency reaches, so a capture beyond that is refused.

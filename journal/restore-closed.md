@@ -56,3 +56,15 @@ a lost write was after the period, and its read succeeded.
 The shift is the period plus 2^56 ns (2.3 years), so that 63 restores fit in 64 bits. The property test found an error in the
 first version: after a second restore from an older backup, tokens from between the restores landed outside both gaps. The gaps
 now merge at the earlier point.
+
+## A closed region's word
+
+The independent check found that a closed region answered barriers from its state before the replay. A withdrawal elsewhere from an account whose
+opening was lost had been retryable during the outage, and was refused with `account_not_found` 1 s after the restored nodes started.
+
+Answering no barrier while closed was rejected on reading the code: every debit above its balance, in all regions, would time out until the opening.
+Instead the asker treats a closed owner as unreachable: an unknown ID gets a retryable error, and `rights_unavailable` replaces `insufficient_funds`.
+Replays and their lookups are exempt, since `unfunded` is not final.
+
+The same review found that only the SDK's IDs were rejected after `--accept-unreplayed`. A retry with a UUIDv7 or ULID paid again, although the
+archive already read their times. They are now rejected too, unless their time precedes 2016, as that of a zero-padded number does.

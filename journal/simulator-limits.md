@@ -26,3 +26,15 @@ rejected: it needs state that a restart or a repair invalidates, and saves a rea
 A bound on events without progress would have caught none of these. So `escrowsim` bounds what was exhausted: 20 minutes of real time per run, and
 3 GiB of live heap per worker. Runs share the heap, so the oldest one fails, and the message lists all that ran. A run stops between two events, and
 the sweep continues. One that is stuck inside an event ends the process with its seed and all stacks.
+
+## A turn that never ended
+
+At `b49466a`, two seeds of a sweep of 10,000 exceeded 5 minutes.
+
+- 8415 is only large: 10 million events in 347 simulated seconds. It passed in 3 minutes.
+- 3149 was stuck inside one turn. A node that still took itself for the leader of shard 2 won shard 3. The stale leader lacked credits that its
+  successor had acknowledged, so it reported a gap before every batch, and each report caused a resend. A turn ends only when no local message is
+  left, so the node never read the message that would have deposed it. A real node would have hung too.
+
+A bound on the iterations of a turn would have left the same exchange running between two nodes. The sender now ignores a gap report whose cursor is
+below what was acknowledged, since no resend can fill that gap. With only that change, `b49466a` passes 3149 in 5 s.

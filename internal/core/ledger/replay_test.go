@@ -90,6 +90,19 @@ func TestOldIDIsRejectedOnlyWhilePaymentsAreUnreplayed(t *testing.T) {
 	c.RequireBalance(US, Payer, 813, 0)
 }
 
+func TestUnreplayedUUIDv7AndULIDDoNotPayTwice(t *testing.T) {
+	c := NewOpenedCluster(t)
+	c.Now = cut.Timestamp(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).UnixNano())
+	for _, write := range c.SummarizeWrites(
+		NewTransfer(Payer, "017f22e2-79b0-7cc3-98c4-dc0c0c07398f", FarPayee, 100), NewTransfer(Payer, "01ARZ3NDEKTSV4RRFFQ69G5FAV", FarPayee, 100),
+	) {
+		write.Answer = nil
+		require.Equal(t, ledger.Summarized, c.ApplyWrites(US, write)[0].Outcome, write.PaymentName.String())
+	}
+	c.RequireConfirmed(US, NewTransfer(Payer, "00000000000000000000000042", FarPayee, 1))
+	c.RequireBalance(US, Payer, 799, 0)
+}
+
 func TestLostDepositRightAfterASummaryIsApplied(t *testing.T) {
 	c := NewOpenedCluster(t)
 	c.SummarizeWrites(NewTransfer(Payer, "a", FarPayee, 100), NewTransfer(Payer, "b", FarPayee, 100))

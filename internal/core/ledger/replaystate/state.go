@@ -93,20 +93,24 @@ func (s *State) MayHidePaymentsAfter(timestamp cut.Timestamp) bool {
 // Replicas of cluster version 3 apply writes with this rule, so it cannot change.
 const Version3ClockLead = time.Second
 
+// minStandardIDOrder is the start of 2016, before which no UUIDv7 or ULID was minted. A zero-padded number can have their form.
+const minStandardIDOrder = 1_451_606_400_000
+
 // MayBeSummarized reports whether name is time-ordered, and so old that it may be that of an unreplayed payment of origin.
 // There is no lower bound, since a write can be decided any time after its ID was minted.
 func (s *State) MayBeSummarized(origin int, name *postings.Name) bool {
 	end := s.history.GetSummaryTimestamp(origin)
-	if end == 0 || !name.Packed.IsValid() {
+	hasReplayState := s.replay != nil && origin == s.region
+	if end == 0 || (!name.Packed.IsValid() && (!hasReplayState || name.GetTimeOrder() < minStandardIDOrder)) {
 		return false
 	}
-	if end += uint64(Version3ClockLead); s.replay != nil && origin == s.region {
+	if end += uint64(Version3ClockLead); hasReplayState {
 		if s.CountUnreplayedPayments() == 0 {
 			return false
 		}
 		end = max(end, s.replay.RestoreTime)
 	}
-	return name.Packed.GetOrder()-1 <= end/uint64(time.Millisecond)
+	return name.GetTimeOrder()-1 <= end/uint64(time.Millisecond)
 }
 
 // IsEnabled reports whether the shard accepts replays.
