@@ -127,7 +127,20 @@ suffixes beside its own state, and adopts them with the snapshot. It loads the f
 A catalog record names the shard that uploaded its segment. Two children can each copy the parent's catalog, filter and image, and
 continue its logs from the same offsets. Account keys and links stay valid, since each child keeps the parent's counters and only
 stops serving the other's rows. Index keys hash the account's ID or key, not the shard. No object is rewritten or deleted, so sharing
-needs no reference counts. A child's feed must skip the other child's accounts before the split.
+needs no reference counts.
+
+| Subject | After a split |
+| --- | --- |
+| Accounts | A shard is a range of the ID's hash, so halving it moves no other shard's accounts. |
+| New keys | Both children continue the parent's counters. A key is unique only within its shard, so that is no conflict, and no new key occurs in a shared segment. |
+| Keys stored elsewhere | A hold has its payee's ID, which selects the child, and a key that is valid there. |
+| Objects | Their names and encryption keys come from the catalog record. Upload IDs keep the children's new segments apart. |
+| Local logs | A block's checksum includes its file's name, so a child copies them as a new replica does. |
+| Streams | Each region must split an origin's stream at the same offset, so the origin marks it with a record. |
+
+These need code, but no change of a stored format. A child's feed and audit must skip the other child's accounts before the split. Misses and damage are routed by the
+object's shard, and must go to the reader's. Restore points are named by shard, so the children need unused numbers. The account table is dense, so it keeps the other
+child's rows until it learns to omit them.
 
 ## Measurements
 
@@ -143,11 +156,32 @@ The times are three runs each, until `cluster wait` returns. At 30,000 payments/
 The first sweep of the first version failed 52 of 160 seeds, all on misses that a reader did not handle: a read-ahead past the end of a backfilled range into older,
 deleted records, and the replay at start-up. A planted subtotal of incomplete history survived 84 seeds, so a ledger test covers that rule.
 
+## On one-core machines
+
+The first run at full size (`b49466a`) had 15 machines, 10 million accounts, 15,000 payments/s for 720 s and 256 MiB of local history. One SeaweedFS served
+all regions, and was paused from 141 to 441 s. The largest disk grew from 2,200 MiB at the end of that outage to 2,743 MiB, and fell only after the load.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| 5.3 GB of restore points were uploaded, and three were finished. | After the outage, each held the whole backlog besides its image of 344 MiB. Its pin suspended the image that deletion needed. | A restore point waits until at most half of the local history is not uploaded, and until no image is being written. |
+| 19,730 of the store's requests failed. | The first guess was false hits of the filter, but the logs named its keys. After a failure, the reader requested the range again from each later page. | All pages of a failed request wait. A test's 33 requests became 6. |
+| `on_time_share` fell to 0.89 to 0.96 in two periods. | Mostly slow leaders: those periods ended as two of them handed over to faster replicas. The run had 0.971, and one without an archive 0.944, with 0.848 in one region. | |
+
+The other four regions had 0.979, 0.976, 0.968 and 0.981 with the archive, and 0.991, 0.978, 0.972 and 0.982 without. Two more changes came from reading the
+code, and their effect on payments was not measured:
+
+- All replicas punched holes of about 330 MB at once. That now takes steps of 2 MiB in the background budget, like the removal of a file.
+- Uploading 1 MiB to S3 and reading it back takes 5.5 to 8 ms of CPU time and allocates 5.5 MB, outside the budget. A restore point is now charged for that, since
+  it may run on one follower while the other uploads segments, and every commit needs one of them. Segments are not, since they must keep up.
+
+A disk's size is a sawtooth, since history is deleted only when a new image frees more than its own size.
+
 ## Limits
 
 - Two damaged objects in one parity group of arrivals, index or filter keys cannot be repaired. Neither can the loss of a whole segment or bucket.
 - History from before the first seal has no subtotals, and its open holds need the store. So does a hold with over about 500 partial captures.
 - A new replica loads the whole filter from the store, which grows with history, and cannot lead while the store is down.
+- A store that hangs counts as down only after a request's timeout of 10 s. Until then, a retry of an archived ID waits instead of asking another region.
 - A replica that starts with a damaged image replays the whole archive.
 - The catalog grows by about 300 bytes per segment. An uploader that crashes leaves one segment's objects in the store.
 - Space is freed only on Linux file systems that can punch holes.

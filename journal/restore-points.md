@@ -23,7 +23,7 @@ one, or none. The header names the region's last restore, since a filler has the
 
 The first version started an upload only while fewer than three segments waited, to pause during an outage. With the simulator's tiny
 segments it then never started. It now waits 30 s after a failure. It also counted the interval in arrivals, and a test that only opens
-accounts never left its first interval.
+accounts never left its first interval. Later it [had to wait for the segments](archive.md#on-one-core-machines) after all, by their size instead of their count.
 
 ## A restore point above the floor
 
@@ -34,19 +34,53 @@ restore scans its stream from the last segment that was sealed before that cut.
 A sweep found a restore that failed on a damaged segment, which the lost replicas had not repaired yet. The restore now rebuilds it
 from its parity, in memory. With two damaged objects in a parity group it fails before the fence, and the operator passes `--full-history`.
 
-## One machine
+## On the nodes
 
-The issue asks for a rebuild on each shard's own nodes. That is not built. The repair reads and posts across shards: a credit's currency,
-a refund's original, a lost opening, the cuts that one shard has and another lacks. On the nodes it would be a protocol with its own
-failures, between processes that must not serve yet. Shards are rebuilt in parallel in one process instead, which needs the
-region's accounts in one machine's memory. The repair's code did not change, so the simulator's checks of replays cover both paths.
+The first version rebuilt all shards in one process, which needs a region's accounts in one machine's memory. The obstacle was the repair: it
+read and posted across shards, for a credit's currency, a refund's original, a lost opening, and the cuts that one shard has and another lacks.
+
+| Option | Outcome |
+| --- | --- |
+| A plan file with positions and repairs, from which each node builds its disk | Rejected on reading the code. A record has its account's key, and its other half needs the ID. So the planner would load every account table, and fetch every stream's recent part. |
+| The nodes exchange messages through the object store | Rejected. A cluster may have no store or have lost it, and a witness has no key. |
+| Each of a shard's three replicas builds it | Rejected. That triples the reads across regions, and the three would have to agree on every stream's end. |
+| One replica builds a shard, and the others copy its files | Chosen. |
+
+The repair is now six rounds, in each of which every shard sends one message to every shard. The messages go directly between the nodes: if one
+shard was down for minutes, they list all transfers of those minutes. A **planner** holds only the end of each stream, decides the floor and the fence, and
+starts each step on all builders. One machine is one builder with all shards, so the simulator runs the same planner and rounds.
+
+One behaviour changed. A lost cut that covered a remote opening used to be replaced at once, on all shards. Now each shard stops at the first payment
+that needs one, and a single new cut covers all of them. Such a payment follows every surviving cut, since its cut would otherwise have survived.
+
+Calls are gobs over HTTPS on the peer port, which a witness has too, and whose use proves that the node is stopped. Both ends must run the same
+release, so the messages need no schema. Only the last step changes a node, so a failed restore is repeated instead of resumed.
+
+The regions of one restore must get the same bytes, and a replacement hides a difference from the running hash. So one node gathers a shard for all of
+them, and builds them in turn. A restore of five regions therefore takes five times as long, and copies files between regions.
+
+A dev cluster with 12 nodes and 8 shards per region lost `us` under `card` at 3,000/s, and eight of its disks. The first restore failed, since one worker was
+killed during the replay. The second took 2.8 s and posted 583 credits and 46 debits, and both regions then had the same audit.
 
 ## While a further region is down
 
 It is not safe to leave it out. Say `us` grants 100 to `sa`, the record reaches only `sa`, and `sa` spends it. A restore of `us` without `sa` has
 the 100 again, and writes other records at that offset. Nothing that survives can exclude this: a salvaged replica may lack committed
-entries, and acknowledgements are lower bounds. What is safe is to restore the unreachable region too. That fences it, and loses only what
-reached no other region or store. The restored regions start independently.
+entries, acknowledgements are lower bounds, and a region that seems down may only be cut off from the others.
+
+| Option | Outcome |
+| --- | --- |
+| Restore both at once | Safe, and the first version. But it needs the store of `sa`, and a machine for its accounts. |
+| Keep `sa` out until it returns, and readmit it if it has no lost record | Not built. It would usually save the restore of `sa`, but the links would need a third state, in which `sa` neither relays nor is adopted although it knows the new configuration. If the check fails, it ends as the next option. |
+| `--fence sa`: fence it now, and restore it once its hosts are back | Chosen. It loses, until the replay, what reached no other region. |
+
+That takes three rules:
+
+- A surviving marker of `sa` must not cover a lost posting of `us`, since the peers would apply what follows it. The planner checks that before the fence.
+- The old disks of `sa` continue its stream validly, since nobody has written there, but their records may have spent the lost grant. The configuration
+  records the fence, and `salvage` and `restore` refuse what precedes it.
+- The second restore needs the restore points from before the fence, and a restore used to invalidate them all. It now records a timestamp below which it kept
+  every record, and a restore point with no later record stays valid. That also serves a restore that is repeated after its fence. After a replacement, none stays valid.
 
 ## Salvage
 

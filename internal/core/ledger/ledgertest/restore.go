@@ -2,6 +2,7 @@ package ledgertest
 
 import (
 	"bytes"
+	"encoding/gob"
 	"fmt"
 	"math"
 	"slices"
@@ -206,7 +207,12 @@ func RepairShards(t require.TestingT, rebuilders []*rebuild.Rebuilder) (repairs 
 		for shard, rebuilder := range rebuilders {
 			outbox, err := rebuilder.RunRound(round, inboxes[shard])
 			require.NoError(t, err)
-			for receiver, message := range outbox {
+			// Between nodes, a message keeps only what this encoding has.
+			var encoded bytes.Buffer
+			var received []rebuild.Message
+			require.NoError(t, gob.NewEncoder(&encoded).Encode(outbox))
+			require.NoError(t, gob.NewDecoder(&encoded).Decode(&received))
+			for receiver, message := range received {
 				nextInboxes[receiver] = append(nextInboxes[receiver], message)
 			}
 		}
