@@ -42,23 +42,24 @@ func (w *BitWriter) FlushTo(buffer []byte) []byte {
 type BitReader struct {
 	data      []byte
 	bitOffset int
+	// lastWord has the last bytes of data in its high bytes.
+	lastWord uint64
 }
 
 // NewBitReader returns a BitReader over the unread input of r, and consumes that.
 func (r *Reader) NewBitReader() BitReader {
 	rest := BitReader{data: r.data[r.offset:]}
-	r.offset = len(r.data)
+	var padded [8]byte
+	copy(padded[max(0, 8-len(rest.data)):], rest.data[max(0, len(rest.data)-8):])
+	r.offset, rest.lastWord = len(r.data), binary.LittleEndian.Uint64(padded[:])
 	return rest
 }
 
 func (r *BitReader) peekBits() uint64 {
-	rest := r.data[min(r.bitOffset>>3, len(r.data)):]
-	if len(rest) < 8 {
-		var padded [8]byte
-		copy(padded[:], rest)
-		rest = padded[:]
+	if start := r.bitOffset >> 3; start+8 <= len(r.data) {
+		return binary.LittleEndian.Uint64(r.data[start:]) >> (r.bitOffset & 7)
 	}
-	return binary.LittleEndian.Uint64(rest) >> (r.bitOffset & 7)
+	return r.lastWord >> uint(r.bitOffset+64-8*len(r.data))
 }
 
 // ReadBits reads a field of count bits.

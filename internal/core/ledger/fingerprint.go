@@ -28,6 +28,9 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 	_, _ = digest.Write(buffer)
 	start := int(window) * fingerprintWindowSize
 	for owner, count := range counts {
+		if start < count {
+			l.Accounts.FoldAccounts(postings.NewAccountKey(owner, start), min(count-start, fingerprintWindowSize))
+		}
 		for counter := start; counter < min(count, start+fingerprintWindowSize); counter++ {
 			key := postings.NewAccountKey(owner, counter)
 			account := l.Accounts.GetAccount(key)

@@ -106,9 +106,7 @@ func (t *Table) NewSummer(floor uint64) BalanceSummer {
 func (s *BalanceSummer) AddChunk(start Iterator, rowCount int) (cost int) {
 	table, owner, first := s.table, start.Owner, start.Counter
 	if cost = rowCount; table.IsFolding() {
-		for index := range rowCount {
-			s.table.foldAccount(postings.NewAccountKey(owner, first+index))
-		}
+		table.FoldAccounts(postings.NewAccountKey(owner, first), rowCount)
 		cost += rowCount * hashCost
 	}
 	if len(table.digestCaches[owner]) <= first/RowsPerChunk {

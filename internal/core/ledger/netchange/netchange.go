@@ -172,27 +172,42 @@ func (n *NetChange) indexRecord(payload []byte, start, size int) bool {
 	return reader.Err() == nil
 }
 
-// CountBlocks returns the number of blocks in all runs.
-func (n *NetChange) CountBlocks() int { return len(n.blocks) }
-
-// ReadBlocks returns a reader of the blocks from start to before end, which must be in one run.
-func (n *NetChange) ReadBlocks(start, end int) RunReader {
-	return RunReader{unread: n.getBlockRecords(blockRange{start, end})}
+// Run is the unread blocks of one run of a NetChange.
+type Run struct {
+	netChange *NetChange
+	blocks    blockRange
 }
 
-// VisitAccountBlocks calls visit with the index of each block that may have a cell of key, but skips the runs before the block first.
-func (n *NetChange) VisitAccountBlocks(key postings.AccountKey, columnCount, first int, visit func(block int)) {
-	firstCell := GetFirstCell(key, columnCount)
-	for _, run := range n.runs {
-		if run.end <= first {
-			continue
-		}
-		blocks := n.blocks[run.start:run.end]
-		block := max(0, sort.Search(len(blocks), func(block int) bool { return blocks[block].firstCell >= firstCell })-1)
-		for ; block < len(blocks) && blocks[block].firstCell < firstCell+Cell(columnCount); block++ {
-			visit(run.start + block)
-		}
+// ListRuns returns the runs that have ended.
+func (n *NetChange) ListRuns() []Run {
+	runs := make([]Run, len(n.runs))
+	for index, blocks := range n.runs {
+		runs[index] = Run{n, blocks}
 	}
+	return runs
+}
+
+// CountBlocks returns the number of unread blocks. The other methods need at least one.
+func (r *Run) CountBlocks() int { return r.blocks.end - r.blocks.start }
+
+// TakeBlock removes the first block, and returns its reader.
+func (r *Run) TakeBlock() RunReader {
+	r.blocks.start++
+	return RunReader{unread: r.netChange.getBlockRecords(blockRange{r.blocks.start - 1, r.blocks.start})}
+}
+
+// FindCells returns a reader of the blocks that may have a cell from start to before end.
+func (r *Run) FindCells(start, end Cell) RunReader {
+	blocks := r.netChange.blocks[r.blocks.start:r.blocks.end]
+	last := sort.Search(len(blocks), func(index int) bool { return blocks[index].firstCell >= start })
+	first := max(0, last-1)
+	for last < len(blocks) && blocks[last].firstCell < end {
+		last++
+	}
+	if first == last {
+		return RunReader{}
+	}
+	return RunReader{unread: r.netChange.getBlockRecords(blockRange{r.blocks.start + first, r.blocks.start + last})}
 }
 
 // SumCells returns the sum of all runs by cell.

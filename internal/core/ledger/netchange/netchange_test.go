@@ -59,6 +59,27 @@ func TestNetChangesAndBackfillEqualReplay(t *testing.T) {
 	}
 }
 
+func TestReadFoldsOnlyItsOwnAccount(t *testing.T) {
+	origin, receiver := NewOrigin(t, 1), NewShard(t, 1)
+	catchUpByNetChange(receiver, origin)
+	copyOtherRows := func() (words []uint64) {
+		for counter := 1; counter < receiver.Accounts.CountAccounts(); counter++ {
+			words = append(words, receiver.Accounts.GetRow(postings.NewAccountKey(0, counter))...)
+		}
+		return words
+	}
+	key, expected := postings.NewAccountKey(0, 0), copyOtherRows()
+	require.Equal(t, origin.Accounts.GetAccount(key), receiver.Accounts.GetAccount(key))
+	require.Equal(t, expected, copyOtherRows())
+
+	receiver.Accounts.FoldAccounts(key, 3)
+	require.NotEqual(t, expected, copyOtherRows())
+	for receiver.Accounts.IsFolding() {
+		require.NoError(t, receiver.Accounts.ContinueFold())
+	}
+	receiver.RequireSameAccounts(origin)
+}
+
 func TestGrowingTheBufferKeepsItsAdditions(t *testing.T) {
 	const bufferLength = 1000
 	origin, receiver := NewOrigin(t, 1), NewShard(t, 1)

@@ -40,6 +40,8 @@ const (
 	priorityLifetime = 5 * time.Second
 	// overtakeDivisor: a debit above this fraction of the largest waiting one may use the local share before it.
 	overtakeDivisor = 4
+	// maxFoldingReviews bounds the reviews of one turn after a net change. Thousands of debits have waited for it, and each folds its account.
+	maxFoldingReviews = 32
 	// MaxWaitingDebits bounds the debits that wait on one shard.
 	MaxWaitingDebits = 1 << 16
 )
@@ -286,12 +288,15 @@ func (b *Borrower) Tick(isCatchingUp bool) {
 
 // Flush reviews the queues that are due.
 func (b *Borrower) Flush() {
-	for _, queue := range b.due {
+	count := len(b.due)
+	if b.ledger.Accounts.IsFolding() {
+		count = min(count, maxFoldingReviews)
+	}
+	for _, queue := range b.due[:count] {
 		b.reviewQueue(queue)
 		queue.isDue = false
 	}
-	clear(b.due)
-	b.due = b.due[:0]
+	b.due = slices.Delete(b.due, 0, count)
 }
 
 // reviewQueue assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
