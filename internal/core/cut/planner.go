@@ -12,10 +12,8 @@ import (
 const maxCandidates = 64
 
 const (
-	// tailDuration is the time over which the tails of net changes are applied.
-	tailDuration = 400 * time.Millisecond
-	// minTailStep is the least range of timestamps that a cut takes from them.
-	minTailStep = Timestamp(80 * time.Millisecond)
+	// tailDuration is the time over which the tails of net changes are applied, unless paced cuts take them sooner.
+	tailDuration = 800 * time.Millisecond
 	// A paced cut takes backlogStepIntervals cut intervals from a backlog of at most maxPacedBacklog.
 	backlogStepIntervals = 3
 	maxPacedBacklog      = Timestamp(2 * time.Second)
@@ -201,7 +199,7 @@ func (p *Planner) paceTails(previous, adopted *Vector) {
 		}
 	}
 	if p.tailCutsLeft > 0 && newest > p.tailLimit {
-		p.tailLimit += max(minTailStep, (newest-p.tailLimit)/p.tailCutsLeft)
+		p.tailLimit += max(p.backlogStep, (newest-p.tailLimit)/p.tailCutsLeft)
 		p.tailCutsLeft--
 	}
 	for index := range p.shards {

@@ -12,7 +12,9 @@ import (
 // The tests plan the cuts of region 0 of three, which has two shards.
 const testRegionCount, testShardCount = 3, 2
 
-func newTestPlanner() *Planner { return NewPlanner(0, testRegionCount, testShardCount, tailDuration/4) }
+func newTestPlanner() *Planner {
+	return NewPlanner(0, testRegionCount, testShardCount, 100*time.Millisecond)
+}
 
 func newMarker(number uint64, components ...Timestamp) *wire.Cut {
 	return &wire.Cut{Number: number, Components: components}
@@ -144,7 +146,7 @@ func TestLogKeepsTheNewestConsecutiveCuts(t *testing.T) {
 
 func TestTailOfANetChangeIsSpreadOverSeveralCuts(t *testing.T) {
 	const floor, second = 50, Timestamp(time.Second)
-	planner, marker := newTestPlanner(), newMarker(6, 0, floor+4*second, floor+2*second)
+	planner, marker := NewPlanner(0, testRegionCount, testShardCount, tailDuration/4), newMarker(6, 0, floor+4*second, floor+2*second)
 	observeMarkers(planner, newMarker(1, 0, 10, 0), newMarker(1, 0, 0, floor+2*second))
 	stageNetChange(planner, marker, false)
 	planner.Observe(&wire.ShardReport{Shard: 1, Markers: []*wire.Cut{nil, marker}, Latest: marker.Components})

@@ -34,7 +34,9 @@ type Log interface {
 
 // Proposal is one Raft entry.
 type Proposal struct {
-	Entry            []byte
+	Entry []byte
+	// NetChangeSize is the part of Entry that batches of net changes take.
+	NetChangeSize    int
 	writeCount       int
 	openTime         time.Duration
 	hasRemoteBatches bool
@@ -177,7 +179,7 @@ func (p *Proposer) Flush(spacing time.Duration) {
 // addRemoteBatches adds other regions' postings to the next entry. Their room grows with the local commands, so a
 // backlog of them delays local payments little, and an overload of local payments cannot starve them.
 func (p *Proposer) addRemoteBatches(next *Proposal) {
-	sizeLimit := maxEntrySize + 2*p.turn.RegionCount*len(next.Entry)
+	sizeLimit := maxEntrySize + 2*p.turn.RegionCount*(len(next.Entry)-next.NetChangeSize)
 	for ; len(p.remoteBatches) > 0 && len(next.Entry) < sizeLimit; next.hasRemoteBatches = true {
 		next.Entry = ledger.AppendReplicate(next.Entry, p.remoteBatches[0].origin, p.remoteBatches[0].batch)
 		p.remoteBatches[0], p.remoteBatches = remoteBatch{}, p.remoteBatches[1:]
@@ -202,6 +204,11 @@ func (p *Proposer) FinishEntry() time.Duration {
 	p.inFlight[0], p.inFlight = Proposal{}, p.inFlight[1:]
 	p.writeCount -= applied.writeCount
 	return p.turn.Now - applied.openTime
+}
+
+// HasRoomInRound reports whether a batch of catch-up would travel with the next round, and so add no entry for writes to queue behind.
+func (p *Proposer) HasRoomInRound() bool {
+	return len(p.queued) == 0 || (len(p.queued) == 1 && len(p.queued[0].Entry) < maxEntrySize/4)
 }
 
 // HasRoom reports whether a batch of catch-up would go into the next entry, and leave room there for live commands.

@@ -22,6 +22,8 @@ const (
 	restageTimeout = time.Second
 	// transferTimeout ends a transfer that its source does not continue, as after a restore of the source's region.
 	transferTimeout = 5 * time.Second
+	// stagingDelay is how long a received batch waits for a round with room, before it may delay payments.
+	stagingDelay = 700 * time.Millisecond
 	// netChangeBatchCost is the estimated CPU time in which a leader receives, logs and replicates Tuning.NetChangeBatchSize.
 	netChangeBatchCost = time.Millisecond
 )
@@ -34,6 +36,8 @@ type incomingNetChange struct {
 	startTime time.Duration
 	// batchTime is when source last sent a batch or announced the transfer, or when the link to it was last down.
 	batchTime time.Duration
+	// arrivalTimes has one element per Tuning.NetChangeBatchSize of received.
+	arrivalTimes []time.Duration
 	// tail holds the batches that follow the range until the net change is staged, and tailEnd is the cursor after them.
 	tail    []stream.Batch
 	tailEnd stream.Cursor
@@ -84,6 +88,9 @@ func (r *Replicator) receiveNetChangeBatch(peer, origin int, encoded *wire.Strea
 	if err != nil {
 		incoming.netChange = nil
 		return stream.ErrFork
+	}
+	for len(netChange.arrivalTimes)*r.turn.Tuning.NetChangeBatchSize < len(netChange.received.Records) {
+		netChange.arrivalTimes = append(netChange.arrivalTimes, r.turn.Now)
 	}
 	r.turn.Counters["net_bytes_received"] += uint64(len(records))
 	if size := len(netChange.received.Records); size/earlyAckBytes > (size-len(records))/earlyAckBytes {
@@ -209,12 +216,20 @@ func (r *Replicator) proposeNetChangeBatch(origin int, netChange *incomingNetCha
 		}
 		return false, nil
 	}
+	if !r.proposer.HasRoomInRound() {
+		index := int(netChange.proposed.Offset) / r.turn.Tuning.NetChangeBatchSize
+		if index < len(netChange.arrivalTimes) && r.turn.Now < netChange.arrivalTimes[index]+stagingDelay {
+			return false, nil
+		}
+		r.turn.Counters["net_batches_overdue"]++
+	}
 	records, err := stream.ReadRecords(exact, netChange.proposed.Offset, r.turn.Tuning.NetChangeBatchSize)
 	if err != nil {
 		return false, err
 	}
 	open := r.proposer.OpenCommand()
 	open.Entry = ledger.AppendNetChange(open.Entry, origin, netChange.source, stream.Batch{Start: netChange.proposed, Records: records})
+	open.NetChangeSize += len(records)
 	netChange.proposed, netChange.proposeTime = netChange.proposed.Advance(records), r.turn.Now
 	r.turn.Recovery.ChargeDeferredWork(time.Duration(len(records)) * netChangeBatchCost / time.Duration(r.turn.Tuning.NetChangeBatchSize))
 	return true, nil

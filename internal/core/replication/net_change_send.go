@@ -16,6 +16,9 @@ const (
 	// A larger one floods a small receiver, whose Raft messages then wait long enough for an election.
 	minNetChangeWindowSize  = 2 << 20
 	netChangeRoundTripCount = 5
+	// A net change is sent evenly until netChangeSendPeriod after the heal, but at minNetChangeRate bytes per second or more.
+	netChangeSendPeriod = 2400 * time.Millisecond
+	minNetChangeRate    = 1536 << 10
 )
 
 // outgoingNetChange is the net change of one origin for one subscriber.
@@ -24,6 +27,8 @@ type outgoingNetChange struct {
 	// encoder is nil until the range is final. The other fields belong to it.
 	encoder *netchange.Encoder
 	sender  stream.Sender
+	// batchTime is when the next batch is due to be encoded, and so sent.
+	batchTime time.Duration
 	// tail sends the records that follow the range right behind it, which saves a round trip.
 	tail     stream.Sender
 	tailTime time.Duration
@@ -119,6 +124,29 @@ func (r *Replicator) cloneReadyNetChange(peer, origin int, start uint64) *netcha
 	return ready.builder.Clone()
 }
 
+// getSendDeadline returns when the net changes for peer must have been sent. A leader receives, logs and replicates every
+// byte, so sending them sooner than the convergence needs would only delay its payments.
+func (r *Replicator) getSendDeadline(peer int) time.Duration {
+	healTime := r.incoming[peer].silentTime
+	if healTime < r.termStartTime+healSpread {
+		return 0 // The link may have healed in an earlier term.
+	}
+	for region := range r.incoming {
+		if region != r.turn.Region && !r.links.IsReceiving(region) {
+			return healTime + netChangeSendPeriod/2 // Peer may have to relay them.
+		}
+	}
+	return healTime + netChangeSendPeriod
+}
+
+// encodeBatch does one step of encoding, and advances batchTime by that step's share of the time until deadline.
+func (n *outgoingNetChange) encodeBatch(budget *int, deadline time.Duration) {
+	start := len(n.encoder.Records)
+	n.encoder.RunStep(budget)
+	size, sizeLeft := time.Duration(len(n.encoder.Records)-start), time.Duration(int(n.encoder.EstimatedSize)-start)
+	n.batchTime += min(max(0, deadline-n.batchTime)*size/sizeLeft, time.Second*size/minNetChangeRate)
+}
+
 func (r *Replicator) continueNetChange(peer, origin int, budget *int) error {
 	netChange := &r.outgoing[peer][origin].netChange
 	if netChange.encoder == nil {
@@ -135,7 +163,7 @@ func (r *Replicator) continueNetChange(peer, origin int, budget *int) error {
 		if err != nil || *budget <= 0 || netChange.isAbandoned {
 			return err
 		}
-		netChange.encoder = netChange.builder.NewEncoder(r.turn.Random.Uint64() | 1)
+		netChange.encoder, netChange.batchTime = netChange.builder.NewEncoder(r.turn.Random.Uint64()|1), r.turn.Now
 		r.logNetChangePhase("sending", peer, origin, &netChange.encoder.NetChange)
 		if r.turn.Counters["nets_sent"]++; origin != r.turn.Region {
 			r.turn.Counters["nets_relayed"]++
@@ -143,8 +171,8 @@ func (r *Replicator) continueNetChange(peer, origin int, budget *int) error {
 			r.markerTimestamp, r.needsReport = r.ledger.GetClock(), true
 		}
 	}
-	if !netChange.encoder.IsComplete {
-		if netChange.encoder.RunStep(budget); netChange.encoder.IsComplete {
+	if !netChange.encoder.IsComplete && r.turn.Now >= netChange.batchTime {
+		if netChange.encodeBatch(budget, r.getSendDeadline(peer)); netChange.encoder.IsComplete {
 			r.logNetChangePhase("encoded", peer, origin, &netChange.encoder.NetChange)
 		}
 	}

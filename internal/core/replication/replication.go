@@ -47,7 +47,8 @@ type Replicator struct {
 	// marker that follows it, so reports ask for a cut even if no posting waits for one.
 	markerTimestamp uint64
 	// needsReport means that a net change of this region has started since the last TickResult.
-	needsReport bool
+	needsReport   bool
+	termStartTime time.Duration
 }
 
 // linkFlow is the flow control of the link to one peer.
@@ -99,7 +100,7 @@ func New(sums *ReadySums, backfill *BackfillSender, group FollowerLister, links 
 	r := &Replicator{
 		turn: sums.turn, shard: sums.ledger.GetShard(), ledger: sums.ledger, sums: sums, links: links, proposer: proposer,
 		backfill: backfill, group: group, incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
-		flows: make([]linkFlow, regionCount), appliedNetChangeCount: sums.ledger.History.CountAppliedNetChanges(),
+		flows: make([]linkFlow, regionCount), appliedNetChangeCount: sums.ledger.History.CountAppliedNetChanges(), termStartTime: sums.turn.Now,
 	}
 	for region := range regionCount {
 		cursor := sums.ledger.History.GetReceiveCursor(region)
