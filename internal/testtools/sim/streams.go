@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
+	sdk "woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -53,7 +54,7 @@ type streamOperation struct {
 
 func (p *process) getStream(clientIndex int) *executeStream {
 	for len(p.streams) <= clientIndex {
-		p.streams = append(p.streams, &executeStream{process: p, clientIndex: len(p.streams)})
+		p.streams = append(p.streams, &executeStream{process: p, clientIndex: len(p.streams), batchInterval: sdk.DefaultBatchInterval})
 	}
 	return p.streams[clientIndex]
 }
