@@ -47,6 +47,14 @@ func (s *proxyState) observeRound(sequence uint64, now time.Duration) {
 	}
 }
 
+// getAckWait returns how long the sampled round has been unacknowledged.
+func (s *proxyState) getAckWait(now time.Duration) time.Duration {
+	if s.sample.sequence == 0 {
+		return 0
+	}
+	return now - s.sample.sendTime
+}
+
 // ObserveNewLeader adapts the proxies at once to an election in a shard of the region. A node that was a proxy of the last
 // leader takes over its load, so it does not wait for a period of its own rounds.
 func (o *Outbox) ObserveNewLeader(shard int, previous config.NodeID) {
@@ -120,11 +128,16 @@ func (o *Outbox) selectProxies(isEligible func(follower *peer) bool) {
 func (o *Outbox) checkProxies() {
 	now, interval := o.turn.Now, o.turn.Tuning.BusyRoundInterval
 	localLagLimit := min(max(localLagFactor*interval, o.turn.Tuning.CreditRoundInterval), remoteLagFactor*interval)
+	// A wait for both followers may be the leader's own queue, which the direct paths to many shards would lengthen.
+	var commonWait time.Duration
+	if o.turn.HasManyShards() && len(o.proxies) == maxProxyCount {
+		commonWait = min(o.proxies[0].proxy.getAckWait(now), o.proxies[1].proxy.getAckWait(now))
+	}
 	for _, follower := range o.proxies {
 		state := &follower.proxy
 		var lag time.Duration
-		if state.sample.sequence != 0 && state.sample.laterRoundCount >= lagRoundCount {
-			lag = now - state.sample.sendTime
+		if state.sample.laterRoundCount >= lagRoundCount {
+			lag = state.getAckWait(now) - commonWait
 		}
 		if state.canLead && lag < localLagLimit {
 			continue
