@@ -70,6 +70,8 @@ type outboxLane struct {
 	peer      *peer
 	isBulk    bool
 	isPending bool
+	// isAlwaysDirect marks the bulk lane within the region, whose large envelopes would delay the rounds.
+	isAlwaysDirect bool
 
 	envelope wire.Envelope
 	content  contentKind
@@ -125,7 +127,7 @@ func (o *Outbox) getPeer(node config.NodeID) *peer {
 	found := o.peers[node]
 	if found == nil {
 		found = &peer{node: node, route: newRoute(o.turn.Node, node, o.turn.ShardCount)}
-		found.live.peer, found.bulk.peer, found.bulk.isBulk = found, found, true
+		found.live.peer, found.bulk.peer, found.bulk.isBulk, found.bulk.isAlwaysDirect = found, found, true, !o.isRemote(node)
 		o.peers[node] = found
 	}
 	return found
@@ -240,7 +242,7 @@ func (o *Outbox) getSendTime(lane *outboxLane) time.Duration {
 }
 
 func (l *outboxLane) hasDirectEnvelope() bool {
-	return l.content != noContent && l.peer.route.isDirect()
+	return l.content != noContent && (l.isAlwaysDirect || l.peer.route.isDirect())
 }
 
 // isLaneDue reports whether lane must be sent without a shard's Raft message.

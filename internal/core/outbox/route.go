@@ -37,6 +37,8 @@ type route struct {
 	advertisedProxy config.NodeID
 	statusTime      time.Duration
 	unacknowledged  []sentEnvelope
+	// progressTime is when the peer last acknowledged one of those.
+	progressTime time.Duration
 	// roundTrip is the least that the current path has had.
 	roundTrip time.Duration
 	// keepaliveTime is when the direct path is next used, while it is not the current one.
@@ -118,7 +120,7 @@ func (r *route) receiveStatus(status *wire.RouteStatus, now time.Duration) bool 
 		if !r.isAcknowledged(sent.sequence, status) {
 			return false
 		}
-		r.roundTrip = min(r.roundTrip, now-sent.sendTime)
+		r.roundTrip, r.progressTime = min(r.roundTrip, now-sent.sendTime), now
 		return true
 	})
 	return true

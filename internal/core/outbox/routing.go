@@ -45,7 +45,7 @@ func (o *Outbox) routeEnvelope(lane *outboxLane) {
 	if len(o.proxies) > 0 {
 		o.activateRoute(target)
 	}
-	if !route.isActive {
+	if !route.isActive || lane.isAlwaysDirect {
 		return
 	}
 	if o.needsDirectPath(lane) {
@@ -81,7 +81,7 @@ func (o *Outbox) needsDirectPath(lane *outboxLane) bool {
 	if !lane.isBulk {
 		return len(lane.envelope.RaftMessages) > 0
 	}
-	return !o.isRemote(lane.peer.node) || o.isOversized(lane) ||
+	return o.isOversized(lane) ||
 		slices.ContainsFunc(lane.envelope.RegionMessages, func(message *wire.RegionMessage) bool {
 			return slices.ContainsFunc(message.Batches, func(batch *wire.StreamBatch) bool { return batch.IsBackfill || batch.NetChangeId != 0 })
 		})
@@ -248,7 +248,9 @@ func (o *Outbox) reviewPath(target *peer) {
 			o.sendPayload(&target.bulk, o.encodeEmptyEnvelope(&target.bulk, nil))
 		}
 	}
-	if o.updatePath(target); !route.hasTimedOut(now - route.roundTrip - route.ackDelay - timeoutFactor*o.turn.Tuning.BusyRoundInterval) {
+	// A peer that still acknowledges is merely slow, and the direct paths of a mesh would slow it further.
+	sendTimeLimit := now - route.roundTrip - route.ackDelay - timeoutFactor*o.turn.Tuning.BusyRoundInterval
+	if o.updatePath(target); !route.hasTimedOut(sendTimeLimit) || o.isMeshRoute(target) && route.progressTime >= sendTimeLimit {
 		return
 	}
 	if !route.hasRecentTimeout(now) {

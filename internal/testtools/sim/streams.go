@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/timing"
 	sdk "woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
