@@ -6,11 +6,11 @@ import re
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
+from ledger_api import Json, Postings, collect_postings, compute_effects, normalize_time
+from rules import check_counts, require, violation_counts
+
 Interval = tuple[str, float, float]
-Postings = dict[str, list[tuple[Json, int]]]
 Pages = dict[tuple[str, str, str | None], list[Json]]
 
 # These rules apply only to certain answers. A record without such answers would satisfy them vacuously.
@@ -25,16 +25,6 @@ REMOTE_WITNESS_COUNT = 2
 
 record = json.loads(Path(sys.argv[1]).read_text())
 calls, faults = record["calls"], record["faults"]
-check_counts: Counter[str] = Counter()
-violation_counts: Counter[str] = Counter()
-
-
-def require(rule: str, condition: bool, *details: object) -> None:
-    check_counts[rule] += 1
-    if not condition:
-        violation_counts[rule] += 1
-        if violation_counts[rule] <= 3:
-            print("VIOLATION", rule, str(details)[:900])
 
 
 def select_calls(label: str, statuses: tuple[int, ...] = (200,), phase: str | None = None) -> list[Json]:
@@ -89,26 +79,6 @@ def collect_writes() -> dict[str, Json]:
         writes[write_id] = dict(min(answers, key=lambda call: call["end"]), start=min(call["start"] for call in attempts),
                                 id=write_id, kind=parts[-1], parts=parts, account=parts[1] if parts[1:] else write_id)
     return writes
-
-
-def compute_effects(write: Json, writes: dict[str, Json]) -> dict[str, int]:
-    """Returns the change of each account's balance if write is confirmed."""
-    body, account = write["body"], write["account"]
-    match write["kind"]:
-        case "accounts":
-            return {account: body["opening_balance"]}
-        case "deposits":
-            return {account: body["amount"]}
-        case "withdrawals":
-            return {account: -body["amount"]}
-        case "transfers":
-            credits = {payee["to"]: payee["amount"] for payee in body.get("payees", [body])}
-            return {account: -sum(credits.values()), **credits}
-        case "captures":
-            return {account: -body["amount"], writes[write["parts"][3]]["body"]["to"]: body["amount"]}
-        case "refunds":
-            return {account: -body["amount"], body["payer"]: body["amount"]}
-    return {}
 
 
 def check_answers() -> None:
@@ -234,21 +204,6 @@ def check_catch_up(postings: Postings) -> None:
         for account in call["response"]["accounts"]:
             expected = sum(amount for write, amount in postings[account["id"]] if write["start"] < call["start"])
             require("catch_up_balance", int(account["balance"]) == expected, call["region"], call["start"], expected, account)
-
-
-def collect_postings(confirmed: list[Json]) -> Postings:
-    postings = defaultdict(list)
-    writes = {write["id"]: write for write in confirmed}
-    for write in confirmed:
-        for account, amount in compute_effects(write, writes).items():
-            postings[account].append((write, amount))
-    return postings
-
-
-def normalize_time(text: str) -> str:
-    """Pads the fraction of an RFC 3339 time in UTC to nine digits, so that times compare as strings."""
-    seconds, _, fraction = text.removesuffix("Z").partition(".")
-    return f"{seconds}.{fraction:0<9}"
 
 
 def check_audit_totals(confirmed: list[Json], postings: Postings, phase: str) -> None:

@@ -10,9 +10,6 @@ import itertools
 import json
 import random
 import shutil
-import socket
-import string
-import struct
 import subprocess
 import sys
 import time
@@ -22,7 +19,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-Json = dict[str, Any]
+from ledger_api import BASE62_DIGITS, Json, format_past_time, format_replay_line, measure_node_seconds, mint_ordered_name
 
 REGIONS = ["us", "eu", "sa", "ap", "af"]
 # Money only circulates among the ring accounts, so every snapshot of them has the same sum.
@@ -31,12 +28,7 @@ RING = [f"{region}.ring{index}" for region in REGIONS for index in range(3)]
 CARDS = [f"{region}.card{index}" for region in REGIONS for index in range(3)]
 # The bulk accounts receive large credits during a partition, so that its backlog needs net changes.
 BULK = [f"us.bulk{index}" for index in range(32)]
-BASE62_DIGITS = string.digits + string.ascii_uppercase + string.ascii_lowercase
 CLIENT_COUNT = 40
-OPERATIONS_BY_ROUTE = {
-    "deposits": "deposit", "withdrawals": "withdraw", "transfers": "transfer", "holds": "create_hold", "captures": "capture_hold",
-    "voids": "void_hold", "refunds": "refund", "freezes": "freeze_account", "unfreezes": "unfreeze_account",
-}
 FINAL_STATUSES = (200, 400, 401, 402, 404, 409, 413)
 
 binary, directory, seed, load_seconds = sys.argv[1], Path(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4])
@@ -49,13 +41,6 @@ endpoints: Json = {}
 feed_cursors = dict.fromkeys(REGIONS, "")
 id_counter = itertools.count()
 load_end = float("inf")
-
-
-def mint_ordered_name(rng: random.Random, offset_seconds: float) -> str:
-    """Returns a name in the SDK's time-ordered format, whose time is offset_seconds after the present."""
-    milliseconds = int((time.time() + offset_seconds) * 1000)
-    time_digits = [BASE62_DIGITS[milliseconds // 62**power % 62] for power in reversed(range(8))]
-    return "".join(time_digits + ["-"] + rng.choices(BASE62_DIGITS, k=13))
 
 
 def mint_id(region: str) -> str:
@@ -75,15 +60,6 @@ def generate_similar_names(rng: random.Random) -> list[str]:
                   for character in (rng.choice(BASE62_DIGITS), rng.choice("._-"), name[index].swapcase())]
     names = sorted(set(names))
     return rng.sample(names, len(names))
-
-
-def measure_node_seconds(connection: socket.socket | None) -> float | None:
-    """Returns the kernel's time from the request's last byte to the response's, which excludes this process's own delays."""
-    if connection is None or sys.platform != "linux":
-        return None
-    # tcpi_last_data_sent and tcpi_last_data_recv of struct tcp_info, in milliseconds before the present.
-    sent_age, received_age = struct.unpack_from("I4xI", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56), 44)
-    return (sent_age - received_age) / 1000
 
 
 def send_request(region: str, path: str, body: Json | None = None, token: str = "", node: Json | None = None, **labels: Any) -> Json:
@@ -260,10 +236,6 @@ def run_reconciling_client(region: str) -> None:
         page_token = page["response"].get("next_page_token") or page_token
         send_request(region, "status", label="alarms")
         time.sleep(0.25)
-
-
-def format_past_time(age_seconds: float) -> str:
-    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - age_seconds))
 
 
 def run_client(index: int) -> None:
@@ -508,13 +480,6 @@ def back_up_region(region: str) -> Path:
     archive = directory / f"archive-{region}"
     subprocess.run([binary, "backup", "--data-dir", data_directory, "--region", region, archive], check=True)
     return archive
-
-
-def format_replay_line(call: Json) -> str:
-    """Returns a write and its answer in the format of `escrowdb replay`."""
-    _, account, *route = call["path"].split("/")
-    body = {**call["body"], "account_id": account} | ({"hold_id": route[1]} if len(route) == 3 else {})
-    return json.dumps({"request": {OPERATIONS_BY_ROUTE[route[-1]]: body}, "answer": call["response"] or None}) + "\n"
 
 
 def replay_and_open(regions: list[str]) -> None:

@@ -1,0 +1,147 @@
+#!/usr/bin/env python3
+"""Shows that each rule of remote_check.py can fail, by planting one wrong answer at a time in a record.
+
+Usage: remote_mutations.py RECORD_DIRECTORY. Exits with 1 if a rule that the record exercises has no mutation, or misses it.
+"""
+import contextlib
+import copy
+import io
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import remote_check
+from ledger_api import Json
+from remote_history import History, load_faults, overlaps
+from remote_session import load_calls
+from rules import check_counts, violation_counts
+
+
+class Mutation(NamedTuple):
+    """Sets the dotted field in each of calls to value, or to value(old value) if that is a function."""
+    rules: str
+    calls: list[Json]
+    field: str
+    value: Any
+
+
+def add_number(difference: int) -> Callable[[str], str]:
+    return lambda text: str(int(text) + difference)
+
+
+def list_mutations(history: History) -> list[Mutation]:
+    def find_read(label: str, path: str = "", condition: Callable[[Json], object] = bool) -> list[Json]:
+        return [call for call in history.select_calls(label) if path in call["path"] and condition(call)][-1:]
+
+    def find_write(path: str, condition: Callable[[Json], object] = bool, reason: str = "") -> list[Json]:
+        """Returns all attempts of the first such write."""
+        return next((history.attempts[write["id"]] for write in history.writes.values()
+                     if write["path"].endswith(path) and write["response"]["reason"] == reason and condition(write)), [])
+
+    def find_expectation(rule: str) -> list[Json]:
+        return next(history.attempts[write["id"]] for write in history.writes.values() if rule in (write.get("expected") or []))
+
+    def select_during(action: str, end_action: str, *labels: str) -> list[Json]:
+        intervals = history.find_certain_intervals(action, end_action)
+        return [call for label in labels for call in history.calls_by_label[label] if overlaps(call, intervals)]
+
+    def refuse_with(reason: str) -> Callable[[Json], Json]:
+        return lambda call: call | {"status": 402, "response": call["response"] | {"status": "refused", "reason": reason}}
+
+    def confirm_call(call: Json) -> Json:
+        return call | {"status": 200, "response": {"id": call["body"]["id"], "status": "confirmed", "reason": ""}}
+
+    def has_timestamp(write: Json) -> bool:
+        return "timestamp" in write["response"] and not overlaps(write, history.clock_lags)
+
+    phase_reads = history.select_calls("balances")
+    deposit, snapshot = find_write("-counter/deposits", lambda write: not overlaps(write, history.outages)), find_read("snapshot")
+    merchant_read = find_read("account", "-merchant", lambda call: "token_write_id" in call)
+    short_hold = find_write("/holds", lambda write: write["body"].get("timeout") == "4s" and not overlaps(write, history.clock_lags))
+    late_captures = [call for call in history.calls_by_label["write"] if short_hold[0]["body"]["id"] in call["path"] and call["status"] == 402]
+    feed_page = find_read("feed", condition=lambda call: call["response"]["changes"])
+    statement = find_read("statement", "-ring", lambda call: len(call["response"]["entries"]) > 1)
+    return [
+        Mutation("valid_answer", snapshot, "status", 500),
+        Mutation("running_node_answers", snapshot, "status", 0),
+        Mutation("deadline", snapshot, "end", lambda end: end + 2.4),
+        Mutation("conflict", history.calls_by_label["conflict"][:1], "status", 200),
+        Mutation("no_safety_alarm", find_read("status"), "response.alarms", ["the credit stream has forked"]),
+        Mutation("fault_raises_alarm", history.select_calls("status"), "response.alarms", []),
+        Mutation("explicit_outcome local_write_available", deposit, "status", 504),
+        Mutation("single_outcome", find_read("repeat"), "", refuse_with("insufficient_funds")),
+        Mutation("always_confirmed", deposit, "", refuse_with("account_frozen")),
+        Mutation("lookup", find_read("lookup", "-counter"), "response.amount", add_number(1)),
+        *(Mutation(rule, find_expectation(rule), "", refuse_with("hold_not_found"))
+          for rule in ("account_unfrozen", "hold_lifecycle", "exact_rights")),
+        *(Mutation(rule, find_expectation(rule), "", confirm_call) for rule in ("account_frozen", "invalid_payee")),
+        Mutation("shares atomic_snapshot", snapshot, "response.accounts.0.balance", add_number(1)),
+        Mutation("read_bounds durability feed_rebuilds_account", phase_reads[-1:], "response.accounts.0.balance", add_number(-1)),
+        Mutation("state_unchanged", [call for call in phase_reads if call["phase"] == phase_reads[0]["phase"]], "response.accounts.0.reference", "lost"),
+        Mutation("monotonic_read token_read", merchant_read, "response.balance", "7"),
+        Mutation("conservation equal_audits", find_read("audit", condition=lambda call: "phase" in call), "response.totals.0.balance_sum", add_number(1)),
+        Mutation("no_overdraft", [call for call in history.calls_by_label["write"] if call["status"] == 402][-1:], "", confirm_call),
+        Mutation("no_false_refusal", find_write("-relay/withdrawals"), "", refuse_with("insufficient_funds")),
+        Mutation("valid_reason", find_write("-relay/withdrawals"), "", refuse_with("account_not_found")),
+        Mutation("unavailable_needs_partition", find_write("/transfers", lambda write: not overlaps(write, history.outages)), "", refuse_with("rights_unavailable")),
+        Mutation("isolated_region_debits isolated_region_audits",
+                 [call for call in select_during("isolate", "heal", "write", "repeat", "audit") if call["path"].endswith(("transfers", "audit"))], "status", 504),
+        Mutation("closed_until_opened", [call for call in select_during("destroy", "open", "write") if call["path"].endswith("deposits")], "", confirm_call),
+        Mutation("retries_without_store", select_during("stop_store", "start_store", "repeat"), "status", 503),
+        Mutation("convergence", [call for call in history.select_calls("snapshot") if overlaps(call, history.partitions, margin_seconds=5)], "response.accounts.-1.balance", "0"),
+        Mutation("captures_within_hold", find_write("/captures", lambda write: write["body"]["amount"] == 400), "body.amount", 1001),
+        Mutation("refunds_within_payment", find_write("/refunds", reason="amount_exceeds_payment"), "", confirm_call),
+        Mutation("expiry_not_early", short_hold, "body.timeout", "7s"),
+        Mutation("expiry_not_late", short_hold, "body.timeout", "1s"),
+        Mutation("no_capture_after_expiry", late_captures[-1:], "", confirm_call),
+        Mutation("hold_state", find_read("hold"), "response.captured", add_number(1)),
+        Mutation("date_not_ahead", find_write("/deposits", has_timestamp)[:1], "response.timestamp", add_number(2 * 10**9)),
+        Mutation("date_not_behind", find_write("/deposits", has_timestamp)[:1], "response.timestamp", add_number(-2 * 10**9)),
+        Mutation("feed_exactly_once live_feed_exactly_once", feed_page, "response.changes", lambda changes: changes + changes[:1]),
+        Mutation("entries_exactly_once", find_read("entries", condition=lambda call: call["response"]["entries"]), "response.entries", lambda entries: entries[1:]),
+        Mutation("statement_exactly_once equal_statements running_balance", statement, "response.entries", lambda entries: entries[1:]),
+        Mutation("statement_order", statement, "response.entries", lambda entries: entries[::-1]),
+        Mutation("final_balance_stable", find_read("live_statement", condition=lambda call: call["response"]["final"]), "response.closing_balance", add_number(1)),
+        Mutation("rule_exercised", history.calls_by_label["lookup"], "status", 504),
+    ]
+
+
+def replace_field(container: Any, keys: list[str], value: Any) -> Any:
+    if not keys:
+        return value(container) if callable(value) else value
+    container, key = copy.copy(container), int(keys[0]) if isinstance(container, list) else keys[0]
+    container[key] = replace_field(container[key], keys[1:], value)
+    return container
+
+
+def run_checks(history: History, checks: list[Callable[[History], None]]) -> None:
+    check_counts.clear()
+    violation_counts.clear()
+    with contextlib.redirect_stdout(io.StringIO()):
+        for check in checks:
+            check(history)
+
+
+def main() -> None:
+    history = History(load_calls(Path(sys.argv[1])), load_faults(Path(sys.argv[1])))
+    rules_by_check = {}
+    for check in remote_check.CHECKS:
+        run_checks(history, [check])
+        # That rule depends on the counts of all others.
+        rules_by_check[check] = {*check_counts, "rule_exercised"}
+    run_checks(history, remote_check.CHECKS)
+    exercised_rules, baseline_counts, failed_rules = set(check_counts), violation_counts.copy(), set()
+    for mutation in list_mutations(history):
+        rules, keys = set(mutation.rules.split()), mutation.field.split(".") if mutation.field else []
+        replacements = {id(call): replace_field(call, keys, mutation.value) for call in mutation.calls}
+        run_checks(History([replacements.get(id(call), call) for call in history.calls], history.faults),
+                   [check for check, check_rules in rules_by_check.items() if check_rules & rules])
+        failed_rules |= rules & set(violation_counts - baseline_counts)
+    missed_rules = exercised_rules - failed_rules
+    print(f"{len(exercised_rules) - len(missed_rules)} of {len(exercised_rules)} rules reported their mutation; missed: {sorted(missed_rules)}")
+    sys.exit(bool(missed_rules))
+
+
+if __name__ == "__main__":
+    main()
