@@ -494,7 +494,7 @@ No run had a wrong answer or lost a write.** No rule was changed, no failure was
 
 - **A relay whose replicas all restart just before the heal misses the 5 s; not fixed.** In 99021, `eu` opened its disks for 2.3 s, waited 1 s for a witness, and had a leader
   1.0 s before the heal. The sums are only in memory, so the leader had to rebuild them. It started its four net changes to `ap` 3.4, 4.4, 5.2 and 5.7 s after the heal,
-  and each was staged within 0.34 s. [The docs](../docs/catch-up.md#limits) state this limit. In 99017 another replica had the sums, and led until after the transfer.
+  and each was staged within 0.34 s. [The docs](catch-up.md#limits) state this limit. In 99017 another replica had the sums, and led until after the transfer.
 - **`bench-catch-up.sh` does not fail on a late catch-up.** 99021 exited with 0 and no violation, with a `catch_up_seconds` of 5.5. The table's times are from the nodes' own lag;
   the balances themselves are compared only after the load. Only `record.py` reads them at the limit, after a direct heal.
 - **The load of 95021 is slightly milder than in the failed runs.** Their traced generator also lacked the [earlier change](retry-storms.md#changes-to-the-generator) that fails

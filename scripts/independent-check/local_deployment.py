@@ -128,13 +128,14 @@ class Deployment(contextlib.AbstractContextManager):
                 self.processes.pop(node).wait()
 
     @contextlib.contextmanager
-    def isolate_site(self, site: str, action: str = "isolate", end_action: str = "heal") -> Iterator[None]:
+    def isolate_site(self, site: str, action: str = "isolate", end_action: str = "heal", heal_seconds: float = 0) -> Iterator[None]:
         region = site.removesuffix("-store")
         with self.log_fault(action, region):
             self.links.isolated_sites.add(site)
         yield
         with self.log_fault(end_action, region):
             self.links.isolated_sites.remove(site)
+            time.sleep(heal_seconds)
 
     def build_recorder_command(self, *arguments: str | Path) -> list[str | Path]:
         return [sys.executable, SCRIPT_DIRECTORY / "remote_record.py", self.endpoints_path, self.record_directory, *arguments]

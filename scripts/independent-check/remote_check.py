@@ -133,8 +133,12 @@ def check_availability(history: History) -> None:
                             ("isolated_region_audits", history.select_calls("audit"))):
             require(rule, any(call["region"] == region and start < call["start"] and call["end"] < end for call in calls), region, start)
     for start, end, region in history.find_certain_intervals("destroy", "open"):
-        early_writes = [write for write in history.writes.values() if write["owner"] == region and start < write["start"] and write["end"] < end]
-        require("closed_until_opened", not early_writes, early_writes)
+        # A write that began before the region's isolation may have survived, and then has its answer.
+        loss_time = next((partition.start for partition in history.find_certain_intervals("isolate", "heal") if partition.start < start < partition.end), start)
+        for call in history.calls_by_label["write"]:
+            write_id = call["body"]["id"]
+            if write_id.startswith(region + ".") and start < call["start"] and call["end"] < end and loss_time < history.attempts[write_id][0]["start"]:
+                require("closed_until_opened", call["status"] in RETRYABLE_STATUSES, call)
     # Another region must be able to read its store.
     for start, end, region in history.find_certain_intervals("stop_store", "start_store"):
         other_outages = [outage for outage in history.find_intervals("stop_store", "start_store") if outage.target != region]

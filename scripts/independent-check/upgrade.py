@@ -46,7 +46,8 @@ def main() -> None:
         backup_arguments = ("backup", "--region", "us", str(deployment.directory / "backup"))
         with deployment.record_load("old-release"):
             time.sleep(20)
-            with deployment.isolate_site("ap"):
+            # Both old releases refuse with rights_unavailable for up to 1 s after a heal.
+            with deployment.isolate_site("ap", heal_seconds=1):
                 time.sleep(10)
             time.sleep(10)
         tokens = {name: deployment.run_command("token", "create", name, "--scope", "read").strip() for name in ("valid", "revoked")}
