@@ -49,13 +49,15 @@ def lose_and_restore_region(deployment: Deployment, region: str) -> None:
             deployment.stop_nodes(SIGKILL, region)
             for node in deployment.list_nodes(region):
                 shutil.rmtree(deployment.directory / node / "data")
-    output_directory, writes_path = deployment.directory / "restored", deployment.directory / "writes.jsonl"
-    deployment.run_command("restore", region, "--output", output_directory, "--accept-data-loss")
     for node in deployment.list_nodes(region):
-        (output_directory / node).rename(deployment.directory / node / "data")
-        shutil.copy(output_directory / "cluster.json", deployment.directory / node)
+        deployment.start_process(node, "restore-node")
+    deployment.run_command("restore", region, "--on-nodes", "--output", deployment.directory / "restored", "--accept-data-loss")
+    for node in deployment.list_nodes(region):
+        if status := deployment.processes.pop(node).wait():
+            raise AssertionError(f"restore-node exited with status {status} on {node}")
     deployment.start_nodes(region)
     deployment.run_command("audit")
+    writes_path = deployment.directory / "writes.jsonl"
     deployment.run_recorder("export", writes_path)
     counts = json.loads(deployment.run_command("replay", "--json", writes_path, check=False))["counts"]
     print("replay:", counts, flush=True)

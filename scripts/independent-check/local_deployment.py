@@ -88,7 +88,7 @@ class Deployment(contextlib.AbstractContextManager):
     def __enter__(self) -> "Deployment":
         for node in self.list_nodes(*self.nodes):
             shutil.copytree(self.operator_directory, self.directory / node)
-            subprocess.run([*self.build_node_command(node), "--format"], check=True, capture_output=True)
+            subprocess.run([*self.build_node_command(node, "node"), "--format"], check=True, capture_output=True)
         self.start_nodes(*self.nodes)
         return self
 
@@ -100,8 +100,8 @@ class Deployment(contextlib.AbstractContextManager):
     def list_nodes(self, *targets: str) -> list[str]:
         return [node for target in targets for node in self.nodes.get(target, [target])]
 
-    def build_node_command(self, node: str) -> list[str | Path]:
-        return [self.binary, "node", "--config", self.directory / node / "cluster.json", "--name", node, "--data-dir", self.directory / node / "data"]
+    def build_node_command(self, node: str, subcommand: str) -> list[str | Path]:
+        return [self.binary, subcommand, "--config", self.directory / node / "cluster.json", "--name", node, "--data-dir", self.directory / node / "data"]
 
     def run_command(self, *arguments: str | Path, check: bool = True) -> str:
         return subprocess.run([self.binary, *arguments, "--endpoints", self.endpoints_path], check=check, stdout=subprocess.PIPE, text=True, timeout=180).stdout
@@ -114,11 +114,14 @@ class Deployment(contextlib.AbstractContextManager):
             yield
             print(time.time(), "done", file=log)
 
+    def start_process(self, node: str, subcommand: str) -> None:
+        with open(self.directory / f"{node}.log", "a") as log:
+            self.processes[node] = subprocess.Popen(self.build_node_command(node, subcommand), stdout=log, stderr=log)
+
     def start_nodes(self, *targets: str) -> None:
         with self.log_fault("start", *targets):
             for node in self.list_nodes(*targets):
-                with open(self.directory / f"{node}.log", "a") as log:
-                    self.processes[node] = subprocess.Popen(self.build_node_command(node), stdout=log, stderr=log)
+                self.start_process(node, "node")
 
     def stop_nodes(self, signal_number: int, *targets: str) -> None:
         with self.log_fault("kill", *targets):

@@ -33,8 +33,6 @@ def check_answers(history: History) -> None:
         if any(restore.start < call["end"] for restore in history.restores):
             if call["label"] == "live_feed" or call.get("token_write_id") in history.replayable_ids:
                 expected.append(400)
-            if call["label"] == "lookup" and overlaps(call, history.restores) and call["path"].split("/")[-1] in history.replayable_ids:
-                expected.append(404)
         if call["status"] not in RETRYABLE_STATUSES:
             require("conflict" if call["label"] == "conflict" else "valid_answer", call["status"] in expected, call)
         if call["status"] == 0:
@@ -114,8 +112,8 @@ def check_funds(history: History) -> None:
             balance = bounds[write["account"]].get_maximum(dict.fromkeys(("start", "end"), math.nextafter(write["end"], math.inf)))
             require("no_overdraft", balance >= 0, balance, write)
         elif reason == "rights_unavailable":
-            require("unavailable_needs_partition", overlaps(write, history.partitions + history.region_outages), write)
-        elif reason == "insufficient_funds" and not re.search("-card|-holder", write["account"]) and not overlaps(write, history.restores):
+            require("unavailable_needs_partition", overlaps(write, history.disconnections), write)
+        elif reason == "insufficient_funds" and not re.search("-card|-holder", write["account"]):
             balance = bounds[write["account"]].get_minimum(write)
             require("no_false_refusal", balance < -compute_effects(write, history.writes)[write["account"]], balance, write)
         if reason and not write.get("expected") and write["kind"] in ("withdrawals", "transfers", "holds"):
