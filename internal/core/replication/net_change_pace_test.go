@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
+	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -86,4 +87,26 @@ func TestStagingAddsNoEntryBeforeItIsOverdue(t *testing.T) {
 	r.turn.Now += stagingDelay
 	stageBatches()
 	require.Equal(t, netChange.GetEnd(), r.incoming[origin].netChange.proposed)
+}
+
+func TestTailIsSentAlongsideItsNetChange(t *testing.T) {
+	const peer = 1
+	f := newSenderFixture(t, 0)
+	f.turn.Tuning.NetChangeAge, f.turn.Tuning.NetChangeThreshold = 0, 1
+	f.openAccounts(5000)
+	f.runTicks(200)
+	f.receiveStatus(peer, &wire.LinkStatus{SubscriptionMask: 1})
+	netChange := &f.outgoing[peer][0].netChange
+	f.runTicks(20)
+	f.openAccounts(5001)
+	f.receiveStatus(peer, &wire.LinkStatus{SubscriptionMask: 1, CatchUps: []*wire.CatchUpStatus{
+		{NetChangeId: netChange.encoder.ID, NetChangeCursor: netChange.encoder.GetEnd().Encode()},
+	}})
+	f.runTicks(1)
+	require.False(t, netChange.encoder.IsComplete)
+	require.Positive(t, netChange.tail.CountBytesInFlight())
+
+	var incoming incomingNetChange
+	require.NoError(t, incoming.received.Extend(netChange.encoder.Records))
+	require.True(t, incoming.holdTail(stream.Batch{Start: netChange.encoder.RangeEnd}))
 }

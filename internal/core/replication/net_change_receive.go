@@ -107,7 +107,7 @@ func (r *Replicator) receiveNetChangeBatch(peer, origin int, encoded *wire.Strea
 // holdTail reports whether batch follows the net change, and if so keeps what is new in it until that is staged. The
 // sender's window bounds the volume.
 func (n *incomingNetChange) holdTail(batch stream.Batch) bool {
-	if n == nil || !n.received.IsComplete || batch.Start.Offset < n.received.RangeEnd.Offset {
+	if !n.hasRecords() || batch.Start.Offset < n.received.RangeEnd.Offset {
 		return false
 	}
 	if len(n.tail) == 0 {

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/stream"
@@ -29,7 +30,7 @@ type outgoingNetChange struct {
 	sender  stream.Sender
 	// batchTime is when the next batch is due to be encoded, and so sent.
 	batchTime time.Duration
-	// tail sends the records that follow the range right behind it, which saves a round trip.
+	// tail sends the records that follow the range alongside it, which saves a round trip and a burst.
 	tail     stream.Sender
 	tailTime time.Duration
 }
@@ -185,8 +186,10 @@ func (r *Replicator) continueNetChange(peer, origin int, budget *int) error {
 	limits.BatchSize = r.turn.Tuning.NetChangeBatchSize
 	limits.WindowSize = max(minNetChangeWindowSize, int(netChange.encoder.EstimatedSize/netChangeRoundTripCount))
 	err := r.sendRecords(peer, &netChange.sender, &netChange.encoder.NetChange, cursor, limits, template)
-	if err != nil || !netChange.encoder.IsComplete || !netChange.sender.HasSentAll(&netChange.encoder.NetChange) ||
-		r.turn.Now < netChange.tailTime {
+	// A peer of cluster version 3 keeps only the tail of a complete net change.
+	keepsTail := cursor.Offset > 0 && r.turn.ClusterVersion >= version.V4 ||
+		netChange.encoder.IsComplete && netChange.sender.HasSentAll(&netChange.encoder.NetChange)
+	if err != nil || !keepsTail || r.turn.Now < netChange.tailTime {
 		return err
 	}
 	span := r.ledger.History.GetSpan(origin, netChange.encoder.RangeEnd.Offset)
