@@ -280,6 +280,11 @@ func (p *Point) CopyTo(l *ledger.Ledger, scheduler *storage.InlineScheduler) err
 			return err
 		}
 		if chunk == nil {
+			// A checkpoint syncs an image only while it belongs to a transfer. Without this one, its last blocks would stay in memory.
+			l.Files.SyncFiles(func(_ []byte, release func()) { release() })
+			if err := scheduler.RunAll(); err != nil {
+				return err
+			}
 			return l.RestoreState(state)
 		}
 		index := int(chunk.Log)

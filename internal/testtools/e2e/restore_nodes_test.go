@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -51,6 +52,10 @@ func (c *devCluster) restoreOnNodes(t *testing.T, arguments ...string) (string, 
 
 func TestRestoreOnNodes(t *testing.T) {
 	c := startRecordingCluster(t)
+	// Each image then has several blocks, and is not rewritten by the restore.
+	for range 16 {
+		c.growHistory(t)
+	}
 	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
 	accountID, archived := c.loseTwoDisksAfterRestorePoints(t)
 	waitForWorkers := c.startRestoreWorkers(t, "us-1", "us-2", "us-witness")
@@ -76,6 +81,7 @@ func TestRestoreOnNodes(t *testing.T) {
 	c.requireSuccess(t, "open", "us")
 	c.requireConfirmed(t, archived)
 	c.requireBalances(t, map[string]int64{accountID: 120})
+	require.Zero(t, slices.Max(c.fetchCounter(t, "image_rebuilds")), "a node without its image replays the whole archive")
 
 	configuration, err := os.ReadFile(devcluster.GetNodeConfigPath(c.directory, "us-1"))
 	require.NoError(t, err)
