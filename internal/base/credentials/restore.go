@@ -8,10 +8,18 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 )
 
-// NewRestoreServerConfig returns the configuration of the peer port during a restore. Its clients authenticate with a token. Running
-// nodes offer other protocols, so their handshakes fail.
+// NewRestoreServerConfig returns the configuration of the peer port during a restore. Its clients authenticate with a token.
 func (i *Identity) NewRestoreServerConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{i.certificate}, NextProtos: []string{"http/1.1"}}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{i.certificate},
+		// Only a running node offers protocols. If their negotiation failed, it would report an incompatible peer.
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if len(hello.SupportedProtos) > 0 {
+				return nil, errors.New("the node is being restored")
+			}
+			return nil, nil
+		},
+	}
 }
 
 // NewAnonymousIdentity returns an Identity without a certificate, of which only NewPeerClientConfig may be used.

@@ -77,6 +77,7 @@ func TestRestoreOnNodes(t *testing.T) {
 	output, err := c.restoreOnNodes(t, "us", "--skip-node", "us-3")
 	require.NoError(t, err, output)
 	require.Contains(t, output, "2 of 2 shards start from a restore point")
+	require.NotContains(t, string(c.fetchAnswer(t, "status --region eu")), "incompatible peers")
 	waitForWorkers()
 	c.requireSuccess(t, "open", "us")
 	c.requireConfirmed(t, archived)
