@@ -270,6 +270,7 @@ func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, e
 	}
 	report.addCosts(counters, statuses)
 	report.addNodeUsage(statuses, r.Duration)
+	report.ClockErrorMs = peers.getClockError().Seconds() * 1000
 	report.Recovery = statuses.buildRecovery(start)
 	if convergedAt := verified.convergedAt; verified.converged {
 		report.ConvergenceSeconds = new(max(convergedAt-max(drainedAt, statuses.recovery.getLastHeal(convergedAt)), 0).Seconds())

@@ -50,6 +50,7 @@ func TestPartsTogetherSendTheUndividedWorkload(t *testing.T) {
 			require.Equal(t, make([]error, len(parts)), errs)
 			require.Empty(t, report.Violations)
 			require.Equal(t, len(parts), report.PartCount)
+			require.Positive(t, report.ClockErrorMs)
 			require.Equal(t, undivided.ReadCount, report.ReadCount)
 			require.Equal(t, undivided.PaymentCount, report.ConfirmedCount+report.JustifiedRefusalCount)
 			require.Equal(t, report.LocalP99Ms, report.WorstWindowLocalP99Ms)
