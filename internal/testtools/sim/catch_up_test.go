@@ -280,6 +280,13 @@ func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
 			}
 			r.runLoad(testPartitionDuration)
 		},
+		"restart of the returning region too": func(r *scriptedRun, servers []*node) {
+			for _, target := range slices.Concat(servers, r.regions[regionAP].servers) {
+				target.cutPower()
+				target.startProcess()
+			}
+			r.runLoad(testPartitionDuration)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startCatchUpRun(t)
