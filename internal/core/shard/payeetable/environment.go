@@ -15,12 +15,13 @@ type Environment struct {
 	Counters   turn.Counters
 	Random     *rand.Rand
 	Background *background.Budget
+	Backfill   *background.Budget
 }
 
 // NewEnvironment returns an Environment that refers to parts of context.
 func NewEnvironment(context *turn.Context) Environment {
 	return Environment{
 		Clock: &context.Clock, Topology: &context.Topology, Pacing: &context.Pacing,
-		Counters: context.Counters, Random: context.Random, Background: &context.Background,
+		Counters: context.Counters, Random: context.Random, Background: &context.Background, Backfill: &context.Backfill,
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/background"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/outbox"
@@ -85,7 +86,7 @@ func (e *Exchange) ReceiveMessages(from config.NodeID, envelope *wire.Envelope) 
 	}
 }
 
-// Tick sends requests, and offers the pending work to the background budget.
+// Tick sends requests, and offers the pending work to the budgets.
 func (e *Exchange) Tick() {
 	if e.turn.ClusterVersion < version.V4 {
 		return
@@ -110,11 +111,14 @@ func (e *Exchange) Tick() {
 	if !e.fetcher.isFull() {
 		e.fetcher.sendRequests()
 	}
-	if len(e.fetcher.pages) > 0 {
-		e.turn.Background.OfferStep(e.fetcher.runStep)
-	}
-	if len(e.source.answers) > 0 {
-		e.turn.Background.OfferStep(e.source.runStep)
+	// Only the backfill budget grows with the idle CPU time of a node under load.
+	for _, budget := range [...]*background.Budget{e.turn.Background, e.turn.Backfill} {
+		if len(e.fetcher.pages) > 0 {
+			budget.OfferStep(e.fetcher.runStep)
+		}
+		if len(e.source.answers) > 0 {
+			budget.OfferStep(e.source.runStep)
+		}
 	}
 	e.turn.Counters["payee_table_entries"] = uint64(e.GetTable().CountEntries())
 	e.turn.Counters["payee_table_bytes"] = uint64(e.GetTable().GetSize())

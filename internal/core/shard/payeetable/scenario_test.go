@@ -40,8 +40,8 @@ type testNode struct {
 	name   string
 	outbox *outbox.Outbox
 	// staleLedger replaces the shard's ledger while the replica is not current.
-	staleLedger *ledger.Ledger
-	share       float64
+	staleLedger          *ledger.Ledger
+	share, backfillShare float64
 }
 
 type sentEnvelope struct {
@@ -92,6 +92,7 @@ func (r *testRegion) tickNodes() {
 		node.turn.Now = r.Turn.Now
 		node.Tick()
 		node.turn.Background.RunSlice(r.Turn.Now, node.share)
+		node.turn.Backfill.RunSlice(r.Turn.Now, node.backfillShare)
 		node.outbox.Flush(func(config.NodeID, bool, *wire.Envelope) {})
 	}
 	for _, sent := range r.inFlight {
@@ -178,6 +179,9 @@ func (r *testRegion) configureNode() {
 		node.share = float64(r.GetInteger("share")) / 100
 		node.turn.Background.RunSlice(r.Turn.Now, 0) // This drops the accrued time.
 	}
+	if r.Command.HasArg("backfill-share") {
+		node.backfillShare = float64(r.GetInteger("backfill-share")) / 100
+	}
 	if r.Command.HasArg("version") {
 		node.turn.ClusterVersion = version.Number(r.GetInteger("version"))
 	}
@@ -197,7 +201,7 @@ func (r *testRegion) deliverPages() {
 //
 //	start shards=N                 replaces the nodes; a file starts with 2 shards
 //	open-many shard=N count=N      opens us.sSHARD-0, us.sSHARD-1, ...
-//	node name=NAME [replaying] [share=PERCENT] [version=N] [memory=BYTES]
+//	node name=NAME [replaying] [share=PERCENT] [backfill-share=PERCENT] [version=N] [memory=BYTES]
 //	hold-pages                     withholds pages from the requester
 //	deliver-pages indexes=(N,...)  delivers those of the withheld pages, and ends hold-pages
 //	find account=ID                looks up an account of shard 0 in the requester's table
