@@ -88,6 +88,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"answer_after_failed_read", "bit_flips", []substitution{
 		{"core/replica/repair.go", "	h.outbox.DiscardAll()\n", ""},
+		{"core/shard/query/failure.go", "IgnoreMiss(err))\n	return true", "IgnoreMiss(err))\n	return archive.FindMiss(err) != nil"},
 	}},
 	{"merge_revives_token", "split_configuration", []substitution{
 		{"base/config/merge.go", "return wasIssued && c.indexToken(token.SHA256) < 0", "return wasIssued && c.Version > source.Version && c.indexToken(token.SHA256) < 0"},
