@@ -273,6 +273,9 @@ func (o *Outbox) sendLane(lane *outboxLane) {
 		envelope := &wire.Envelope{ProxiedEnvelopes: lane.forwarded}
 		o.describeSender(lane, envelope)
 		o.sendEnvelope(lane, envelope)
+		if o.isProxyLane(lane) {
+			lane.lastSendTime = o.turn.Now // Otherwise, each envelope would be a message while the next round is late.
+		}
 	}
 	clear(lane.forwarded)
 	lane.forwarded, lane.hasUrgentForwarded = lane.forwarded[:0], false

@@ -311,3 +311,17 @@ func TestProxiesFollowAHandoverAtOnce(t *testing.T) {
 	}
 	require.Zero(t, c.runFor(time.Second).directCount)
 }
+
+func TestEnvelopesShareMessagesWhileARoundIsLate(t *testing.T) {
+	const stallDuration = 42 * time.Millisecond
+	c := startTestCluster(t, testRoundInterval)
+	c.roundInterval = time.Hour
+	leader, target := c.nodes[c.placement[0][0][0].Index()], c.placement[0][1][0]
+	previousCount := leader.turn.Counters["messages_sent"]
+	for range stallDuration / testStep {
+		leader.SendReply(target, c.assignNumber(testStream{leader.turn.Node, target, false}), nil)
+		c.runFor(testStep)
+	}
+	sentCount := leader.turn.Counters["messages_sent"] - previousCount
+	require.InDelta(t, int(stallDuration/leader.turn.Tuning.BusyRoundInterval), sentCount, 1)
+}
