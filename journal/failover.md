@@ -90,6 +90,22 @@ after each fault. No run had a violation, a false refusal or an unknown outcome.
 At 5,000/s, one run had 263 to 267 ms and a p99 of 6 to 29 ms. The runs came after 40 GiB of the virtual machine's memory had
 been touched once. Without that, the first two faults on a new machine had a p99 of 62 and 58 ms.
 
+## At full size
+
+One run of `d17cc27` on 60 one-core machines, with 40,000,000 accounts at 60,000/s for 440 s. It had no violation.
+
+| Second | Fault | Result |
+| --- | --- | --- |
+| 41 | A leader is killed, and started 1 s later | No confirmation for 213 ms |
+| 61 | A leader is paused for 8 s | 202 ms |
+| 80 | A real-time process takes half of a leader's core for 50 s | The next windows had 0.953, 0.972, 0.977 and 0.982 on time |
+| 127 | A leader loses power | 194 ms |
+| 142 | A leader's machine is destroyed | 257 ms. The copy to a node with another replica had **not ended** at 440 s. |
+| 157 | All nodes of a region are killed, and started with a cold page cache | They confirmed 11.3 to 13 s after the start, and **stayed late** until the end, since the payee tables were refilled too slowly. |
+| 269 | A region is isolated for 120 s | 0.918, 0.921 and 0.936 in the windows of the heal, against 0.96 before and after |
+
+The faults overlapped, so the last two rows include the cost of the rows above them.
+
 ## Open
 
 - A page that the virtual machine has never used costs about 30 µs to touch. In the first run on a new machine, the first two faults had

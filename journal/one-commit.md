@@ -126,6 +126,44 @@ A step's effect is the first row minus its own, as a mean over the seeds. A posi
 The model has no system calls, so raw system calls have no row. The lean leader's background budget and cheaper requests stayed on. With 300,000 accounts the cache of 65,536 payees
 still answers many lookups, so the table gains more at full size. A p99 of borrowing rests on 16 payments.
 
+## Three sets of machines
+
+60 one-core machines each. With 40,000,000 accounts at 60,000/s:
+
+| Set, commit | Run | `on_time_share` | Local p99, ms | Read p99, ms | Convergence, s |
+| --- | --- | --- | --- | --- | --- |
+| A, `976f441` | 180 s, audits | 0.986 | 19 | 70 | 3.2 |
+| C, `f4bb638` | 600 s, audits | 0.9836 | 24.9 | 77 | 3.7 |
+| C, `f4bb638` | 60 s, `allow_pending_credits`; the hosts stole up to 27% of a core | 0.962 | 40 | 40 | |
+
+With 1,000,000 accounts for 15 to 25 s, where B ran `e018bb0`. A star marks a report that is invalid because a generator lagged.
+
+| Run | Set A | Set B | Target |
+| --- | --- | --- | --- |
+| One SDK client per region | 0.986 | | 0.98 |
+| 4 clients | 0.985 | 0.967, 0.964\*, 0.969 | 0.98 |
+| 16 clients | 0.972 | 0.899, 0.886, 0.746\* | 0.95 |
+| `card`, 30,000 authorisations/s | 0.978\* | 0.972, 0.976, 0.9798 | 0.98 |
+| JSON, 6,000/s; 9,000/s | 0.978 | 0.893, 0.931, 0.920; 0.841 | 0.95 at 6,000/s |
+| Unary gRPC, 6,000/s; 12,000/s; 18,000/s | 0.986 | 0.935, 0.959, 0.960; 0.883; 0.700\* | 0.95 at 6,000/s |
+| 45 nodes | | 0.941\*, 0.959\*, 0.961 | 0.98 |
+| 30 nodes | 0.965\*, 0.987 | 0.946, 0.946, 0.932 | 0.97 |
+| `payee`, 6,000/s | | 0.771 | |
+| `merchant`: all payments; those to the merchant | | 0.966; 0.572 | |
+
+On set B, `72d9fb2` had 0.293\* with 40,000,000 accounts, and 0.438 for `payee`.
+
+**Wrong guess: a regression between A and B.** Set C ran the old and a newer commit in turn, one run of 15 s each.
+
+| | `976f441` | `fe186d3` | Leader's packets/s |
+| --- | --- | --- | --- |
+| One SDK client per region | 0.9865 | 0.9856 | 1,700 |
+| 16 clients | 0.876 | 0.894 | 2,500 |
+| JSON, 6,000/s | 0.920 | 0.913 | 3,200 |
+| 30 nodes | 0.959 | 0.981 | |
+
+The hosts differ. With 16 clients or JSON, C's leaders were 75 to 80% busy, the tunnel's work per packet included.
+
 ## What went wrong
 
 **Overload did not end.** With the barrier, `TestOverloadKeepsThroughputAndEnds` had a local p99 of 5,086 ms three seconds after the overload.

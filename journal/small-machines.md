@@ -106,7 +106,7 @@ escrowdb bench --endpoints cluster/endpoints.json --workload peak --accounts 400
 
 **These machines hold the rate, and miss every latency target.** No run in the table had a violation or an unknown outcome.
 
-![Throughput and latency against machine count](../docs/scale.svg)
+![Throughput and latency against machine count](small-machines.svg)
 
 | Nodes, shards | Commit | Offered/s | Confirmed/s | `on_time_share` | `local_p50_ms` | `local_p99_ms` | Worst 5 s p99, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -41,3 +41,4 @@ the periodic review makes up for.
 ## The simulator's results are unchanged
 
 After each step, the output of `escrowsim --seed N`, with its trace hash and all counters, was identical to that of the parent commit for seeds 1 to 24.
+The move of the directories was compared for seeds 1 to 16.
