@@ -167,3 +167,17 @@ listings, since a read of a region with many shards takes about 200 ms, and ther
 - **Any failure lost every figure.** Each part now prints an unchecked report of its own payments. Checking the surviving parts' records is unsound.
 
 `valid` still takes the worst part's lag. A percentile over all parts would pass more often, and would hide one slow generator.
+
+### On real machines
+
+One region of 190 one-core nodes and 60 shards, 40 million accounts, two 8-core generators and a collector, at `bb278c5`. Both reports were valid, without a violation.
+
+| Rate per generator | CPU per payment | Lag p99 of each | `on_time_share` of each | Transfer; verification |
+| --- | --- | --- | --- | --- |
+| 60,000/s for 25 s | 33 µs | 1.4, 9.2 ms | 0.975, 0.654 | 12 s; 8 s |
+| 90,000/s for 110 s, four nodes destroyed | 28 µs | 4.6, 6.5 ms | 0.918, 0.890 | 22 s; 11 s |
+
+Two equal generators saw very different latencies from the same nodes, so a generator's machine or its network path can dominate a valid report. The cause was not found.
+
+**Wrong guess: 60 shards would open the accounts in 25 s.** It took 92 s, and the payee tables 27 s more; no payment then needed a lookup. Reading the
+balances for the second run took 95 s, which is 40,000 outstanding reads per generator at 185 ms each. That limit is now 120,000; its effect is not measured.

@@ -25,6 +25,8 @@ const (
 	minSendInterval = 250 * time.Microsecond
 	// minBatchesInFlight keeps the cluster busy while a closed loop waits for room for a whole batch.
 	minBatchesInFlight = 4
+	// reuseConcurrency is the number of outstanding reads of reused accounts. With 60 shards, each waits 180 ms for the credit barrier.
+	reuseConcurrency = 120_000
 )
 
 var paymentKinds = map[workload.Kind]pb.PaymentKind{
@@ -167,8 +169,12 @@ func (r *run) openAccounts(ctx context.Context) error {
 	if r.Interface == InterfaceSDK { // Every client connects and finds the leaders before the load.
 		dispatch.sender = r.loadSender
 	}
+	concurrency := defaultBatchedConcurrency
+	if r.ReuseAccounts {
+		concurrency = reuseConcurrency
+	}
 	for dispatch.openedCount < accountCount {
-		for dispatch.getOutstandingCount() < defaultBatchedConcurrency && pipeline.peekRequest() != nil {
+		for dispatch.getOutstandingCount() < concurrency && pipeline.peekRequest() != nil {
 			dispatch.startRequest(pipeline.popRequest())
 		}
 		if err := dispatch.processEvents(ctx, maxIdleTime); err != nil {

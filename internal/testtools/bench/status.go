@@ -176,15 +176,16 @@ func (r *run) waitForPayeeTables(ctx context.Context) {
 	var previousCount uint64
 	for deadline := r.Now() + r.SettleTimeout; r.Now() < deadline; {
 		monitor.pollAllNodes(ctx)
-		var entryCount uint64
+		var entryCount, tableCount uint64
 		for _, node := range monitor.nodes {
 			entryCount += node.counters[payeeTableGauge]
+			tableCount += min(node.counters[payeeTableGauge], 1) // A node without a shard has none.
 		}
 		if entryCount == previousCount || !sleepFor(ctx, payeeTableInterval) {
 			return
 		}
 		previousCount = entryCount
-		r.progress.UpdatePhase(int64(entryCount)/int64(len(monitor.nodes)), nil)
+		r.progress.UpdatePhase(int64(entryCount/max(tableCount, 1)), nil)
 	}
 }
 
