@@ -152,6 +152,8 @@ the busiest link from 47 to 17 messages/s and rights from 36.5% to 31.1% of the 
 
 ## The rules at b49466a
 
+Since then, the 90 ms limit on an idle link is gone, and a request is repeated after 450 ms ([time constants](time-constants.md)).
+
 A debit above the local share waits at the leader, which asks the richest regions for the shortfall, through a third region if
 the direct link is down.
 
