@@ -56,12 +56,12 @@ func (g *Group) selectHistorySource(request *wire.LogChunk) config.NodeID {
 // HasCopyStep reports whether a paced copy has history to send or to request.
 func (g *Group) HasCopyStep() bool { return g.pacedCopy.request != nil || g.transfer.dueRequest != nil }
 
-// RunCopyStep sends one part of the history, or one request for it. It reports whether it has sent a request.
-func (g *Group) RunCopyStep() (isRequest bool) {
+// RunCopyStep sends one part of the history, or one request for it. It returns the number of bytes sent or requested.
+func (g *Group) RunCopyStep() (byteCount int) {
 	if request := g.transfer.dueRequest; request != nil {
 		g.transfer.dueRequest, request.RemainingSize = nil, historyChunkSize
 		g.requestHistory(request)
-		return true
+		return historyChunkSize
 	}
 	state := &g.pacedCopy
 	if request := state.request; request != nil {
@@ -74,6 +74,7 @@ func (g *Group) RunCopyStep() (isRequest bool) {
 			request.Offset, request.RemainingSize = request.Offset+historyStepSize, request.RemainingSize-historyStepSize
 			chunk.RemainingSize = request.RemainingSize
 		}
+		return len(chunk.Data)
 	}
-	return false
+	return 0
 }

@@ -85,7 +85,7 @@ func NewHost(options Options) (*Host, error) {
 	h.directory = shard.NewDirectory(payeetable.NewEnvironment(h.Context), h.shards)
 	h.Recovery = background.Budget{ReadClock: options.Clock.Elapsed, IsUrgent: true}
 	h.HistoryReads.ReadClock, h.Backfill.ReadClock = options.Clock.Elapsed, options.Clock.Elapsed
-	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(options.Scheduler)
+	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(h.Backfill.WrapScheduler(options.Scheduler))
 	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}
 	h.supportedVersions, h.archive = version.GetSupported(), newArchiveCache(h.Context, options.Archive)
 	h.router, h.repair = router.New(router.NewEnvironment(h.Context), h.outbox), h.newRepairState()

@@ -7,36 +7,47 @@ import (
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
-// historyRequestCost is the estimated time to receive and store the answer to one request for history.
-const historyRequestCost = 2 * time.Millisecond
+// historyByteCost is the estimated time, outside the step, to send or to receive one byte of history.
+const historyByteCost = 5 * time.Nanosecond
 
-// offerCopyStep paces the history that this replica sends to a new one, or fetches as one.
+// offerCopyStep paces the history that this replica sends to a new one, or fetches as one. A copy uses the budget of the backfill,
+// which includes the idle CPU time. One step per tick, or about 11 MB/s, exceeds it, since the copy must outrun the shard's writes.
 func (s *Replica) offerCopyStep() {
 	if s.turn.ClusterVersion >= version.V4 {
 		s.group.EnablePacedCopies()
 	}
-	if s.group.HasCopyStep() {
-		s.turn.Background.OfferStep(func() bool {
-			if s.group.RunCopyStep() {
-				s.turn.Background.ChargeDeferredWork(historyRequestCost)
-			}
+	if s.group.RunCopyStep(); s.group.HasCopyStep() {
+		s.turn.Backfill.OfferStep(func() bool {
+			s.turn.Backfill.ChargeDeferredWork(time.Duration(s.group.RunCopyStep()) * historyByteCost)
 			return s.group.HasCopyStep()
 		})
 	}
 }
 
-// runLedgerWork paces the replay of a copied history if the node hosts another shard. One step per tick exceeds the budget,
-// since the replay must outrun the shard's writes.
-func (s *Replica) runLedgerWork() error {
+// runLedgerWork runs or offers this tick's replay and file steps. If the node hosts another shard, the replay of a copied history is
+// paced like its transfer, and so is the index that it builds.
+func (s *Replica) runLedgerWork() {
+	fileBudget := &s.turn.Background
 	if s.Files.IsCurrent() || !s.group.IsCopyPaced() || s.turn.HostedShardCount == 1 {
-		return s.Files.RunBackgroundWork()
+		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunBackgroundWork()))
+	} else if s.runShortReplayStep() {
+		fileBudget = &s.turn.Backfill
+		s.turn.Backfill.OfferStep(s.runShortReplayStep)
 	}
-	s.turn.Background.OfferStep(func() bool {
-		if s.Files.IsCurrent() || s.turn.Err != nil {
-			return false
-		}
-		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunShortReplayStep()))
-		return true
-	})
-	return s.Files.RunShortReplayStep()
+	if s.Files.HasFileStep() {
+		fileBudget.OfferStep(func() bool {
+			s.turn.RecordFailure(s.Files.RunFileStep())
+			return s.Files.HasFileStep()
+		})
+	}
+}
+
+// runShortReplayStep is a background.Step.
+func (s *Replica) runShortReplayStep() (hasMore bool) {
+	if s.Files.IsCurrent() || s.turn.Err != nil {
+		return false
+	}
+	err := s.Files.RunShortReplayStep()
+	s.turn.RecordFailure(archive.IgnoreMiss(err))
+	return err == nil
 }

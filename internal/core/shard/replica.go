@@ -134,12 +134,7 @@ func (s *Replica) Tick() {
 		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunBackgroundWork()))
 	}
 	s.offerCopyStep()
-	if s.turn.RecordFailure(archive.IgnoreMiss(s.runLedgerWork())); s.Files.HasFileStep() {
-		s.turn.Background.OfferStep(func() bool {
-			s.turn.RecordFailure(s.Files.RunFileStep())
-			return s.Files.HasFileStep()
-		})
-	}
+	s.runLedgerWork()
 	s.audits.handleTick()
 	s.backfill.Tick()
 	if !s.group.IsTransferring() {

@@ -24,7 +24,7 @@ type Context struct {
 	Random   *rand.Rand
 
 	// The budgets take offers during a tick. They are separate, so that none starves another. Recovery is for the work that
-	// ends a partition or an election.
+	// ends a partition or an election. Backfill also covers the copy of a history to a new replica.
 	Background, HistoryReads, Backfill, Recovery background.Budget
 	ApplyTimer                                   ApplyTimer
 	// TickWait is how long the current tick was due while the event loop was between turns, and so waiting for the CPU.
