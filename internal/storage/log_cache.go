@@ -13,6 +13,17 @@ func (c *readCache) moveToFront(index int, entry extent) {
 // CountFileReads returns the number of reads from the file so far. It lets a caller pace its work without a clock.
 func (l *Log) CountFileReads() int { return l.fileReadCount }
 
+// EvictPrefix drops the bytes below offset from the page cache. A reader that needs them only once then reuses a few pages, which is faster
+// in a virtual machine than touching new ones (journal/region-restart.md).
+func (l *Log) EvictPrefix(offset uint64) {
+	if l.fileReadCount == 0 {
+		return // LaneHistory may not have set file yet.
+	}
+	if evicter, ok := l.file.(prefixEvicter); ok {
+		evicter.EvictPrefix(getLogFileSize(offset))
+	}
+}
+
 // readFromFile returns a range that lies below writtenLength.
 func (l *Log) readFromFile(start, end uint64) ([]byte, error) {
 	if start == end {

@@ -115,3 +115,9 @@ func (f *scopedFile) mapPrefix(length int64) error {
 	}
 	return nil
 }
+
+func (f *scopedFile) EvictPrefix(length int64) {
+	if evicter, ok := f.File.(prefixEvicter); ok {
+		evicter.EvictPrefix(length)
+	}
+}

@@ -86,6 +86,11 @@ type prefixMapper interface {
 	mapPrefix(length int64) error
 }
 
+// prefixEvicter is a File that can drop its first length bytes from the page cache.
+type prefixEvicter interface {
+	EvictPrefix(length int64)
+}
+
 func newCorruptError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }

@@ -138,6 +138,11 @@ func (f *File) WriteBack(offset, length int64) error {
 	return err
 }
 
+// EvictPrefix advises the kernel to drop the clean pages of the first length bytes. A failure only leaves them cached.
+func (f *File) EvictPrefix(length int64) {
+	_, _ = f.call("fadvise", unix.SYS_FADVISE64, 0, uintptr(length), unix.FADV_DONTNEED)
+}
+
 // Truncate sets the size.
 func (f *File) Truncate(size int64) error {
 	_, err := f.call("truncate", unix.SYS_FTRUNCATE, uintptr(size), 0, 0)

@@ -44,6 +44,9 @@ func (f *File) SyncData() error { return f.Sync() }
 // WriteBack leaves the timing of writes to the operating system.
 func (*File) WriteBack(int64, int64) error { return nil }
 
+// EvictPrefix leaves the page cache to the operating system.
+func (*File) EvictPrefix(int64) {}
+
 // PunchHole returns errors.ErrUnsupported.
 func (*File) PunchHole(int64, int64) error { return errors.ErrUnsupported }
 

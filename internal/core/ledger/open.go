@@ -36,9 +36,7 @@ func OpenWithoutReplay(options Options, state, files []byte, damaged checkpoint.
 	if err := l.restoreState(decoded, lengths); err != nil {
 		return nil, err
 	}
-	if err := l.Files.FinishOpen(stored); err != nil {
-		return nil, err
-	}
+	l.Files.FinishOpen(stored)
 	return l, nil
 }
 

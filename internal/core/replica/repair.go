@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// maxBlockingReplay is the most postings that a starting node replays for a shard before it runs. More remain after an
-	// interrupted rebuild, which must not delay the other replicas.
-	maxBlockingReplay = 16 << 20
 	// A suspended replica waits for a peer's blocks before it tries to run without them. The wait grows with the age of the damage,
 	// up to maxRepairWait.
 	maxRepairWait = 10 * time.Second
@@ -180,7 +177,7 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 	}
 	state, files := stored.GetCheckpoint()
 	opened, err := ledger.OpenWithoutReplay(options, state, files, suspended.damaged)
-	if err == nil && !h.startup.running && opened.Files.CountUnreplayed() <= maxBlockingReplay {
+	if err == nil && !h.startup.running && opened.Files.EstimateReplayWork() <= h.Tuning.MaxBlockingReplay {
 		err = archive.IgnoreMiss(opened.Files.FinishReplay())
 	}
 	if damage := turn.FindShardDamage(err); damage != nil {

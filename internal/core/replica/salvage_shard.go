@@ -96,6 +96,9 @@ func replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged che
 	options.Scheduler = scheduler
 	state, files := stored.GetCheckpoint()
 	replayed, err := ledger.OpenWithoutReplay(options, state, files, damaged)
+	if err == nil {
+		err = replayed.Files.FinishImageLoad()
+	}
 	if err != nil {
 		return nil, 0, err
 	}

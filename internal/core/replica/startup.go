@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -30,6 +31,8 @@ type startup struct {
 	// stored holds the records of each hosted group until the replicas start.
 	stored           map[int]*raftgroup.Stored
 	vouched, running bool
+	// isLoaded means that all shards of this start have loaded their images and replayed their histories.
+	isLoaded bool
 }
 
 func (h *Host) beginStartup(records map[uint32][][]byte) error {
@@ -84,6 +87,7 @@ func (h *Host) tickStartup() {
 		h.disk.storeNodeRecord()
 		h.disk.wal.AfterSync(func() { h.RecordFailure(h.startReplicas()) })
 	}
+	h.continueLoading()
 	if h.Now < startup.sendTime {
 		return
 	}
@@ -101,6 +105,20 @@ func (h *Host) tickStartup() {
 	startup.sendTime = h.Now + timing.LocalResendInterval
 	for _, witness := range startup.witnesses {
 		h.outbox.GetEnvelope(witness, false)
+	}
+}
+
+// continueLoading loads the shards while the node waits for its witnesses, and detects the end of the load.
+func (h *Host) continueLoading() {
+	startup := &h.startup
+	if startup.isLoaded {
+		return
+	}
+	index := slices.IndexFunc(h.shards, func(hosted *shard.Replica) bool { return hosted != nil && !hosted.Files.IsCurrent() })
+	if startup.isLoaded = index < 0; startup.isLoaded {
+		h.Logger.Info("shards loaded")
+	} else if !startup.running {
+		h.shards[index].RunUrgentReplay()
 	}
 }
 

@@ -16,7 +16,7 @@ func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
 func (h *Host) getStatus() *pb.NodeStatus {
 	status := &pb.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
-		Ready:    h.startup.running && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping,
+		Ready:    h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping,
 		Counters: h.GetCounters(), ShardCount: uint32(h.ShardCount), Closed: h.Cluster.IsClosed(h.Region),
 		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
 		RevokedCertificates: h.Cluster.RevokedCertificates,

@@ -128,11 +128,16 @@ func (s *Replica) ObserveNewLeader(group int) {
 	}
 }
 
-// Tick runs timers and background work.
-func (s *Replica) Tick() {
+// RunUrgentReplay fills a tick with steps of the replay, if the shard has no leader. It may precede Start.
+func (s *Replica) RunUrgentReplay() {
 	for count := 1; count < urgentReplayStepCount && s.turn.Err == nil && !s.Files.IsCurrent() && !s.turn.HasLeader(s.shard); count++ {
 		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunBackgroundWork()))
 	}
+}
+
+// Tick runs timers and background work.
+func (s *Replica) Tick() {
+	s.RunUrgentReplay()
 	s.offerCopyStep()
 	s.runLedgerWork()
 	s.audits.handleTick()

@@ -50,6 +50,9 @@ type Tuning struct {
 	CheckpointBytes int
 	// ImageArrivals is the least number of a shard's postings between two account images.
 	ImageArrivals uint64
+	// MaxBlockingReplay is the most accounts and postings that a starting node loads for a shard before it runs. A larger shard loads in
+	// steps, between which it votes and stores entries, so its group needs only one loaded replica (journal/region-restart.md).
+	MaxBlockingReplay uint64
 	// MemtableEntries is the size of the idempotency index's memtable.
 	MemtableEntries int
 	// SegmentSize is the size of a write-ahead log file.
@@ -96,6 +99,7 @@ func (t Tuning) ApplyDefaults(shardCount int) Tuning {
 	t.NetChangeBatchSize = cmp.Or(t.NetChangeBatchSize, 64<<10)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)
 	t.ImageArrivals = cmp.Or(t.ImageArrivals, 4<<20)
+	t.MaxBlockingReplay = cmp.Or(t.MaxBlockingReplay, 6<<20)
 	t.ScrubInterval = cmp.Or(t.ScrubInterval, 100*time.Millisecond)
 	t.MemorySize = cmp.Or(t.MemorySize, 4<<30)
 	t.BackgroundShare = cmp.Or(t.BackgroundShare, 0.2)

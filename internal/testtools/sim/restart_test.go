@@ -26,3 +26,28 @@ func TestRestartedNodeDoesNotWaitForPeriodicLeaderNotice(t *testing.T) {
 		require.Less(t, r.now-startTime, 150*time.Millisecond)
 	}
 }
+
+func TestRestartedRegionLoadsLargeShardsInSteps(t *testing.T) {
+	r := startOneShard(t, 1, `{name: deposits, accounts: 2000, rate: 500, populations: [{name: all, weight: 1, balance: 100, homes: {us: 1}}],
+  classes: [{name: deposit, kind: deposit, weight: 1, payee: {population: all}, amount: 1}]}`, func(s *scenario) {
+		s.tuning.MaxBlockingReplay, s.tuning.ImageArrivals, s.tuning.CheckpointBytes = 100, 500, 8<<10
+	})
+	r.runLoad(time.Second)
+	r.client.waitForCalls()
+	r.runFor(time.Second)
+	servers := r.regions[regionUS].servers
+	getDigest := func() string {
+		response := r.callNode(servers[0], &wire.Request{Operation: wire.Operation_AUDIT})
+		require.Equal(t, wire.Code_OK, response.GetCode(), response.GetMessage())
+		return response.Audit.Digest
+	}
+	expected := getDigest()
+	for _, server := range servers {
+		server.killProcess()
+		server.startProcess()
+	}
+	require.Equal(t, expected, getDigest())
+	r.waitUntilRecovered()
+	r.runLoad(time.Second)
+	r.finishRun()
+}

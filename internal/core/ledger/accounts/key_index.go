@@ -69,12 +69,19 @@ func (x *keyIndex) loadHomeSlot(hash uint32) uint64 {
 	return 0
 }
 
-// resetSlots empties x, and sizes it to be two thirds full with keyCount keys.
-func (x *keyIndex) resetSlots(keyCount int) {
-	*x = keyIndex{}
+// reserveSlots sizes the unallocated partitions so that x is two thirds full with keyCount keys. It stops after the slots of about
+// limit keys, and reports whether all partitions are allocated.
+func (x *keyIndex) reserveSlots(keyCount, limit int) (isComplete bool) {
+	partitionKeyCount := keyCount / len(x.partitions)
 	for index := range x.partitions {
-		x.partitions[index].slots = makeKeySlots(keyCount / len(x.partitions) * 3 / 2)
+		if partition := &x.partitions[index]; partition.slots == nil {
+			if limit <= 0 {
+				return false
+			}
+			partition.slots, limit = makeKeySlots(partitionKeyCount*3/2), limit-partitionKeyCount
+		}
 	}
+	return true
 }
 
 func makeKeySlots(count int) []uint64 {

@@ -183,12 +183,20 @@ func (t *Table) addRow(owner int, accountID []byte, currency money.Currency) (ha
 	return hash, key
 }
 
-// RebuildKeys makes all accounts findable by ID. It sizes the index once, and overlaps the cache misses of the inserts.
-func (t *Table) RebuildKeys() {
-	t.keys.resetSlots(t.CountAccounts())
+// RebuildKeys does one step of making the accounts of an image findable by ID, which covers about limit accounts, and reports whether
+// all are. It sizes the index once, and overlaps the cache misses of the inserts.
+func (t *Table) RebuildKeys(limit int) (isComplete bool) {
+	rowCount := 0
+	for _, count := range t.counts {
+		rowCount += count
+	}
+	if !t.keys.reserveSlots(rowCount, limit) {
+		return false
+	}
 	var buffer [PrefetchBatchSize]uint32
+	insertedCount, endCount := t.keys.count, t.keys.count+limit
 	for owner, count := range t.counts {
-		for first := 0; first < count; first += len(buffer) {
+		for first := insertedCount; first < count && t.keys.count < endCount; first += len(buffer) {
 			hashes, touched := buffer[:min(len(buffer), count-first)], uint64(0)
 			for index := range hashes {
 				hashes[index] = hashAccountID(t.getID(t.GetRow(postings.NewAccountKey(owner, first+index))))
@@ -201,7 +209,9 @@ func (t *Table) RebuildKeys() {
 				t.keys.insert(hash, postings.NewAccountKey(owner, first+index))
 			}
 		}
+		insertedCount = max(0, insertedCount-count)
 	}
+	return t.keys.count == rowCount
 }
 
 // makeChunk preallocates every chunk but the first, so that a small shard stays small.

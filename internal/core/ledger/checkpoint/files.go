@@ -15,16 +15,36 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// CountUnreplayed returns the number of applied postings that the accounts or the index lack.
-func (f *Files) CountUnreplayed() uint64 { return f.history.GetArrivalCount() - f.replayed }
+// EstimateReplayWork returns the number of applied postings that the accounts or the index lack, plus the approximate number of accounts
+// in an image that is not loaded yet.
+func (f *Files) EstimateReplayWork() uint64 {
+	count := f.history.GetArrivalCount() - f.replayed
+	if f.images.isLoading {
+		count += f.images.currentFile.GetLength() / ImageBytesPerAccount
+	}
+	return count
+}
 
 // HasBackgroundWork reports whether RunBackgroundWork has work, if Options.IsPaced is not set.
 func (f *Files) HasBackgroundWork() bool {
 	return !f.IsCurrent() || f.accounts.IsFolding() || f.canContinueImage()
 }
 
-// FinishReplay does at once the replay that RunBackgroundWork does in steps.
-func (f *Files) FinishReplay() error { return f.replayArrivals(math.MaxInt) }
+// FinishReplay does at once the image load and the replay that RunBackgroundWork does in steps.
+func (f *Files) FinishReplay() error {
+	if err := f.FinishImageLoad(); err != nil {
+		return err
+	}
+	return f.replayArrivals(math.MaxInt)
+}
+
+// FinishImageLoad loads the rest of the image.
+func (f *Files) FinishImageLoad() (err error) {
+	for err == nil && f.images.isLoading {
+		err = f.continueImageLoad()
+	}
+	return err
+}
 
 // OpenCheckpoint opens the files in stored, which it may modify. base is that of the checkpoint's state. The caller then restores that
 // state, and calls FinishOpen.
@@ -39,16 +59,12 @@ func (f *Files) OpenCheckpoint(stored *wire.LedgerFiles, base *wire.LocalBase, d
 	return nil
 }
 
-// FinishOpen loads the image, and plans the replay.
-func (f *Files) FinishOpen(stored *wire.LedgerFiles) (err error) {
+// FinishOpen plans the replay.
+func (f *Files) FinishOpen(stored *wire.LedgerFiles) {
 	// Index values are links, which count from 1.
 	f.indexed = max(f.index.Keys.GetCoveredLimit(), 1) - 1
 	f.setDeletedCount(int(stored.DeletedSegmentCount))
 	f.planReplay()
-	for err == nil && f.images.isLoading {
-		err = f.continueImageLoad()
-	}
-	return err
 }
 
 func (f *Files) openFiles(stored *wire.LedgerFiles, damaged DamagedFiles) (err error) {

@@ -13,7 +13,7 @@ func FuzzLoadImageBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block []byte) {
 		loaded := OpenFuzzLedger(t)
 		if loaded.Files.LoadImageBlock(block) == nil {
-			loaded.Accounts.RebuildKeys()
+			loaded.Accounts.RebuildKeys(1 << 30)
 			require.Equal(t, len(block) > 0, loaded.Accounts.CountAccounts()+loaded.Holds.OpenHolds.Len() > 1)
 		}
 	})

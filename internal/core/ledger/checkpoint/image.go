@@ -33,7 +33,7 @@ type imageState struct {
 	// minStart keeps a new image from taking the name of a damaged one, which a checkpoint may still have.
 	minStart uint64
 	imaged   imagedPostings
-	// isLoading means that the account table lacks the blocks of currentFile from loadOffset on.
+	// isLoading means that the account table lacks the blocks of currentFile from loadOffset on, or some keys.
 	isLoading  bool
 	loadOffset uint64
 
@@ -210,11 +210,18 @@ func (f *Files) startImageLoad() {
 	f.replayed, f.images.isLoading, f.images.loadOffset = f.images.current.Start, true, 0
 }
 
-// imageBytesPerLoadStep takes a few milliseconds, on a replica that cannot serve yet.
-const imageBytesPerLoadStep = 512 << 10
+// A step of loading an image takes a few milliseconds, on a replica that cannot serve yet.
+const (
+	imageBytesPerLoadStep = 512 << 10
+	keysPerLoadStep       = 32 << 10
+)
 
 func (f *Files) continueImageLoad() error {
 	images, file := &f.images, f.images.currentFile
+	if images.loadOffset == file.GetLength() {
+		images.isLoading = !f.accounts.RebuildKeys(keysPerLoadStep)
+		return nil
+	}
 	for end := min(images.loadOffset+imageBytesPerLoadStep, file.GetLength()); images.loadOffset < end; {
 		header, err := file.Read(images.loadOffset, imageBlockHeaderSize)
 		if err != nil {
@@ -229,8 +236,6 @@ func (f *Files) continueImageLoad() error {
 		}
 		images.loadOffset += imageBlockHeaderSize + uint64(len(block))
 	}
-	if images.isLoading = images.loadOffset < file.GetLength(); !images.isLoading {
-		f.accounts.RebuildKeys()
-	}
+	file.EvictPrefix(images.loadOffset)
 	return nil
 }
