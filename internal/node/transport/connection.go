@@ -79,14 +79,19 @@ func (c *connection) writeBlocking(batch batch) {
 	}
 }
 
-// checkLiveness closes a silent or idle connection, and sends a keepalive on an unused current one.
-func (c *connection) checkLiveness() {
+// checkLiveness closes a silent or idle connection, and sends a keepalive on an unused current one. With mayBeDormant,
+// both ends stop sending and expecting keepalives while they have no payloads.
+func (c *connection) checkLiveness(mayBeDormant bool) {
 	if c.isStandby() {
 		return
 	}
-	countTick(&c.ticksSinceReceive, &c.socket.received)
 	countTick(&c.ticksSinceSend, &c.sent)
 	countTick(&c.ticksSincePayload, &c.carriedPayload)
+	isCurrent := c.link.current.Load() == c
+	isDormant := mayBeDormant && isCurrent && c.ticksSincePayload.Load() >= dormantTickCount
+	if !isDormant {
+		countTick(&c.ticksSinceReceive, &c.socket.received)
+	}
 	if c.ticksInUse.Add(1)%standbyDialTickCount == 0 && c.isResponsive() {
 		c.link.ensureStandby()
 	}
@@ -95,7 +100,7 @@ func (c *connection) checkLiveness() {
 		c.close(errSilent)
 	case c.ticksSincePayload.Load() >= idleTickCount:
 		c.close(errIdle)
-	case c.ticksSinceSend.Load() >= keepaliveTickCount && c.link.current.Load() == c:
+	case c.ticksSinceSend.Load() >= keepaliveTickCount && isCurrent && !isDormant:
 		c.link.enqueuePayload(nil)
 		c.link.flush()
 	}

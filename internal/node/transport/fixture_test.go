@@ -47,7 +47,12 @@ func listenOnLoopback(t testing.TB) net.Listener {
 
 func newFixture(t testing.TB) *fixture {
 	t.Helper()
-	f := &fixture{t, configtest.NewCluster(1, 3, 3, "us", "eu"), t.TempDir(), map[config.NodeID]net.Listener{}}
+	return newSizedFixture(t, 3)
+}
+
+func newSizedFixture(t testing.TB, nodesPerRegion int) *fixture {
+	t.Helper()
+	f := &fixture{t, configtest.NewCluster(1, nodesPerRegion, 3, "us", "eu"), t.TempDir(), map[config.NodeID]net.Listener{}}
 	for id, node := range f.cluster.IterateNodes() {
 		f.listeners[id] = listenOnLoopback(t)
 		node.PeerAddress = f.listeners[id].Addr().String()

@@ -17,6 +17,8 @@ const (
 	readBufferSize = 32 << 10
 	// maxBacklogLength is the number of writes, of about stripeSize at most, that a stream holds for the kernel.
 	maxBacklogLength = 16
+	// localKeepaliveIdleTime replaces tcpKeepalive.Idle within the region, where a node may have hundreds of unused streams.
+	localKeepaliveIdleTime = 5 * time.Minute
 )
 
 // tcpKeepalive keeps an unused stream in the tables of firewalls, and lets it outlast 8 hours of partition. Unlike a
@@ -26,6 +28,7 @@ var tcpKeepalive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval
 // tcpStream is one TCP connection of a socket.
 type tcpStream struct {
 	net.Conn
+	tcp     *net.TCPConn
 	raw     syscall.RawConn
 	reader  *bufio.Reader
 	backlog chan []byte
@@ -55,7 +58,7 @@ func newTCPStream(connection net.Conn) (*tcpStream, error) {
 	}
 	connection = rawio.WrapConnection(connection)
 	return &tcpStream{
-		Conn: connection, raw: raw, reader: bufio.NewReaderSize(connection, readBufferSize),
+		Conn: connection, tcp: tcp, raw: raw, reader: bufio.NewReaderSize(connection, readBufferSize),
 		backlog: make(chan []byte, maxBacklogLength), writeOnce: writeOnce,
 	}, nil
 }

@@ -27,7 +27,9 @@ const (
 	maintenanceInterval = 250 * time.Millisecond
 	keepaliveTickCount  = 1 // one full interval without output, so a keepalive every 500 ms
 	silenceTickCount    = 8
-	idleTickCount       = int64(2 * time.Minute / maintenanceInterval)
+	// In a large region, a connection sends no keepalives after dormantTickCount ticks without a payload.
+	dormantTickCount = 2
+	idleTickCount    = int64(2 * time.Minute / maintenanceInterval)
 
 	liveQueueLimit = 16 << 20
 	bulkQueueLimit = 64 << 20
@@ -178,6 +180,7 @@ func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.C
 		socket.startBuffering(&t.wanBytesSent)
 	} else {
 		socket.startBuffering(&t.lanBytesSent)
+		_ = socket.streams[0].tcp.SetKeepAlivePeriod(localKeepaliveIdleTime) // A closed socket fails its first read.
 	}
 	connection := &connection{link: link, socket: socket, secure: secure, writer: bufio.NewWriterSize(secure, tlsRecordSize)}
 	connection.peerState, connection.wireVersion = secure.ConnectionState(), negotiated.wireVersion
@@ -220,7 +223,7 @@ func (t *Transport) maintainConnections() {
 		idleScale := t.getCluster().Regions[region].GetIdleScale()
 		for _, connection := range t.listConnections() {
 			if peer := connection.link.peer; peer.Region() != region || (tickCount+peer.Index())%idleScale == 0 {
-				connection.checkLiveness()
+				connection.checkLiveness(peer.Region() == region && idleScale > 1)
 			}
 		}
 		tickCount++

@@ -73,6 +73,30 @@ func TestKeepalivesPreserveAnUnusedConnection(t *testing.T) {
 		(silenceTickCount+4)*maintenanceInterval, pollInterval)
 }
 
+func TestUnusedConnectionOfALargeRegionStaysOpenWithoutKeepalives(t *testing.T) {
+	t.Parallel()
+	fixture, neighbor := newSizedFixture(t, 32), config.NewNodeID(0, 1)
+	us, _ := fixture.startNode(usNode)
+	receiver, inbox := fixture.startNode(neighbor)
+	sendNow(us, neighbor, "first")
+	receiveMessage(t, inbox)
+	connections := append(us.listConnections(), receiver.listConnections()...)
+	runTicks := func(count int) {
+		for range count {
+			for _, connection := range connections {
+				connection.checkLiveness(true)
+			}
+		}
+	}
+	runTicks(dormantTickCount + 2*silenceTickCount)
+	for _, connection := range connections {
+		require.False(t, connection.isClosed.Load())
+		require.Greater(t, connection.ticksSinceSend.Load(), int64(silenceTickCount))
+	}
+	sendNow(us, neighbor, "second")
+	require.Equal(t, "second", string(receiveMessage(t, inbox).payload))
+}
+
 func TestSilentPartitionIsDetectedAndHeals(t *testing.T) {
 	t.Parallel()
 	fixture := newFixture(t)
