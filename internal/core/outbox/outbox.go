@@ -53,6 +53,8 @@ type Outbox struct {
 	proxies, routed []*peer
 	// expressPeers lists the peers whose express lane has an envelope.
 	expressPeers []*peer
+	// announcementTime is when the node last told all others at once that it leads.
+	announcementTime time.Duration
 	// reviewTime is when the routes are next checked.
 	reviewTime time.Duration
 }
@@ -330,6 +332,8 @@ func (o *Outbox) AnnounceLeadership(group int, term uint64, noticeTime *time.Dur
 	endSlot, count := int(o.turn.Now/step)+1, len(nodes)
 	if *noticeTime != 0 {
 		count = min(count, endSlot-int(*noticeTime/step))
+	} else {
+		o.announcementTime = o.turn.Now
 	}
 	*noticeTime = time.Duration(endSlot) * step
 	for offset := range count {

@@ -64,8 +64,8 @@ func (o *Outbox) ObserveNewLeader(shard int, previous config.NodeID) {
 			state := &o.getPeer(node).proxy
 			state.isSelected, state.roundCount = true, int(elapsed/o.turn.Tuning.BusyRoundInterval)+1
 		}
-		// The last leader may be dead, and no probe would show that.
-		if last := o.getPeer(previous); o.isMeshRoute(last) {
+		// A last leader that has been silent may be dead, and no probe would show that.
+		if last := o.getPeer(previous); o.isMeshRoute(last) && o.turn.Now-last.route.receiveTime >= minAckDelay {
 			last.proxy.localTime = o.turn.Now + recoveryDelay
 		}
 	}

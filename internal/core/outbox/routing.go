@@ -51,14 +51,14 @@ func (o *Outbox) routeEnvelope(lane *outboxLane) {
 	if o.needsDirectPath(lane) {
 		route.directUntil = o.turn.Now + directPeriod
 	}
-	// A peer that is sent less than one envelope per statusLifetime is not worth a probe.
-	if preferred := o.updatePath(target); preferred != route.current && o.turn.Now >= route.probeTime &&
-		o.turn.Now-route.statusTime < statusLifetime {
-		if o.isMeshRoute(target) && !route.hasRecentTimeout(o.turn.Now) {
-			route.current, route.keepaliveTime = preferred, o.turn.Now+keepaliveInterval
-		} else {
-			o.sendProbe(target, preferred)
-		}
+	isFrequent := o.turn.Now-route.statusTime < statusLifetime
+	switch preferred := o.updatePath(target); {
+	case preferred == route.current || o.turn.Now < route.probeTime:
+	case !isFrequent && !o.canProxyRareEnvelope(route):
+	case o.isMeshRoute(target) && !route.hasRecentTimeout(o.turn.Now):
+		route.current, route.keepaliveTime = preferred, o.getKeepaliveTime(target)
+	case isFrequent:
+		o.sendProbe(target, preferred)
 	}
 	if isUrgent := lane.content == urgentContent && !o.isRemote(target.node); !route.isDirect() && o.isProxiedEnvelopeDue(lane, isUrgent) {
 		o.sendProxied(lane, isUrgent)
@@ -70,6 +70,12 @@ func (o *Outbox) routeEnvelope(lane *outboxLane) {
 // path without a probe, unless one has timed out recently.
 func (o *Outbox) isMeshRoute(target *peer) bool {
 	return !o.isRemote(target.node) && o.turn.HasManyShards()
+}
+
+// canProxyRareEnvelope selects a leader's envelopes, and the answers to proxied ones, so that a leader exchanges packets only
+// with its followers. The notices of an election are excluded, since one proxy may then have to carry all resends.
+func (o *Outbox) canProxyRareEnvelope(route *route) bool {
+	return len(o.proxies) > 0 && o.turn.Now != o.announcementTime || route.ackTime != 0
 }
 
 func (r *route) hasRecentTimeout(now time.Duration) bool {
@@ -151,8 +157,10 @@ func (o *Outbox) returnToDirectPath(target *peer) {
 	for _, sent := range route.unacknowledged {
 		o.sendPayload(target.getLane(sent.isBulk), slices.Clone(sent.payload)) // A lane may still refer to the original.
 	}
+	if isInUse := len(route.unacknowledged) > 0 || o.turn.Now-route.receiveTime < statusLifetime; isInUse {
+		o.turn.Counters["proxy_fallbacks"]++
+	}
 	route.current, route.unacknowledged = route.direct, nil
-	o.turn.Counters["proxy_fallbacks"]++
 }
 
 // sendProbe tests candidate. The copy on the bulk lane only makes the proxies open that connection.
@@ -210,7 +218,7 @@ func (o *Outbox) adoptProbedPath(target *peer) {
 		return
 	}
 	if route.probeTime = 0; route.isWithin(route.current, route.probe.path) && route.isWithin(route.probe.path, o.getPreferredPath(target)) {
-		route.current, route.roundTrip, route.keepaliveTime = route.probe.path, roundTrip, o.turn.Now+keepaliveInterval
+		route.current, route.roundTrip, route.keepaliveTime = route.probe.path, roundTrip, o.getKeepaliveTime(target)
 	}
 }
 
@@ -240,10 +248,17 @@ func (o *Outbox) reviewRoutes() {
 // idle for minutes, and a fallback must not wait for a handshake.
 const keepaliveInterval = 30 * time.Second
 
+func (o *Outbox) getKeepaliveTime(target *peer) time.Duration {
+	if o.isRemote(target.node) {
+		return o.turn.Now + keepaliveInterval
+	}
+	return o.turn.Now + keepaliveInterval*time.Duration(o.turn.Cluster.Regions[o.turn.Region].GetIdleScale())
+}
+
 func (o *Outbox) reviewPath(target *peer) {
 	route, now := &target.route, o.turn.Now
 	if now >= route.keepaliveTime {
-		route.keepaliveTime = now + keepaliveInterval
+		route.keepaliveTime = o.getKeepaliveTime(target)
 		if o.sendPayload(&target.live, o.encodeEmptyEnvelope(&target.live, nil)); o.usesBulkLane(target) {
 			o.sendPayload(&target.bulk, o.encodeEmptyEnvelope(&target.bulk, nil))
 		}

@@ -80,7 +80,7 @@ func TestLeaderWithSlowRoundTripsUsesItsProxies(t *testing.T) {
 		}
 	}
 	run.runLoad(time.Second)
-	require.Less(t, directCount, 100, "only leader notices and payee requests take the direct path")
+	require.Zero(t, directCount)
 	run.finishRun()
 }
 
