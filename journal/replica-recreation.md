@@ -34,7 +34,33 @@ step per tick exceeds the budget. A replica after a lost disk is not paced, sinc
 The leader compacts its log during a long copy, so a copy takes several snapshots. A fixed pace never ends if the writes are faster.
 A snapshot whose lag is no smaller than the previous one's is therefore not paced.
 
-The effect on payments at full size has not been measured.
+### At full size
+
+At `d17cc27`, on 60 one-core machines, a shard of 10 million accounts with 15,000 postings/s was copied to a node with another shard. The
+1.2 GB of history moved at 5 MB/s, in two snapshots, and the group had three voters after 246 s, once the load had ended. The replay, which covers the whole
+history at about 100,000 postings/s, was still running 30 s later. The 5 s windows of the first minute, before the next fault, were at 0.953 to 0.968.
+
+The source gave the copy only its turn in a budget of 5%, beside the scrub, the index and audits. Three things changed:
+
+- The transfer, the replay and its index use the backfill's budget, which includes idle CPU time.
+- One step of the transfer per tick, about 11 MB/s, exceeds that budget. The followers' machines were 37 to 52% busy, so the target of 60% leaves little idle time.
+- A node that leads no shard replays three steps per tick outside the budget, instead of one.
+
+Six nodes of one region, each pinned to a core of an overloaded machine, copied a shard of 3 million accounts under 8,000 payments/s. One run each, sampled every 3 s:
+
+| | Transfer, s | Transfer and replay, s |
+| --- | --- | --- |
+| Before | 16 | 46 |
+| The first two changes, without idle time | 12 | 40 |
+| All three, on a target that leads a shard | 12 | 38 |
+| All three, on one that does not, and probably with idle time | 5 | 11 |
+
+For the full size, the third row extrapolates to three voters after 70 s, and a replay that ends after three minutes. Copying the source's image and index
+would remove the replay. It was not built, since the index's runs differ between replicas, and are merged during a transfer.
+
+In that full-size run, `convergence_seconds` was 14.6 instead of 3.5. The likely cause is that the copy's source was also the only follower that could
+audit, and each of the audit's 2,400 steps waited for a step of the copy. They no longer share a budget. At 3 million accounts, with the history cached,
+the delay did not occur before the change either (0.55 s, and 0.45 s after it).
 
 ## Late convergence in the simulator
 

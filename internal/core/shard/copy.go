@@ -7,8 +7,13 @@ import (
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
-// historyByteCost is the estimated time, outside the step, to send or to receive one byte of history.
-const historyByteCost = 5 * time.Nanosecond
+const (
+	// historyByteCost is the estimated time, outside the step, to send or to receive one byte of history.
+	historyByteCost = 5 * time.Nanosecond
+	// followerReplayStepCount is the number of short replay steps per tick that exceed the budget on a node that leads no shard. Such a
+	// node is no proxy during the replay, so payments rarely wait for it.
+	followerReplayStepCount = 3
+)
 
 // offerCopyStep paces the history that this replica sends to a new one, or fetches as one. A copy uses the budget of the backfill,
 // which includes the idle CPU time. One step per tick, or about 11 MB/s, exceeds it, since the copy must outrun the shard's writes.
@@ -30,7 +35,7 @@ func (s *Replica) runLedgerWork() {
 	fileBudget := &s.turn.Background
 	if s.Files.IsCurrent() || !s.group.IsCopyPaced() || s.turn.HostedShardCount == 1 {
 		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunBackgroundWork()))
-	} else if s.runShortReplayStep() {
+	} else if s.runUnbudgetedReplay() {
 		fileBudget = &s.turn.Backfill
 		s.turn.Backfill.OfferStep(s.runShortReplayStep)
 	}
@@ -40,6 +45,19 @@ func (s *Replica) runLedgerWork() {
 			return s.Files.HasFileStep()
 		})
 	}
+}
+
+// runUnbudgetedReplay runs one short step if the node leads a shard, and followerReplayStepCount otherwise.
+func (s *Replica) runUnbudgetedReplay() (hasMore bool) {
+	for shard := range s.turn.ShardCount {
+		if s.turn.HasLeader(shard) && s.turn.Leaders[shard].Node == s.turn.Node {
+			return s.runShortReplayStep()
+		}
+	}
+	for range followerReplayStepCount {
+		hasMore = s.runShortReplayStep()
+	}
+	return hasMore
 }
 
 // runShortReplayStep is a background.Step.

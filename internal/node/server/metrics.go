@@ -84,7 +84,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 
 	nodeStatus, err := c.service.probeStatus(context.Background())
-	sendGauge("ready", "1 if every Raft group of the region has a known leader.", convertBoolToFloat(nodeStatus.GetReady()), nil)
+	sendGauge("ready", "1 if the node has loaded its shards, and every Raft group of the region has a known leader.", convertBoolToFloat(nodeStatus.GetReady()), nil)
 	if err != nil {
 		return
 	}
