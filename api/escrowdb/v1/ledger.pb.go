@@ -4988,7 +4988,7 @@ type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	// Every group of the region has a known leader.
+	// The node has loaded its shards, and every group of the region has a known leader.
 	Ready    bool                `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
 	Replicas []*ReplicaStatus    `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Peers    []*PeerRegionStatus `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
