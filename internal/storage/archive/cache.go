@@ -116,6 +116,9 @@ func (g *generations[K]) add(key K, data []byte) {
 	g.recent[key], g.size = data, g.size+len(data)+entryOverhead
 }
 
+// resultLength marks the excerptID of a result of ComputeOnce, whose offset is the key.
+const resultLength = -1
+
 type excerptID struct {
 	Location
 	offset uint64
@@ -138,8 +141,8 @@ type Cache struct {
 	// failedPages are not requested again before retryTime.
 	failedPages map[pageID]bool
 	retryTime   time.Duration
-	// nextTick is the fetch of the reads that cannot start a request yet.
-	nextTick fetch
+	// nextTick is the fetch of the reads that wait for time to pass, and queued of those that wait for fetchCount to fall.
+	nextTick, queued fetch
 	// waitForFetches is nil unless the cache is blocking. It returns the first error of a request.
 	waitForFetches func() error
 	// isFailing means that the store has not served the last request.
@@ -168,6 +171,31 @@ func (c *Cache) Tick(now time.Duration) {
 		c.retryTime = now + RetryDelay
 	}
 	c.nextTick.notifyWaiters(nil)
+}
+
+// resumeQueuedReads repeats the oldest reads until their requests reach the limit. Repeating all would take time in proportion to their number.
+func (c *Cache) resumeQueuedReads() {
+	if c.isFailing {
+		c.queued.notifyWaiters(nil) // Their readers may have another source.
+	}
+	for len(c.queued.waiters) > 0 && c.fetchCount < maxFetchCount {
+		done := c.queued.waiters[0]
+		c.queued.waiters[0], c.queued.waiters = nil, c.queued.waiters[1:]
+		done(nil)
+	}
+}
+
+// ComputeOnce caches the short result of compute like an excerpt. It may depend only on key and on the bytes at location.
+func (c *Cache) ComputeOnce(location Location, key uint64, compute func() ([]byte, error)) ([]byte, error) {
+	id := excerptID{location, key, resultLength}
+	if result := c.excerpts.find(id); result != nil {
+		return result, nil
+	}
+	result, err := compute()
+	if err == nil {
+		c.excerpts.add(id, append([]byte{}, result...))
+	}
+	return result, err
 }
 
 func (c *Cache) readCached(location Location, offset uint64, length int) ([]byte, error) {
@@ -237,8 +265,11 @@ func (c *Cache) startFetch(page pageID, lastIndex uint64) *fetch {
 	if running := c.fetches[page]; running != nil {
 		return running
 	}
-	if c.fetchCount >= maxFetchCount || c.failedPages[page] {
+	if c.failedPages[page] {
 		return &c.nextTick
+	}
+	if c.fetchCount >= maxFetchCount {
+		return &c.queued
 	}
 	if c.pages.find(pageID{page.Location, page.index - 1}) != nil {
 		lastIndex += readAheadPageCount
@@ -269,6 +300,7 @@ func (c *Cache) startFetch(page pageID, lastIndex uint64) *fetch {
 		}
 		c.ObserveRead(page.getObject(), err)
 		started.notifyWaiters(err)
+		c.resumeQueuedReads()
 	})
 	return started
 }

@@ -166,6 +166,45 @@ func TestPollingReaderRepeatsEachRequestOncePerRetryDelay(t *testing.T) {
 	require.Equal(t, 2*3, requestCount)
 }
 
+// The readers need more requests than may be in flight, and more pages than the cache holds.
+func TestManyReadersEachRepeatTheirReadAtMostTwice(t *testing.T) {
+	const readerCount = 3 * pageGenerationSize / PageSize
+	store, location := archivetest.NewStore(), Location{UploadID: 1}
+	upload := NewUpload(store, location)
+	for index := range readerCount {
+		upload.Append(slices.Repeat([]byte{byte(index)}, pagePayloadSize))
+	}
+	for upload.Close(); !upload.IsVerified(); {
+		store.RunRound()
+	}
+	cache, attemptCount := NewCache(store, func(string, error) {}), 0
+	var readPage func(index uint64)
+	readPage = func(index uint64) {
+		result, err := cache.ComputeOnce(location, index, func() ([]byte, error) {
+			attemptCount++
+			page, err := cache.Read(location, index*pagePayloadSize, pagePayloadSize)
+			return page[:min(len(page), int(index%2))], err
+		})
+		if miss := FindMiss(err); miss != nil {
+			miss.Await(func(error) { readPage(index) })
+		} else {
+			require.Equal(t, slices.Repeat([]byte{byte(index)}, int(index%2)), result, "error: %v", err)
+		}
+	}
+	readAll := func() int {
+		attemptCount = 0
+		for index := range uint64(readerCount) {
+			readPage(index)
+		}
+		for store.RunRound() {
+			cache.Tick(0)
+		}
+		return attemptCount
+	}
+	require.LessOrEqual(t, readAll(), 3*readerCount)
+	require.Zero(t, readAll(), "attempts once all results are cached")
+}
+
 func TestAbandonedUploadDeletesItsObjects(t *testing.T) {
 	s := startTestSegment(t)
 	s.runUntil(func() bool {

@@ -109,18 +109,28 @@ func (x *Index) searchSegment(number int, hash uint64) (values []uint64, _ error
 	if err != nil {
 		return nil, err
 	}
-	for first, count := uint64(0), searched.End.Objects.IndexEntryCount; first < count; first += indexPartEntries {
-		found, searchErr := searchIndexPart(&searched, first, min(indexPartEntries, count-first), hash&storedHashMask)
-		values, err = append(values, found...), archive.SelectError(err, searchErr)
+	if x.history.Archive.Cache == nil {
+		return nil, history.ErrNoArchive
+	}
+	// A write repeats its lookups at each proposal. By then, other lookups may have evicted the pages of the index.
+	entries, err := x.history.Archive.Cache.ComputeOnce(searched.GetLocation(), hash, func() (entries []byte, err error) {
+		for first, count := uint64(0), searched.End.Objects.IndexEntryCount; first < count; first += indexPartEntries {
+			found, searchErr := searchIndexPart(&searched, first, min(indexPartEntries, count-first), hash&storedHashMask)
+			entries, err = append(entries, found...), archive.SelectError(err, searchErr)
+		}
+		return entries, err
+	})
+	for encoded := range slices.Chunk(entries, history.SegmentEntrySize) {
+		values = append(values, decodeSegmentEntry(encoded).link)
 	}
 	slices.Sort(values)
 	slices.Reverse(values)
 	return values, err
 }
 
-// searchIndexPart searches count entries from the entry first on. Hashes are uniform, so it starts at the proportional position,
-// and widens its range until that encloses hash.
-func searchIndexPart(s *history.Segment, first, count, hash uint64) (values []uint64, _ error) {
+// searchIndexPart returns those of count entries, from the entry first on, that have hash. Hashes are uniform, so it starts at the
+// proportional position, and widens its range until that encloses hash.
+func searchIndexPart(s *history.Segment, first, count, hash uint64) (matches []byte, _ error) {
 	position, _ := bits.Mul64(hash, count)
 	for radius := uint64(searchWindowEntries / 2); ; radius *= 2 {
 		start, end := position-min(position, radius), min(position+radius, count)
@@ -133,10 +143,10 @@ func searchIndexPart(s *history.Segment, first, count, hash uint64) (values []ui
 			continue
 		}
 		for encoded := range slices.Chunk(entries, history.SegmentEntrySize) {
-			if entry := decodeSegmentEntry(encoded); entry.hash == hash {
-				values = append(values, entry.link)
+			if decodeSegmentEntry(encoded).hash == hash {
+				matches = append(matches, encoded...)
 			}
 		}
-		return values, nil
+		return matches, nil
 	}
 }
