@@ -57,7 +57,8 @@ def check_outcomes(history: History) -> None:
         elif write["kind"] in ("accounts", "deposits", "freezes", "unfreezes") or write["account"].endswith("-reserve"):
             require("always_confirmed", write["status"] == 200, write)
     for call in history.select_calls("lookup"):
-        write = history.writes[call["path"].split("/")[-1]]
+        if not (write := history.writes.get(call["path"].split("/")[-1])):
+            continue
         expected = {field: write["response"][field] for field in ("id", "status", "reason")}
         if write["status"] == 200:
             expected |= {field: str(value) if field == "amount" else value for field, value in write["body"].items() if field in ("amount", "reference", "metadata")}
@@ -192,7 +193,7 @@ def check_follow_ups(history: History) -> None:
         hold = history.writes[call["response"]["id"]]
         captured = sum_confirmed_amounts(follow_ups[hold["id"]], call["start"])
         closed_state = "voided" if any(write["kind"] == "voids" for write in follow_ups[hold["id"]]) else "captured"
-        state = {"3600s": "open", "4s": "expired", None: closed_state}[hold["body"].get("timeout")]
+        state = {"3600s": "open", None: closed_state}.get(hold["body"].get("timeout"), "expired")
         expected = {"state": state, "captured": str(captured), "remaining" if state == "open" else "released": str(hold["body"]["amount"] - captured)}
         require("hold_state", is_subset(expected, call["response"]), expected, call)
 

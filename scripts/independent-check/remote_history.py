@@ -110,8 +110,9 @@ class History:
                 for index, fault in enumerate(self.faults) if fault.action == action]
 
     def widen_to_partition(self, outage: Interval) -> Interval:
-        return next((Interval(start, max(end + 1, outage.end), target) for start, end, target in self.partitions
-                     if target == outage.target and start < outage.start < end), outage)
+        """A partition whose target is no region, as between two releases, may cut off any region."""
+        return next((Interval(start, max(end + 1, outage.end), outage.target) for start, end, target in self.partitions
+                     if (target == outage.target or target not in self.regions) and start < outage.start < end), outage)
 
     def compute_visible_time(self, write: Json, region: str) -> float:
         """Returns when region confirmed write, or else when the regions had been connected for CONVERGENCE_SECONDS after its confirmation."""

@@ -14,8 +14,8 @@ from typing import Any
 from ledger_api import Json, measure_node_seconds, mint_ordered_name
 
 RETRYABLE_STATUSES = (0, 429, 503, 504)
-# A write is retried throughout the restore of its region.
-RETRY_TIMEOUT_SECONDS = 240
+# A write is retried throughout a restore, or a partition of ten minutes.
+RETRY_TIMEOUT_SECONDS = 900
 MAX_IDLE_SECONDS = 5
 
 
