@@ -1,0 +1,92 @@
+# Five regions of 190 one-core machines
+
+## Problem
+
+The target is `peak` at 600,000/s with 0.96 of the payments on time, while machines are destroyed and a region is isolated. That size had been simulated
+with the CPU model once, without latencies and without faults ([many-shards.md](many-shards.md)).
+
+## Method
+
+`escrowsim --skip-verification` ends a run with its load. The figures here come from an uncommitted test around the same simulator, which also reports
+each shard and kills nodes. Each is one run of seed 1 unless stated, over 0.5 to 1 simulated second, which takes about two minutes and 20 to 30 GB at full size.
+
+- **Late** is the share of local payments above 30 ms. Borrowing costs about 0.012 more.
+- Half of 100,000 to 400,000 accounts are merchants, so the busiest payee gets 8 to 9% of the purchases, against 7.4% with 40 million accounts.
+  Balances are about 50 times larger, since so few accounts would otherwise borrow all the time.
+- Most runs model only the busiest region, with 30% of the load. The others then have three nodes without CPU limits. "One region" has no others, at 180,000/s.
+- **Steal** is the 0.5 s in which the network tunnel takes 105 ms, and **quiet** the time after it.
+
+| All 950 nodes, 600,000/s | Late | Busiest payee's leader: CPU, late |
+| --- | --- | --- |
+| Before: 62 shards, 4 clients per region, ordinary balances; the second with the steal | 0.114 | 84%, 0.98 |
+| After (`4925a5f`): 60 shards, 2 clients; steal | 0.053 | 85%, 0.59 |
+| The same; quiet | 0.001 | 68%, 0.01 |
+
+**Wrong guess: the busiest payee and the coordinator are the limit.** The coordinator has 33 to 63% of a core. The busiest payee's shard has 1.6% of the payers.
+The limit was that a leader which had lost its proxies could not get them back. On the direct paths it has 2,500 messages per second instead of 750,
+and every read and cut of its region waits for it.
+
+## Saturated leaders
+
+The changes were made in this order, so each row includes those above it.
+
+| Change | Run | Before | After |
+| --- | --- | --- | --- |
+| A route within the region takes its proxies without a probe. A saturated leader answered every probe after the limit of 96 ms. | Two handbacks under load | Both leaders stayed saturated | One still did |
+| A proxy lags only relative to the other. The leader took its own queue for their lag. | One region, four changes of leader | 6 suspensions; all four late after 0.7 s | 3; three |
+| The model's client starts at the SDK's interval of 1 ms, not 0. **Most of that collapse was the model's.** | The same, late from 0.7 to 1.4 s | 0.058 | 0.020 |
+| A peer that still acknowledges does not time out, and a bulk envelope within the region leaves the route alone. Not measured apart. | The same | 0.020 | 0.006 |
+| Envelopes for a proxy keep sharing messages while a round is late. After the first wait had expired, each left by itself. | The same, the first 0.7 s | 0.042 | 0.023 |
+| | Busiest region: steal, quiet | 0.091, 0.020 | 0.061, 0.002 |
+| | Messages of the busiest payee's leader, quiet | 1,490 | 963 |
+
+A shard with a dead replica has one proxy, with 2,200 messages per second and half of a core. That is the next limit.
+
+With 4 shards on 5 regions of 12 nodes, at 60,000/s, three seeds gave 0.9881, 0.9883 and 0.9885 on time before, and 0.9881, 0.9880 and 0.9882 after.
+
+## Moving a replica
+
+Re-creation changes the configuration twice. Every node then sent the whole cluster file to each peer that still had the old one. The file exceeds what a proxy
+carries, so each such route became direct for 2 s. With only 206 nodes in the file, one change per region made 0.65 of the payments late in the first second, and
+0.57 in the next.
+
+A node now asks with its regions' versions and a digest of everything else, and gets only the newer regions' groups. That gave 0.024, and 0.064 in the next second,
+which had the steal. The run also had the first two changes above. The driver no longer merges the configuration again or parses its own file; by
+[BenchmarkReceive](configuration-merge.md) that is about 40 ms per change with 1,000 nodes.
+
+- Compressing the file would leave a parse for each of up to 31 combinations of five concurrent changes. Not built.
+- Asking one peer at a time would let a peer with a rejected configuration delay a revocation. Not built.
+- **Any other change, such as a new token or node, still sends whole files**, and takes routes off their proxies for 2 s.
+
+Without a spare node, re-creation already used one that hosts a replica. But with one replica per node, all preferred leaders are in the first zone, so there that node is a leader.
+Avoiding the coordinator's leader as a target therefore changed nothing, and was dropped. The first zone needs spares.
+
+## Peers of a leader
+
+One region of 190 machines had 0.904 on time at 180,000/s (`bb278c5`, with only the first change of the table, and four machines destroyed). The model had
+predicted 0.99 without faults. Leaders had 2,100 packets per second, and seconds alternated with the tunnel's steal. Above 256 machines, that tunnel keeps links only
+to recent peers, so its cost presumably follows their number.
+
+A leader exchanged notices, clock readings, payee polls and keepalives with all 189 other nodes. These now pass its proxies, and an unused connection sends no keepalives.
+In 6 s of the model, a leader has 2 or 3 peers and a follower 97 to 125. The effect on the tunnel has not been measured. Notices are also half as frequent.
+
+- Closing unused connections would cost a new leader 60 or more handshakes. They stay open.
+- With the notices of an election proxied too, the one proxy saturated: 0.054 late in the first 0.7 s and 0.041 in the next, against 0.026 and 0.005. With those and their answers
+  direct, two seeds gave 0.025 and 0.028, then 0.006 and 0.020. The last is worse than the 0.006 before, on the busiest payee's shard with one proxy.
+
+## What gained nothing
+
+These have the steal all the time, 26% of each core.
+
+| Variant | Late | Default |
+| --- | --- | --- |
+| Rounds of 8 ms, not 6 | 0.094 | 0.096 |
+| Rounds of 5 ms, one region | 0.038 | 0.030 |
+| A barrier interval of 300 ms, not 180, one region | 0.038 | 0.030 |
+
+## Other runs
+
+- Four clients per region instead of two raised the late share during the steal from 0.12 to 0.21, before all changes.
+- At 1,000,000/s with 3 clients, the busiest region had 0.39 late during the steal and 0.033 after it.
+- After 3.5 s of isolation at 600,000/s, every region saw the others' payments within 0.95 s, and at most 0.003 were late. At a light load, 62 shards took 0.96 s and 4 shards
+  0.65 s. A partition of minutes is too long to simulate at this size.
