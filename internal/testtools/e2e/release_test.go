@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
@@ -138,23 +140,38 @@ func (c *devCluster) requireSuccess(t *testing.T, arguments ...string) {
 	require.NoError(t, err, "%v: %s", arguments, output)
 }
 
-// fetchAnswer returns the JSON output of a command line that succeeds or is refused.
-func (c *devCluster) fetchAnswer(t *testing.T, line string) []byte {
-	t.Helper()
+func (c *devCluster) newAnswerCommand(t *testing.T, line string) *exec.Cmd {
 	arguments := append(strings.Fields(line), "--json", "--data-dir", c.directory)
 	if !slices.Contains(arguments, "--timeout") {
 		arguments = append(arguments, "--timeout", operationTimeout.String())
 	}
-	output, err := newCommand(t, arguments...).Output()
-	if err != nil {
-		var exitError *exec.ExitError
-		require.ErrorAs(t, err, &exitError)
-		require.Contains(t, string(output), `"refused"`, "%s: %s", line, exitError.Stderr)
+	return newCommand(t, arguments...)
+}
+
+// readAnswer returns the JSON output of a command that succeeds or is refused.
+func readAnswer(command *exec.Cmd) ([]byte, error) {
+	output, err := command.Output()
+	var exitError *exec.ExitError
+	switch {
+	case !errors.As(err, &exitError):
+		return output, err
+	case bytes.Contains(output, []byte(`"refused"`)):
+		return output, nil
+	default:
+		return nil, fmt.Errorf("%v: %w: %s", command.Args[1:], err, exitError.Stderr)
 	}
+}
+
+func (c *devCluster) fetchAnswer(t *testing.T, line string) []byte {
+	t.Helper()
+	output, err := readAnswer(c.newAnswerCommand(t, line))
+	require.NoError(t, err)
 	return output
 }
 
+// requireAnswers runs the commands concurrently, since each is a read or a repeat.
 func (c *devCluster) requireAnswers(t *testing.T, answers []recordedAnswer) {
+	const concurrentCommandCount = 8
 	require.NotEmpty(t, answers)
 	c.waitForConvergence(t)
 	decodeJSON := func(content []byte) (value any) {
@@ -163,8 +180,19 @@ func (c *devCluster) requireAnswers(t *testing.T, answers []recordedAnswer) {
 		require.NoError(t, decoder.Decode(&value))
 		return value
 	}
-	for _, answer := range answers {
-		requireJSONSubset(t, decodeJSON(answer.Output), decodeJSON(c.fetchAnswer(t, answer.Command)), answer.Command+": ")
+	var commands errgroup.Group
+	commands.SetLimit(concurrentCommandCount)
+	outputs := make([][]byte, len(answers))
+	for index, answer := range answers {
+		command := c.newAnswerCommand(t, answer.Command)
+		commands.Go(func() (err error) {
+			outputs[index], err = readAnswer(command)
+			return err
+		})
+	}
+	require.NoError(t, commands.Wait())
+	for index, answer := range answers {
+		requireJSONSubset(t, decodeJSON(answer.Output), decodeJSON(outputs[index]), answer.Command+": ")
 	}
 }
 

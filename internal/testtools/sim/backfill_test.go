@@ -39,6 +39,7 @@ func measureBackfillRate(t *testing.T, diskDelay time.Duration, isSaturated bool
 
 // The rates are in simulated time. Ten minutes at peak need 1.9 MB/s to be filled in five, and the budget of one core covers 3.1 MB/s.
 func TestBackfillRunsAtThePaceOfItsBudgetAndInIdleTime(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		diskDelay        time.Duration

@@ -74,6 +74,7 @@ func (r *scriptedRun) runUntilCaughtUp() time.Duration {
 }
 
 func TestEveryShapeOfPartitionConvergesByNetChanges(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		partition func(r *scriptedRun)
@@ -206,6 +207,7 @@ func TestIncompleteHistoryNeverLooksComplete(t *testing.T) {
 }
 
 func TestFaultsInterruptEveryPhaseOfCatchUp(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	remaining := slices.Clone(catchUpPhases)
 	for seed := uint64(1); len(remaining) > 0; seed++ {
@@ -265,6 +267,7 @@ func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
 }
 
 func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for name, injectFault := range map[string]func(r *scriptedRun, servers []*node){
 		"elections in the partition": func(r *scriptedRun, servers []*node) {
@@ -305,6 +308,7 @@ func TestRelayHasTheNetChangesOfOtherOriginsReady(t *testing.T) {
 
 // NetChangeBatchSize is so small that summing the backlog again takes several seconds.
 func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		damageFile func(disk *memfs.FS, name string)
@@ -357,6 +361,7 @@ func TestRestartedPreferredLeaderLeadsOnceItHasItsSums(t *testing.T) {
 
 // One receiver commits slowly, so the sender's next leader or a relay hears of no staged net change, and sends another.
 func TestElectionAtTheSenderCausesNoDiscard(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for _, diskDelay := range []time.Duration{300 * time.Millisecond, 450 * time.Millisecond, 700 * time.Millisecond} {
 		t.Run(diskDelay.String(), func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestFaultOfALeaderDelaysNoOtherShard(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for name, inject := range map[string]func(*node){
 		"kill":  (*node).killProcess,
@@ -25,6 +26,7 @@ func TestFaultOfALeaderDelaysNoOtherShard(t *testing.T) {
 }
 
 func TestStalledDiskOfALeaderDelaysNoShard(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	// No payment of fundedTransfers borrows.
 	const fundedTransfers = `{name: funded, accounts: 2, rate: 1,

@@ -77,6 +77,7 @@ func (m *throttledMachine) chargePacket() {
 }
 
 func TestSlowLeaderMovesOnceAndItsShardRecovers(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	run := startSingleCoreLoad(t)
 	machines := map[*node]*throttledMachine{}
 	for _, target := range run.regions[regionUS].servers {

@@ -24,6 +24,7 @@ func newManyShardsOptions(t *testing.T) Options {
 }
 
 func TestLeadersOfManyShardsKeepTheirProxiesDuringACPUSteal(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	options := newManyShardsOptions(t)
 	options.ChargesCPU, options.StealsCPU, options.ClientCount = true, true, 4

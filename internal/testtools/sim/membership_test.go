@@ -9,6 +9,7 @@ import (
 )
 
 func TestMembershipChangesUnderFaults(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

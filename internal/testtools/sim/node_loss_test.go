@@ -8,6 +8,7 @@ import (
 
 // Run requires that every group ends with three voters, none of them on a destroyed node. Odd seeds copy from an image, since history is deleted.
 func TestReplicasOfDestroyedNodesAreRecreated(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	totals := map[string]uint64{}
 	for seed := uint64(1); seed <= 5; seed++ {

@@ -58,6 +58,7 @@ func runRates(t *testing.T, rates []int) []loadSecond {
 }
 
 func TestOverloadKeepsThroughputAndEnds(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	const overloadSeconds, sustainableRate = 6, 4500
 	seconds := runRates(t, slices.Concat(slices.Repeat([]int{2 * sustainableRate}, overloadSeconds), slices.Repeat([]int{2000}, 3)))

@@ -158,6 +158,7 @@ func TestRightsDoNotBounceUnderSteadyDemand(t *testing.T) {
 }
 
 func TestHotAccountLastsThroughPartition(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	const warmUp, partition = 30 * time.Second, 10 * time.Minute
 	fields := fmt.Sprintf("opening_demand: %v, regions: {us: 1, eu: 8, sa: 2, ap: 5, af: 3}", warmUp+partition*12/10)
 	run := startOneShard(t, 1, formatHotWorkload(100, fields), func(s *scenario) {

@@ -25,6 +25,7 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestEachFaultAlone(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for index, name := range ListFaults() {
 		t.Run(name, func(t *testing.T) {
@@ -41,6 +42,7 @@ func TestEachFaultAlone(t *testing.T) {
 }
 
 func TestSplitEnvelopesUnderAllFaults(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
