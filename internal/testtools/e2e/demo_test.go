@@ -8,6 +8,7 @@ import (
 )
 
 func TestDemoPassesAuditAndRemovesItsFiles(t *testing.T) {
+	require.NoError(t, stopSharedCluster())
 	temporaryDirectory, err := os.MkdirTemp(workDirectory, "demo-")
 	require.NoError(t, err)
 	command := newCommand(t, "demo")

@@ -136,8 +136,12 @@ func stopSharedCluster() error {
 	return cluster.stopProcesses(syscall.SIGKILL)
 }
 
-// startProcesses creates or resumes the cluster, and waits for its endpoints file.
+// startProcesses creates or resumes the cluster, and waits for its endpoints file. Any other cluster first stops the shared
+// one, which takes most of a core even while it is idle.
 func (c *devCluster) startProcesses(t *testing.T, flags ...string) {
+	if c != sharedCluster {
+		require.NoError(t, stopSharedCluster())
+	}
 	endpointsPath, logPath := devcluster.GetEndpointsPath(c.directory), filepath.Join(c.directory, "dev.log")
 	require.NoError(t, os.RemoveAll(endpointsPath))
 	logFile, err := os.Create(logPath)
