@@ -104,6 +104,26 @@ func (o *operator) applySettings(p *process, next *config.Cluster) {
 	o.observeCluster(next)
 }
 
+// resendSettings gives a second node the settings that only the destroyed node had stored. The real operator sends a change to every
+// node that answers; this one chooses a single node, to test how changes spread.
+func (o *operator) resendSettings(destroyed *node) {
+	receiver := o.s.regions[destroyed.id.Region()].servers[0]
+	surviving := receiver.cluster
+	for _, other := range o.s.nodes {
+		if !other.isAbsent {
+			surviving = surviving.MergeSettings(other.cluster)
+		}
+	}
+	if surviving.MergeSettings(destroyed.cluster).ComputeDigest() == surviving.ComputeDigest() {
+		return
+	}
+	o.s.counters["sim_resent_settings"]++
+	receiver.cluster = receiver.cluster.MergeSettings(destroyed.cluster)
+	if p := receiver.process; p != nil {
+		p.enqueueInput(func() { o.applySettings(p, p.host.Cluster.MergeSettings(destroyed.cluster)) })
+	}
+}
+
 // proposeMembership sends a change of a region's membership to one of its nodes, once.
 func (s *simulation) proposeMembership(target *node, next *config.Cluster) {
 	if p := target.process; p != nil {

@@ -66,6 +66,7 @@ func (n *node) destroyMachine() {
 	n.killProcess()
 	n.replaceDisk(memfs.New())
 	n.markAbsent()
+	n.s.operator.resendSettings(n)
 }
 
 func (n *node) markAbsent() {
