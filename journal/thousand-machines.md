@@ -74,6 +74,16 @@ In 6 s of the model, a leader has 2 or 3 peers and a follower 97 to 125. The eff
 - With the notices of an election proxied too, the one proxy saturated: 0.054 late in the first 0.7 s and 0.041 in the next, against 0.026 and 0.005. With those and their answers
   direct, two seeds gave 0.025 and 0.028, then 0.006 and 0.020. The last is worse than the 0.006 before, on the busiest payee's shard with one proxy.
 
+On a cluster of 276 machines with all changes and 1,000,000 accounts, one run each had no violation:
+
+| | On time | Local p50, ms | Mean commit, ms | Median leader: packets/s, CPU | Generators' lag p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| One region of 195, 65 shards, 120,000/s (invalid for that lag) | 0.809 | 22.3 | 7.6 | 1,374, 48% | 10.2 |
+| Five of 54, 17 shards, 165,000/s, one isolated for 36 s | 0.952 | 15.2 | 7.8 | 1,260, 52% | 3.4 |
+
+So a leader has a third fewer packets, and no more payments were on time: `bb278c5` had 0.815 at that rate. The leaders of the two runs are equally fast.
+The other 7 ms probably come from each generator's fan-out to 65 leaders, which the model does not charge.
+
 ## What gained nothing
 
 These have the steal all the time, 26% of each core.
