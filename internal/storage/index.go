@@ -140,6 +140,9 @@ func (x *Index) Insert(key IndexKey, value uint64) {
 	}
 }
 
+// SetMemtableEntries changes IndexOptions.MemtableEntries.
+func (x *Index) SetMemtableEntries(entryCount int) { x.memtableEntries = entryCount }
+
 // flushMemtable starts the write of the active memtable, which ends below the value covered.
 func (x *Index) flushMemtable(covered uint64) {
 	table := x.active

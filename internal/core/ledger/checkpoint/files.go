@@ -296,11 +296,15 @@ func (f *Files) RunShortReplayStep() error {
 	return f.replayArrivals(arrivalsPerStep / 16)
 }
 
+// offlineFilterEntries is the size of the filter's memtable, 48 MiB, while an offline tool loads the keys of all segments. It saves merges.
+const offlineFilterEntries = 2 << 20
+
 // FinishCatchUp does at once what a replica does in steps after a snapshot. scheduler is that of l, whose archive must be blocking.
 func (f *Files) FinishCatchUp(scheduler *storage.InlineScheduler) (err error) {
 	for err == nil && (!f.IsCurrent() || f.accounts.IsFolding()) {
 		err = cmp.Or(f.RunBackgroundWork(), scheduler.RunAll())
 	}
+	f.index.Filter.Index.SetMemtableEntries(offlineFilterEntries)
 	for err == nil && f.index.HasFilterStep() {
 		err = cmp.Or(f.index.RunFilterStep(), scheduler.RunAll())
 	}
