@@ -174,7 +174,23 @@ code, and their effect on payments was not measured:
 - Uploading 1 MiB to S3 and reading it back takes 5.5 to 8 ms of CPU time and allocates 5.5 MB, outside the budget. A restore point is now charged for that, since
   it may run on one follower while the other uploads segments, and every commit needs one of them. Segments are not, since they must keep up.
 
-A disk's size is a sawtooth, since history is deleted only when a new image frees more than its own size.
+The second run (`70cfd03`) had a store per region, 690 s, and an outage from 109 to 409 s. Restore points took 0.9 GB, and 3,419 requests failed. `on_time_share` was 0.970,
+and 0.963 in 180 s without an archive, with one slow leader in both. It was 0.92 to 0.97 after the outage, which was not traced. Resident memory went from 1.37 to 1.50 GB.
+
+**The largest disk again did not return**: it had 2,114 MiB at the end of the outage, 2,503 MiB 160 s later, and 2,252 MiB at the end. Both runs uploaded 0.060 segments per second and
+region, so the uploads had probably caught up. But history is deleted only once a later image is complete. Judging by that disk's growth, its image took 140 to 250 s within the budget of 5%.
+If images follow each other and take T each, a replica keeps between T and 2T of history, and needs up to 2T after an outage. Letting the image exceed the budget was not
+tried: all three replicas would do so at once, on the machines whose payments are already late.
+
+## Many retries at once
+
+After an overload on a dev cluster, the generator retried its unanswered payments, whose time-ordered IDs had been archived meanwhile. One leader then stayed at a full core for about 28 minutes,
+with 3,000 reads of the store per second and repeated elections. The simulator's segments are too small to fill the cache.
+
+- A read that found all 128 requests in flight was repeated at every tick. Such reads now queue, and resume as requests end.
+- An index search reads 22 KB, which is too long for an excerpt. So other lookups evicted its pages while a debit waited for rights, and the debit started over. The search's result is now cached.
+
+With both changes installed in that cluster, the reads fell to about 100 per second, and the retries ended within a minute. The two were not measured separately.
 
 ## Limits
 

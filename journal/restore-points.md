@@ -90,18 +90,30 @@ reaches it, `restore` fails instead of ending the stream early.
 
 ## What still grows with the history
 
-- The filter is rebuilt from the segments' keys, and the catalog is read whole.
+- The filter is rebuilt from the segments' keys, and the catalog is read whole. Putting the filter into the restore point was rejected without a measurement: the interval
+  would have to grow with it, and so would the history to replay.
 - A summarized period needs a scan of the shard's streams for openings, and of the region's for feed corrections.
 - A restore of all regions can use only the restore points that its backup's cut covers.
 
 ## Results
 
-[performance.md](../docs/performance.md#recovery) has the times. With ten times the history, the medians of a restart, a replaced disk and
-a restore were 1.0, 1.2 and 0.9 times as long. Those histories are small, so the filter's rebuild hardly shows. An earlier pair of runs, at a load
-average above 120 and beside an import of 10 million accounts, restored in 2.6 and 19.8 s. That was not traced.
+[performance.md](../docs/performance.md#recovery) has the times. The first runs had 100,000 accounts, and histories so small that they showed neither of these:
 
-With 10 million accounts the command took about 25 s, and the region 45 s more to become healthy, although a restart takes 6 s. That was
-not traced either. The earlier restore was not timed at these sizes, nor were the gains of the pipelined fetch and of parallel shards by themselves.
+- With 10 million accounts, a region needed 33 to 45 s after the command to become healthy, although a restart takes 5 s. The restore had never synced the image that
+  it adopted, so its last 52 KiB were missing. Each node discarded it as damaged, and replayed the whole archive. No test noticed, since that repair gives the right answers.
+  With the sync, it takes 7 s, and the whole restore 46 s instead of 70 (one run each).
+- With a million accounts, ten times the history took 9.4, 9.7 and 6.9 s instead of 5.0, 4.9 and 8.1, at load averages of 30 to 190. Rebuilding a filter of 23 MiB took 1.6 to 1.7 s of
+  CPU time, and one of 3 MiB 0.2 s. The longer history also had about 25 MiB to replay after its restore point.
+
+The restore now gives the filter a memtable of 2 million keys. Two clusters were then restored alternately, at a load average of 15 to 35, with little to replay:
+
+| Seconds | 1 million payments | 13.8 million |
+| --- | --- | --- |
+| Before | 3.8, 3.3, 3.1, 3.4 | 5.3, 6.2, 6.9, 4.8 |
+| After | 2.7, 3.3, 3.1, 3.0 | 4.4, 4.2, 4.5, 4.1 |
+
+The script's comparison of audits selected fields that do not exist, so it checked nothing in the earlier runs. After those eight restores each, both clusters had the
+same digest in both regions.
 
 In 400 seeds with the faults `archive`, `restore`, `kill`, `power_loss`, `partition` and `catch_up`, 162 shards started from a restore point.
 Four seeds failed: one without an archive in the replay of a hold, and three on the placement of rights. Leaving out the scan above the

@@ -10,7 +10,7 @@ source "$(dirname "$0")/lib.sh"
 data=$directory/cluster
 
 run_command() { "$escrowdb" "$@" "${cluster[@]}" >"$directory/output" 2>&1 || { cat "$directory/output" >&2 && return 1; }; }
-get_audit() { run_command audit --json --region us --timeout 5m && jq -c '[.. | .balance_digest?, .history_digest? | values]' "$directory/output"; }
+get_audit() { run_command audit --json --region us --timeout 5m && jq -e .regions.us.digest "$directory/output"; }
 get_size() { { du -skc /dev/null "$@" 2>/dev/null || true; } | awk 'END { printf "%.0f", $1 / 1024 }'; }
 
 restart_node() { run_command fault start us-3; }
