@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 // Kind is what an operation does.
@@ -54,7 +56,8 @@ type Operation struct {
 }
 
 // Part selects one of Count disjoint subsets of a workload's operations. The zero value selects all operations.
-// A class's payments are divided by customer, and a hot account's by sequence number.
+// A class's payments are divided by the customer's hash, like shards, so that a part sends to only its share of the shard
+// leaders. A hot account's payments are divided by sequence number.
 type Part struct {
 	Index, Count int
 	// Region, if not empty, selects only the payments that arrive there, with their reads and retries in any region.
@@ -63,7 +66,11 @@ type Part struct {
 
 // HasAccount reports whether an account belongs to part, when the accounts are divided like their payments at home.
 func (w *Workload) HasAccount(part Part, index int) bool {
-	return index%max(part.Count, 1) == part.Index && part.hasRegion(w, w.GetHome(index))
+	return part.hasRegion(w, w.GetHome(index)) && part.hasCustomer(w, index)
+}
+
+func (p *Part) hasCustomer(w *Workload, index int) bool {
+	return p.Count <= 1 || ids.GetShard(w.GetAccountID(index), p.Count) == p.Index
 }
 
 func (p *Part) hasRegion(w *Workload, region int) bool {
@@ -209,14 +216,15 @@ func (g *Generator) generateClassPayment(classIndex int, at time.Duration) {
 	default:
 		payment.Region = g.workload.getLocation(payment.Account, at)
 	}
-	g.schedulePayment(payment, class.Reads, class.Retries, uint64(payment.Account))
+	isInPart := g.part.hasRegion(g.workload, payment.Region) && g.part.hasCustomer(g.workload, payment.Account)
+	g.schedulePayment(payment, class.Reads, class.Retries, isInPart)
 }
 
-// schedulePayment numbers payment and queues it with its reads and its retry, if partKey belongs to this part.
-func (g *Generator) schedulePayment(payment Operation, reads Reads, retries Retries, partKey uint64) {
+// schedulePayment numbers payment. If isInPart, it queues it with its reads and its retry.
+func (g *Generator) schedulePayment(payment Operation, reads Reads, retries Retries, isInPart bool) {
 	payment.Sequence, payment.Owner = g.sequence, payment.Region
 	g.sequence++
-	if partKey%uint64(g.part.Count) != uint64(g.part.Index) || !g.part.hasRegion(g.workload, payment.Region) {
+	if !isInPart {
 		return
 	}
 	// A source per payment keeps g.random identical in all parts.

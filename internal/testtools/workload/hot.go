@@ -61,7 +61,7 @@ func (g *Generator) generateHotPayment(hotIndex int, at time.Duration) {
 			credit.Kind, credit.Account, credit.Payee = Transfer, group.creditPayer.drawAccount(&g.random), accountIndex
 		}
 		account.addCredit(credit.Amount)
-		g.schedulePayment(credit, Reads{}, hot.Retries, g.sequence)
+		g.scheduleHotPayment(credit, Reads{}, hot.Retries)
 		return
 	}
 
@@ -70,13 +70,13 @@ func (g *Generator) generateHotPayment(hotIndex int, at time.Duration) {
 		debit.Kind, debit.Payee = Transfer, group.payee.drawAccount(&g.random)
 	}
 	debit.Region = g.random.drawWeightedIndex(g.getDriftedWeights(hotIndex, offset, at))
-	g.schedulePayment(debit, Reads{}, hot.Retries, g.sequence)
+	g.scheduleHotPayment(debit, Reads{}, hot.Retries)
 	if debit.Amount <= account.balance {
 		account.balance -= debit.Amount
 	} else if account.pendingTopUp == 0 && hot.TopUp.Demand > 0 {
 		account.pendingTopUp, account.topUpAt = g.workload.getDemand(hotIndex, hot.TopUp.Demand), at+hot.TopUp.Delay
 		credit.At, credit.Amount, credit.Region = account.topUpAt, account.pendingTopUp, g.random.drawWeightedIndex(group.topUpRegions)
-		g.schedulePayment(credit, Reads{}, Retries{}, g.sequence)
+		g.scheduleHotPayment(credit, Reads{}, Retries{})
 	}
 }
 
@@ -100,4 +100,9 @@ func (g *Generator) getDriftedWeights(hotIndex, offset int, at time.Duration) []
 		}
 	}
 	return account.regions
+}
+
+func (g *Generator) scheduleHotPayment(payment Operation, reads Reads, retries Retries) {
+	isInPart := g.part.hasRegion(g.workload, payment.Region) && g.sequence%uint64(g.part.Count) == uint64(g.part.Index)
+	g.schedulePayment(payment, reads, retries, isInPart)
 }

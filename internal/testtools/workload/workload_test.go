@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 var testRegions = []string{"us", "eu", "sa", "ap", "af"}
@@ -266,5 +268,14 @@ func BenchmarkGenerateOperation(b *testing.B) {
 				generator.GenerateOperation()
 			}
 		})
+	}
+}
+
+func TestPartSendsToItsShareOfTheShards(t *testing.T) {
+	workload := newTestWorkload(t, "retail", Options{Seed: 1})
+	operations := generateUntil(t, workload, Part{Index: 1, Count: 3}, time.Second)
+	require.NotEmpty(t, operations)
+	for _, operation := range operations {
+		require.Equal(t, 1, ids.GetShard(workload.GetAccountID(operation.Account), 60)/20)
 	}
 }
