@@ -63,6 +63,12 @@ No route between leaders changes.
 The first memory limit only stopped the requests, and dropped a table that was well above the limit. With a small limit, the pages in flight
 were enough for that, and the scenario `memory_limit` showed the node refilling forever. The limit now applies to each page.
 
+## A restart at full size
+
+On 60 one-core machines with 40 million accounts (`d17cc27`), a restarted region's shards had 0.51 to 0.75 on time, and only 0.87 to 0.94 after 280 s. The run's
+368,563 payee lookups fit those late payments, so the table was most likely still filling, on leaders that were about half idle. Pages now also use the backfill budget, which
+grows with idle CPU time. The effect is not measured.
+
 ## Restores
 
 An entry, like one of the cache, is never invalidated. A replica applies only committed openings, and a region changes no key afterwards,
