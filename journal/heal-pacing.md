@@ -42,7 +42,7 @@ paused 2.25 s after the heal.
 
 ## Results
 
-Fifteen nodes, each pinned to a core of an AMD EPYC, with one shard of 10 million accounts and 9 million payments to merge at 15,000/s. One run each, of `dbd5d87` and
+Fifteen nodes, each pinned to a core of an AMD EPYC, with one shard of 10 million accounts and about 8 million payments to merge at 15,000/s. One run each, of `dbd5d87` and
 `4678ca3`. The host was disturbed, and three of the four reports are invalid because the generator lagged. On such fast cores, pacing gained nothing measurable.
 
 | | Isolated, before | After | Three groups, before | After |
@@ -61,7 +61,7 @@ On 60 one-core machines with 40 million accounts at 60,000/s, after 600 s. The s
 | `catch_up_seconds` | 2.5 | 3.5 |
 | Seconds until the history is complete | 226 | 197 |
 
-Only 17 batches were overdue. The six shards whose leaders' machines averaged at most 50% busy had 0.92 to 0.94 in those 5 s, and the others 0.39 to 0.92.
+Only 17 batches were overdue. The five shards whose leaders' machines averaged at most 50% busy had 0.92 to 0.94 in those 5 s, and the others 0.39 to 0.92.
 So I was wrong to prefer the column of 6 ns: the leaders lack the CPU for the bytes.
 
 ## Not done
