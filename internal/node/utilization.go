@@ -46,5 +46,5 @@ func computeUtilization(start, end map[string]uint64, duration time.Duration) fl
 		return (float64(end[name]) - float64(start[name])) / float64(max(1, duration.Microseconds()))
 	}
 	return max(getShare("stage_turn_microseconds"), getShare("cpu_microseconds")/float64(runtime.GOMAXPROCS(0)),
-		(getShare("machine_cpu_microseconds")+getShare("machine_stolen_microseconds"))/float64(max(1, end["machine_cpu_count"])))
+		(getShare("machine_cpu_microseconds")+getShare("machine_stolen_microseconds"))/float64(max(1, end["machine_cpus"])))
 }

@@ -13,7 +13,7 @@ func TestUtilizationIsThatOfTheBusiestResource(t *testing.T) {
 	for name, end := range map[string]map[string]uint64{
 		"event loop": {"stage_turn_microseconds": 600, "cpu_microseconds": 400},
 		"process":    {"stage_turn_microseconds": 200, "cpu_microseconds": 500 * uint64(runtime.GOMAXPROCS(0))},
-		"machine":    {"machine_cpu_microseconds": 1500, "machine_stolen_microseconds": 500, "machine_cpu_count": 4},
+		"machine":    {"machine_cpu_microseconds": 1500, "machine_stolen_microseconds": 500, "machine_cpus": 4},
 	} {
 		require.InDelta(t, 0.5, computeUtilization(start, end, time.Millisecond), 1e-9, name)
 	}

@@ -33,7 +33,7 @@ var gaugeHelpTexts = map[string]string{
 	"disk_available_bytes": "Free space in the data directory's file system.",
 	"disk_seconds_left":    "Time until the disk is full, at the growth of the last hour.",
 	"local_history_bytes":  "Limit on the local history, or 0 without an archive.",
-	"machine_cpu_count":    "Number of CPUs of the machine.",
+	"machine_cpus":         "Number of CPUs of the machine.",
 	"heap_bytes":           "Size of the objects on the heap.",
 	"resident_bytes":       "Resident memory of the process.",
 	"conservation_failed":  "1 if this node's last audit found balances that differ from the net inflow.",
