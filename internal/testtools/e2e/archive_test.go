@@ -46,6 +46,15 @@ func (c *devCluster) growHistory(t *testing.T) {
 	require.NoError(t, writers.Wait())
 }
 
+// waitForUploads keeps growHistory from outrunning the uploads of its tiny segments. No restore point starts while many of those wait.
+func (c *devCluster) waitForUploads(t *testing.T) {
+	waitUntil(t, "no node uploads a segment", func() bool {
+		counts := c.fetchCounter(t, "archive_segments_uploaded")
+		time.Sleep(4 * pollInterval)
+		return slices.Equal(counts, c.fetchCounter(t, "archive_segments_uploaded"))
+	})
+}
+
 // archiveHistory writes until every node has deleted many more segments than a --local-history of 16 KiB holds.
 func (c *devCluster) archiveHistory(t *testing.T) {
 	expectedCount := slices.Max(c.fetchCounter(t, "archive_segments_deleted")) + 12
@@ -137,6 +146,7 @@ func (c *recordingCluster) loseTwoDisksAfterRestorePoints(t *testing.T) (account
 	require.NoError(t, err)
 	waitUntil(t, "both shards of us have a restore point", func() bool {
 		c.growHistory(t)
+		c.waitForUploads(t)
 		headerCount := 0
 		for slot := range cluster.ShardCount * config.ReplicaCount {
 			name := fmt.Sprintf("shard-%d/slot-%d-0", slot/config.ReplicaCount, slot%config.ReplicaCount*2)

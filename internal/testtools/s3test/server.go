@@ -53,13 +53,15 @@ func StartServer(t *testing.T) *Server {
 	isolateAWSEnvironment(t)
 	directory, port := t.TempDir(), porttest.FindFreePort(t)
 	command := exec.Command("weed", "server", "-dir", directory, "-ip=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
-		"-master.volumeSizeLimitMB=16", "-volume.max=32", "-s3", fmt.Sprint("-s3.port=", port), "-s3.port.iceberg=0",
+		"-master.volumeSizeLimitMB=1024", "-volume.max=32", "-s3", fmt.Sprint("-s3.port=", port), "-s3.port.iceberg=0",
 		"-s3.localSocket", filepath.Join(directory, "s3.sock"), "-filer.localSocket", filepath.Join(directory, "filer.sock"))
 	for _, flag := range []string{
 		"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc",
 	} {
 		command.Args = append(command.Args, fmt.Sprintf("-%s=%d", flag, porttest.FindFreePort(t)))
 	}
+	// A new master creates its second volume only after 15 s, and stalls the uploads that follow the first until then.
+	command.Env = append(os.Environ(), "WEED_MASTER_VOLUME_GROWTH_COPY_1=1")
 	output := t.Output()
 	command.Dir, command.Stdout, command.Stderr = directory, output, output
 	require.NoError(t, command.Start(), "this test needs the program weed of SeaweedFS")
