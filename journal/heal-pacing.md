@@ -51,6 +51,10 @@ Fifteen nodes, each pinned to a core of an AMD EPYC, with one shard of 10 millio
 | Lowest `on_time_share` of a second | 0.68 | 0.81 | 0.69 | 0.76 |
 | Highest `local_p99_ms` of a second | 63 | 70 | 81 | 89 |
 
+With all of `eu` and `ap` killed and started 30 s before a heal through `eu` only, the same cluster's balances agreed after **3.67 s** (`5ff59b9`, one run, stopped before its
+verification). An earlier attempt confirmed almost nothing in any region, and did not converge. It followed a run that a timeout had ended, and the machine used twice the usual CPU time, so that run's cluster
+and data had probably remained. Its logs were not kept.
+
 On 60 one-core machines with 40 million accounts at 60,000/s, after 600 s. The shapes differ: three groups move twice the bytes.
 
 | | `cb7e661`, isolated | `70cfd03`, three groups |
