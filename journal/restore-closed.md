@@ -68,3 +68,9 @@ Replays and their lookups are exempt, since `unfunded` is not final.
 
 The same review found that only the SDK's IDs were rejected after `--accept-unreplayed`. A retry with a UUIDv7 or ULID paid again, although the
 archive already read their times. They are now rejected too, unless their time precedes 2016, as that of a zero-padded number does.
+
+## A read that waits across a restore
+
+A token was checked only at its arrival. The independent check found a read that waited for a lost write until the restored region's first cut, and
+then succeeded without it. A second check at the router would miss a router that learns of the restore after the leader. So the leader returns its
+count of restores, and the router answers with a retryable error if that exceeds the count under which it accepted the token.

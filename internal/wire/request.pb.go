@@ -1245,7 +1245,9 @@ type Response struct {
 	// The write's timestamp, if timestamp was raised for the consistency token.
 	WriteTimestamp uint64 `protobuf:"fixed64,47,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
 	// The deadline of a confirmed hold, unless its date may lag.
-	HoldDeadline  uint64          `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	HoldDeadline uint64 `protobuf:"fixed64,48,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
+	// For a read with a token: the number of restores in the leader's configuration.
+	RestoreCount  uint32          `protobuf:"varint,49,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	FoundPostings []*FoundPosting `protobuf:"bytes,80,rep,name=found_postings,json=foundPostings,proto3" json:"found_postings,omitempty"`
 	Listing       *ListingPage    `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
@@ -1448,6 +1450,13 @@ func (x *Response) GetWriteTimestamp() uint64 {
 func (x *Response) GetHoldDeadline() uint64 {
 	if x != nil {
 		return x.HoldDeadline
+	}
+	return 0
+}
+
+func (x *Response) GetRestoreCount() uint32 {
+	if x != nil {
+		return x.RestoreCount
 	}
 	return 0
 }
@@ -2127,7 +2136,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xe8\t\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x8d\n" +
+	"\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2154,7 +2164,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ereplay_outcome\x18- \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\rreplayOutcome\x12*\n" +
 	"\x11lifted_freeze_ids\x18. \x03(\tR\x0fliftedFreezeIds\x12'\n" +
 	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\x12#\n" +
-	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x12B\n" +
+	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x12#\n" +
+	"\rrestore_count\x181 \x01(\rR\frestoreCount\x12B\n" +
 	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +

@@ -998,6 +998,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.RestoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.HoldDeadline != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HoldDeadline))
@@ -2174,6 +2181,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.HoldDeadline != 0 {
 		n += 10
+	}
+	if m.RestoreCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreCount))
 	}
 	if m.Listing != nil {
 		l = m.Listing.SizeVT()
@@ -5467,6 +5477,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HoldDeadline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Listing", wireType)
@@ -9974,6 +10003,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HoldDeadline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Listing", wireType)

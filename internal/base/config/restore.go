@@ -47,6 +47,14 @@ const (
 
 var restoreStates = []RestoreState{"", RestoreClosed, RestoreOpen}
 
+// CountRestores returns the number of restores of all regions.
+func (c *Cluster) CountRestores() (count uint32) {
+	for region := range c.Regions {
+		count += uint32(c.Regions[region].Restore.Count)
+	}
+	return count
+}
+
 // IsClosed reports whether region was restored, and has not been opened since.
 func (c *Cluster) IsClosed(region int) bool { return c.Regions[region].Restore.State == RestoreClosed }
 

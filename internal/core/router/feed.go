@@ -16,10 +16,7 @@ import (
 //
 // The restore of any region ends every cursor, since its consumer may have read lost writes in that region's feed earlier.
 func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done func(response *wire.Response)) {
-	shardCount, restoreCount := r.turn.ShardCount, uint32(0)
-	for region := range r.turn.Cluster.Regions {
-		restoreCount += uint32(r.turn.Cluster.Regions[region].Restore.Count)
-	}
+	shardCount, restoreCount := r.turn.ShardCount, r.turn.Cluster.CountRestores()
 	if len(request.Position.GetFeedPositions()) > 0 && request.Position.RestoreCount != restoreCount {
 		done(wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("cursor has restore_count %d, and the cluster has %d: a region was restored; "+
 			"discard what the feed gave, and rebuild it from the empty cursor", request.Position.RestoreCount, restoreCount)))

@@ -36,6 +36,8 @@ type pendingCall struct {
 	isBlocked            bool
 	// isFromClient means that the timestamp of the response becomes a consistency token.
 	isFromClient bool
+	// restoreCount is that of the configuration under which the request's token, if any, was valid.
+	restoreCount uint32
 	index        int
 	done         responseHandler
 }
@@ -83,6 +85,9 @@ func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duratio
 		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, index: index, done: done,
 		startTime: r.turn.Now, deadline: deadline,
 	}
+	if len(request.Token) > 0 {
+		r.slots[slot].restoreCount = r.turn.Cluster.CountRestores()
+	}
 	return &r.slots[slot]
 }
 
@@ -121,7 +126,11 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 	case slot >= len(r.slots) || r.slots[slot].id != reply.Id || reply.Id == 0 || reply.Response == nil:
 	case reply.Response.Code == wire.Code_NOT_LEADER:
 		r.slots[slot].resendTime = r.turn.Now + 5*SweepInterval
+	case reply.Response.RestoreCount > r.slots[slot].restoreCount:
+		// The restored region's cuts pass the token's timestamp even if its write is lost.
+		r.finishCall(slot, wire.NewFailure(wire.Code_UNAVAILABLE, "a region was restored during the request; retry it"))
 	default:
+		reply.Response.RestoreCount = 0 // A leader may pass the response on as that of another call.
 		if call, response := &r.slots[slot], reply.Response; call.request.IsWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
 			r.admission.observeWrite(r.turn.Now - call.startTime)
 		}

@@ -78,6 +78,9 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 		return
 	}
 	response.CrossRegion = response.CrossRegion || operation.CrossRegion
+	if len(operation.Token) > 0 && !operation.IsWrite() {
+		response.RestoreCount = l.turn.Cluster.CountRestores()
+	}
 	switch {
 	case operation.Caller.IsRegion:
 		message := l.links.GetMessage(operation.Caller.Region)

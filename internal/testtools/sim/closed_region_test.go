@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -94,6 +95,38 @@ func TestClosedRegionDeniesNoLostWrite(t *testing.T) {
 	f.runFor(time.Second)
 	for _, request := range reads {
 		require.Equal(t, wire.Code_NOT_FOUND, f.callNode(f.drawServer(peer), request).GetCode(), request)
+	}
+}
+
+func TestReadThatWaitsForALostWriteFailsAtTheRestore(t *testing.T) {
+	t.Parallel()
+	const peer = 1
+	f := startAPIFixture(t, "us", "sa")
+	f.confirmWrites(peer, `create_account {id: "sa.a" currency: "USD"}`)
+	f.runFor(time.Second)
+	loss := &regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: regionUS}}
+	loss.changeIsolation(1)
+	deposit := f.callNode(f.drawServer(regionUS), &wire.Request{Operation: wire.Operation_DEPOSIT, Account: "sa.a", PaymentId: "us.d", Amount: 5})
+	reads := []*wire.Request{
+		{Operation: wire.Operation_GET_ACCOUNT, Account: "sa.a"},
+		{Operation: wire.Operation_GET_SNAPSHOT, Accounts: []string{"sa.a"}},
+		{Operation: wire.Operation_AUDIT},
+	}
+	var codes []wire.Code
+	for _, read := range reads {
+		read.Token = []uint64{deposit.GetTimestamp(), 0}
+		f.sendRequest(f.drawServer(peer), read, time.Minute, func(_ checker.Attempt, response *wire.Response) { codes = append(codes, response.GetCode()) })
+	}
+	for _, lost := range f.regions[regionUS].nodes {
+		lost.cutPower()
+	}
+	f.runFor(time.Second)
+	loss.changeIsolation(-1)
+	f.restoreRegion(regionUS, nil)
+	f.runFor(5 * time.Second)
+	require.Equal(t, []wire.Code{wire.Code_UNAVAILABLE, wire.Code_UNAVAILABLE, wire.Code_UNAVAILABLE}, codes)
+	for _, read := range reads {
+		require.Equal(t, wire.Code_RESTORED, f.callNode(f.drawServer(peer), read).GetCode(), read)
 	}
 }
 
