@@ -182,6 +182,9 @@ region, so the uploads had probably caught up. But history is deleted only once 
 If images follow each other and take T each, a replica keeps between T and 2T of history, and needs up to 2T after an outage. Letting the image exceed the budget was not
 tried: all three replicas would do so at once, on the machines whose payments are already late.
 
+A dev cluster of one region on a faster machine had the same accounts, rate and local history, one Go processor per node, and an outage from 30 to 330 s. Its largest disk fell from
+1,447 MiB to 736 MiB within 70 s. Until 1,000 s, all disks then stayed between 652 and 1,298 MiB.
+
 ## Many retries at once
 
 After an overload on a dev cluster, the generator retried its unanswered payments, whose time-ordered IDs had been archived meanwhile. One leader then stayed at a full core for about 28 minutes,
