@@ -100,3 +100,30 @@ These have the steal all the time, 26% of each core.
 - At 1,000,000/s with 3 clients, the busiest region had 0.39 late during the steal and 0.033 after it.
 - After 3.5 s of isolation at 600,000/s, every region saw the others' payments within 0.95 s, and at most 0.003 were late. At a light load, 62 shards took 0.96 s and 4 shards
   0.65 s. A partition of minutes is too long to simulate at this size.
+
+## Generators by shard
+
+In the run of 195 machines above, the two generators saw 0.85 and 0.77 on time from the same servers, and their seconds varied independently between 0.43 and 0.99.
+A generator's packet rate follows the number of leaders that it sends to. So a region's generators now divide the customers by the hash that selects the shard.
+With four, each sends to 16 leaders, and most leaders have one client. An application whose every instance sends to every shard does not get this gain.
+
+The change was not timed alone. With it and 62 shards, the local p50 was 15.4 ms, as with 17 shards; it had been 22.3 ms with 65.
+
+## On 975 machines
+
+`3d217da`, five regions of 195 one-core machines with 62 shards and six spares each, TLS, 0.1% loss, 40,000,000 accounts and audits. Opening took 87 s. The three runs
+followed each other on one cluster, and none had a violation or an unknown outcome.
+
+| Run | Generators; worst lag p99, ms | Confirmed/s | On time | Local p50, p99, ms | Read p99, ms | Convergence after the load, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 600,000/s for 230 s, ten machines destroyed, `ap` isolated | 20; 26.6, **invalid** | 578,000 | 0.925 | 15.5, 55 | 459 | 12.6, during the heal |
+| 600,000/s for 45 s, on the remaining 965 | 16; 7.1 | 574,000 | 0.945 | 15.4, 46 | 467 | 1.4 |
+| 1,000,000/s for 25 s | 16; 26.8, **invalid** | 952,000 | 0.903 | 16.6, 72 | 485 | 1.4 |
+
+- **Two generators' machines were slow** in the first run, with 0.54 and 0.69 on time. The other 18 had 0.89 to 0.98. Probing the generators first would have made it valid.
+- The second run had 0.893 in its first 5 s, and 0.956 to 0.962 in each of its last four windows. Its median shard had 0.964. The three worst had 0.66 to 0.74, on leaders whose hosts took
+  16% of the core. A payment meets one leader and one generator, so the slow machines set the share, not the cluster's size or the mean load of 24% per process.
+- Destroying the ten machines lasted from 53 to 84 s. All their replicas were back at 162 s.
+- **The heal could not be timed.** The network applied it between 205 and 246 s, so the load had ended before it was complete. Half of the shards had their links at 230 s, and none lagged at
+  237 s. Audits that began at 240 s were equal at 252 s; they took up to 13 s under load. A heal that is switched on the machines themselves, at an agreed time, would measure the 5 s.
+- The p99 of all payments, which includes those that borrow, was 1.3 s, and 11,382 attempts of the second run timed out and were repeated.

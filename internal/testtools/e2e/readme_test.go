@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,21 +23,18 @@ func TestReadmeFiguresAgreeWithPerformancePage(t *testing.T) {
 	// The groups of each pair of patterns match the same digits.
 	for readmePattern, pagePattern := range map[string]string{
 		`in large batches \| ([\d,]+ to [\d,]+) payments/s`: "EscrowDB, `bulk`, with history \\| 15 \\| ([\\d,]+ to [\\d,]+)",
-		`after a partition of (\d+) s`:                      `was isolated for (\d+) s`,
+		`after a partition of (\d+) s`:                      `split three ways for (\d+) s`,
 		`lag is under 2 s after ([\d.]+) s`:                 `lag is under 2 s [^|]*\| ([\d.]+)`,
 		`history complete after (\d+) s`:                    `Seconds until the history is complete \| (\d+)`,
 		`(\d+)\.(\d)% within 30 ms in the first 5 s`:        `of the first 5 s \| 0\.(\d\d)(\d)`,
+		`(\d+)\.(\d)% within 30 ms over ten minutes`:        `\| 600 \| 60,000 \|[^|]*\| \**0\.(\d\d)(\d)`,
+		// A star marks an invalid report.
+		`600,000 payments/s \| (\d+)\.(\d)% within 30 ms \|`: `\| 600,000 \|[^|]*\| 0\.(\d\d)(\d):`,
+		`(\d+)\.(\d)% within 30 ms; the report is invalid`:   `\| 1,000,000 \|[^|]*\| 0\.(\d\d)(\d)\\\*`,
 	} {
 		expected := findInDocument(t, page, pagePattern)[0][1:]
 		for _, claim := range findInDocument(t, "README.md", readmePattern) {
 			require.Equal(t, expected, claim[1:], claim[0])
 		}
-	}
-
-	// A row that starts with "The same" has the machines of the row above.
-	pageText := findInDocument(t, page, `(?s).+`)[0][0]
-	for _, rows := range findInDocument(t, "README.md", `(?m)^\| (\d+) .*machines.*(?:\n\| The same.*)*`) {
-		isInvalid := strings.Contains(pageText, " "+rows[1]+"-node report is marked **invalid")
-		require.Equal(t, isInvalid, strings.Contains(rows[0], "invalid"), rows[0])
 	}
 }
