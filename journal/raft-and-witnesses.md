@@ -30,3 +30,12 @@ the start that it names. That also exposes a disk that was rolled back and has r
 
 These were found by reasoning before the code ran. A record older than the rollback cannot expose it; `docs/guarantees.md`
 states that limit.
+
+### Vouching during a move
+
+Seed 1790 of the simulator at `38eac3f` left a shard and the coordinator without a leader for good. While `us-1` was down, its replicas began to move to `us-4`,
+its only local witness outside those groups. Its peer `us-2` and its remote witness lost their disks. The groups then needed the vote of `us-1`, which
+needed an outside witness or all three peers of the enlarged placement. Pacing was suspected first, and had no part in it.
+
+During a move, all peers but one now suffice. With three voters, those include a node that is not a voter, which counted before the move. With more, they intersect
+every majority. Any two peers would not be enough, since two departing replicas allow five voters.

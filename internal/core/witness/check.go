@@ -134,8 +134,9 @@ func (c *Check) pickIncarnation(now time.Duration) {
 	clear(c.vouches)
 }
 
-// isVouchedForGroup requires the word of all the group's peers, or of one witness outside the group. One peer is not
-// enough, since the node may have formed a majority with the other.
+// isVouchedForGroup requires matching records from the group's peers, or from one witness outside the group. One peer is not
+// enough, since the node may have formed a majority with the other. During a move, placement has more peers, and one may be
+// missing: the others either intersect every majority that includes this node, or include a node that is not a voter.
 func (c *Check) isVouchedForGroup(placement []config.NodeID) bool {
 	peerCount := 0
 	for witness, hasVouched := range c.vouches {
@@ -146,7 +147,7 @@ func (c *Check) isVouchedForGroup(placement []config.NodeID) bool {
 			peerCount++
 		}
 	}
-	return peerCount == len(placement)-1
+	return peerCount >= max(config.ReplicaCount-1, len(placement)-2)
 }
 
 // HasIncarnation reports whether the disk has an identity, which BeginStart needs.

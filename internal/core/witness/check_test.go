@@ -80,6 +80,21 @@ func TestVouchingNeedsAllPeersOrOneOutsider(t *testing.T) {
 	}
 }
 
+// A move can add the only local witness outside the group to its placement.
+func TestVouchingDuringMoveToleratesOneLostPeer(t *testing.T) {
+	peers := []config.NodeID{firstPeer, secondPeer, localWitness, config.NewNodeID(0, 4)}
+	for _, testCase := range []struct {
+		peerCount, lostCount int
+		expected             bool
+	}{{3, 0, true}, {3, 1, true}, {3, 2, false}, {4, 1, true}, {4, 2, false}} {
+		check, groupPeers := startCheck(newPosition(1, 1, 11, 0)), peers[:testCase.peerCount]
+		check.SetWitnesses(groupPeers, [][]config.NodeID{append(slices.Clone(groupPeers), self)})
+		require.NoError(t, sendAnswers(check, nil, groupPeers[:testCase.lostCount]...))
+		require.NoError(t, sendAnswers(check, newPosition(1, 1, 11, 100), groupPeers[testCase.lostCount:]...))
+		require.Equal(t, testCase.expected, check.IsVouched(gracePeriod), "%+v", testCase)
+	}
+}
+
 // The local witnesses may have been rolled back together with the node.
 func TestStartWaitsForRemoteWitness(t *testing.T) {
 	check := startCheck(newPosition(1, 1, 11, 0))
