@@ -49,7 +49,9 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 		return l.prepareCapture(write, &hold, &last), nil
 	case options&postings.AllowMissing != 0 && !l.Index.IsEnded(&hold):
 		// The void may release nothing, but it prevents later captures with AllowExcess.
-	case last.Remaining == 0 && hold.GetState() == pb.HoldState_expired:
+	case hold.Last.Role == postings.RoleUnreserved && l.Index.IsEnded(&hold):
+		return Result{Refusal: pb.Reason_hold_closed}, nil
+	case hold.GetState() == pb.HoldState_expired:
 		return Result{Refusal: pb.Reason_hold_expired}, nil
 	case last.Remaining == 0:
 		return Result{Refusal: pb.Reason_hold_closed}, nil

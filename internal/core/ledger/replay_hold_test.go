@@ -37,6 +37,18 @@ func TestReplayedHoldKeepsItsDeadline(t *testing.T) {
 	}
 }
 
+func TestHoldThatExpiresDuringItsReplayStaysExpired(t *testing.T) {
+	c := NewOpenedCluster(t)
+	lost := c.LoseWrites(NewHold(Payer, "hold", FarPayee, 50), NewCapture(Payer, "partial", "hold", 20, true))
+	c.RequireReplay(pb.ReplayOutcome_applied, lost[0])
+	c.Now += cut.Timestamp(2 * HoldTimeout)
+	c.ExpireHolds(US, 10)
+	c.RequireBalance(US, Payer, 1000, 0)
+	c.RequireReplay(pb.ReplayOutcome_applied, lost[1])
+	c.RequireBalance(US, Payer, 980, 0)
+	c.RequireOutcome(US, NewCapture(Payer, "late", "hold", 10, false), pb.Reason_hold_expired)
+}
+
 func TestSummarizedHoldIsReservedAgain(t *testing.T) {
 	for _, survivingCount := range []int{0, 2} {
 		c := NewOpenedCluster(t)

@@ -87,6 +87,9 @@ func (h *Hold) GetState() pb.HoldState {
 		return pb.HoldState_voided
 	case h.Last.Kind == postings.KindExpiry || (h.Last.Kind == postings.KindAdjustment && last.Totals.EarlierReleased > 0):
 		return pb.HoldState_expired
+	case h.Last.Role == postings.RoleUnreserved && h.Last.KeepsHoldOpen() && last.Totals.EarlierReleased > 0:
+		// The capture was confirmed before the expiry, and replayed after it.
+		return pb.HoldState_expired
 	default:
 		return pb.HoldState_captured
 	}
