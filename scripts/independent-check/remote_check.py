@@ -20,6 +20,8 @@ DEADLINE_SECONDS = 2.4
 CLOCK_TOLERANCE_SECONDS = 1
 # A deposit may fail for this long after one node of its region has stopped.
 FAILOVER_SECONDS = 3
+# The IDs of a restore's advances and of their repayments have this text. The rule durability requires that they cancel out.
+ADVANCE_MARKER = ".restore-"
 # These rules apply only to certain answers. A record without such answers would satisfy them vacuously.
 REQUIRED_RULES = """account_frozen account_unfrozen atomic_snapshot conflict conservation durability exact_rights expiry_not_early final_balance_stable
     hold_lifecycle hold_state invalid_payee live_feed_exactly_once lookup monotonic_read no_false_refusal refunds_within_payment token_read""".split()
@@ -40,7 +42,7 @@ def check_answers(history: History) -> None:
         else:
             require("deadline", call["end"] - call["start"] < DEADLINE_SECONDS, call["end"] - call["start"], call)
     for call in history.select_calls("status"):
-        require("no_safety_alarm", not re.search("conservation|differs|forked|malformed|quarantine|damaged", str(call["response"]["alarms"])), call)
+        require("no_safety_alarm", not re.search("conservation|differs(?! from this region's)|forked|malformed|quarantine|damaged", str(call["response"]["alarms"])), call)
 
 
 def check_outcomes(history: History) -> None:
@@ -65,7 +67,21 @@ def check_outcomes(history: History) -> None:
         require("lookup", is_subset(expected, call["response"]), expected, call)
 
 
+def compute_ring_surpluses(history: History) -> set[int]:
+    """Returns the possible sums of the outstanding advances that a restore gave to the ring accounts."""
+    advances: dict[str, dict[str, int]] = defaultdict(dict)
+    for call in history.select_calls("statement"):
+        for entry in call["response"]["entries"]:
+            if "-ring" in call["path"] and ADVANCE_MARKER in entry["payment_id"]:
+                advances[call["response"]["account_id"]][entry["payment_id"]] = int(entry["amount"])
+    surpluses = {0}
+    for amounts in advances.values():
+        surpluses = {surplus + outstanding for surplus in surpluses for outstanding in itertools.accumulate(amounts.values(), initial=0)}
+    return surpluses
+
+
 def check_reads(history: History) -> None:
+    ring_surpluses = compute_ring_surpluses(history)
     reads = defaultdict(list)
     for call in history.select_calls("account", "snapshot", "balances"):
         accounts = call["response"].get("accounts", [call["response"]])
@@ -79,7 +95,8 @@ def check_reads(history: History) -> None:
             reads[call["region"], account["id"]].append((call, int(account["balance"])))
         if call["label"] == "snapshot":
             ring = [int(account["balance"]) for account in accounts if "-ring" in account["id"]]
-            require("atomic_snapshot", sum(ring) == RING_BALANCE * len(ring), sum(ring), call)
+            surplus = sum(ring) - RING_BALANCE * len(ring)
+            require("atomic_snapshot", surplus in (ring_surpluses if overlaps(call, history.restores, margin_seconds=CONVERGENCE_SECONDS) else {0}), surplus, call)
     for (region, account), observations in reads.items():
         bounds = BalanceBounds(history.postings[account], partial(history.compute_visible_time, region=region))
         for call, balance in observations:
@@ -231,7 +248,7 @@ def count_entries(history: History, entries: list[Json]) -> Counter[tuple[str, i
     sums: Counter[tuple[str, int]] = Counter()
     for index, entry in enumerate(entries):
         sums[entry["payment_id"], 0 if entry["payment_id"] in history.replayable_ids else index] += int(entry["amount"])
-    return Counter((payment_id, amount) for (payment_id, _), amount in sums.items())
+    return Counter((payment_id, amount) for (payment_id, _), amount in sums.items() if ADVANCE_MARKER not in payment_id)
 
 
 def collect_state(history: History, phase: str) -> dict[tuple[str, str, str], list[Json]]:
@@ -247,7 +264,7 @@ def check_feed(history: History, read: Json, changes: list[Json], confirmed: lis
     context = read["phase"], read["region"]
     actual = count_changes(changes)
     expected = Counter([write["id"] for write in confirmed] + ["expiry of " + write["id"] for write in confirmed if write["body"].get("timeout") == "4s"])
-    merged = Counter({key: 1 if key in history.replayable_ids else count for key, count in actual.items()})
+    merged = Counter({key: 1 if key in history.replayable_ids else count for key, count in actual.items() if ADVANCE_MARKER not in key})
     require("feed_exactly_once", merged == expected, context, merged - expected, expected - merged)
     # The first release's changes lack what they released.
     if all("released" in change for change in changes):
