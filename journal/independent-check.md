@@ -5,7 +5,8 @@ built from a fresh clone, on 8 cores of a busy machine. **No run had a wrong ans
 rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645b`, had no violation.
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
 [The next](#the-check-at-d35097b) has three new findings, and [another](#the-check-at-c147d47) checks their fixes.
-In [the latest](#the-check-at-77f523b), every run passes. A heal through a region that has just restarted, which [took 6.1 s](#the-check-at-c196b28), only just meets the 5 s.
+In [a later one](#the-check-at-77f523b), every run passes. A heal through a region that has just restarted, which [took 6.1 s](#the-check-at-c196b28), only just meets the 5 s.
+[The latest](#the-check-on-separate-machines-at-38eac3f) ran on separate machines, and has two open findings.
 
 ## Promises and evidence
 
@@ -658,3 +659,99 @@ expired hold is refused, so a later capture with `allow_excess` is confirmed.
 | The console's tests | A disabled button instead of a hidden one, a note instead of a warning, and the text of a retry | As strict: each still asserts one exact state. |
 | The checker's follow-ups | Ranges for a hold's total and deadline | As strict without adjustments and options |
 | Planted bugs | Substitutions that follow the division of `ledger` | As strict. The four about net changes that were run again were caught. |
+
+## The check on separate machines at `38eac3f`
+
+A model that wrote none of the product checked the [promises](../docs/guarantees.md#promises). **At `38eac3f`, no run lost a write or had a wrong balance. On separate machines,
+six requests timed out against the rules, and four refusals had the wrong reason.** Two wrong answers that earlier runs found are fixed.
+
+### Promises that had no independent check
+
+`record.py` needs a dev cluster. `remote_record.py` takes an endpoints file, and `remote_check.py` checks its record for the [earlier promises](#promises-and-evidence) and these:
+
+| Promise | Rules |
+| --- | --- |
+| Durability in a power loss, and after a restore that loses writes and their replay | `durability`, `*_exactly_once`, `exact_rights`, `closed_until_opened` |
+| Real-time order for all clients of a region; tokens across a restore | `read_bounds`, `monotonic_read`, `token_read`, `no_false_refusal` |
+| A wrong clock expires no hold early, and moves no date ahead | `expiry_not_early`, `date_not_ahead`, and their opposites |
+| The feed suffices to rebuild every account | `feed_rebuilds_account` |
+| Payments and retries continue while a store is down | `local_write_available`, `retries_without_store` |
+| A region catches up after ten minutes without stalling | `convergence` and `local_write_available`, in `long_partition.py` |
+| An upgrade changes no answer | `state_unchanged`, in `upgrade.py` |
+
+`remote_mutations.py` plants wrong answers in a record. All 51 rules that a record of `disasters.py` exercised reported theirs, as did all 49 of an idle upgrade. On the
+record from separate machines, 50 of 51 did; the other, `retries_without_store`, already fails there.
+
+### On separate machines
+
+Fifteen one-core machines formed three regions of 6, 3 and 6 nodes, with TLS, round trips of 80 to 180 ms, 0.1% loss and `--local-history 4MiB`. One more ran SeaweedFS, and one
+the clients. `bench` added 1,000 payments/s during steps 1 to 3. The scenario ran once.
+
+1. Six nodes lost power, one per region at a time, and then all of `eu`.
+2. The store's packets were dropped for 18 s for `eu`, and for 14 s more for all regions, while another node lost power.
+3. `ap` was cut off for 33 s. Its clocks were set three hours ahead, it lost power, and it rejoined with the wrong clocks.
+4. `us` was cut off for 8 s and lost power, and its files were deleted. It was restored on the same machines with `restore-node`, replayed and opened.
+
+The record has 141,670 calls and 63,835 confirmed writes. The regions converged in 1.8 s, no answer missed its deadline, and the replay brought back 447 lost writes.
+`bench` confirmed 153,688 payments without a violation. Its `catch_up_seconds` was 13, probably because the nodes measure their lag by the wrong clocks.
+
+- **A silent store is abandoned only after 10 s; not fixed.** Until its first request timed out, `eu` did not ask another region. Three of 293 retries got 504, as did two attempts
+  of a new withdrawal whose time-ordered ID was 46 s old. On one machine the store's connections were closed instead, and every such retry was answered.
+- **A hold that expires during its replay is then refused with `hold_closed` instead of `hold_expired`; not fixed.** Two lost holds had a timeout of 4 s and nine captures with
+  `keep_open` each. They expired after three and five, and the others came from the available balance, as documented. The amounts are right.
+- **The replay dominates the downtime.** The restore took 9 s, and the audit, replay and opening 56 s. The captures of one hold were up to 1.7 s apart.
+
+### On one machine
+
+`c0b11f8` has the same code as `38eac3f`. Load averages reached 200 during the earlier runs.
+
+| Commit | Run | Confirmed | Result |
+| --- | --- | --- | --- |
+| `c0b11f8` | `upgrade.py` from `99caaee`, idle | 19,787 | No violation; 167,582 accounts, entries, changes, payments and holds read the same |
+| `c0b11f8` | The same under load | 44,114 | No violation |
+| `c0b11f8` | From `72d9fb2` under load, node by node: forward, back, and forward again | 62,463 | No violation |
+| `c0b11f8` | `disasters.py` | 56,115 | 54 violations, all from a restore's advances; none with the corrected rules |
+| `c0b11f8` | `record.py`: `mixed`, `catch-up`, `maintenance`; seeds 210013 to 210015 | 42,776 | No violation |
+| `c0b11f8` | `cards.py`, 210011; `features.py`, 210012 | | No violation in 7,065 writes; 7,202 calls |
+| `431f65c` | `long_partition.py`, 600 s | 240,984 | No violation; converged in 0.4 s. A first run ended at the recorder's own retry timeout. |
+| `b49466a` | `disasters.py` | 37,102 | **Two wrong refusals.** Also three pages of entries that took 2.41 to 2.44 s in the kernel, at a load average above 100. |
+| `fa6f915` | `disasters.py` beside `bench` | 84,149 | **One stale read** |
+| Between those two | Two of `disasters.py` with a build that offsets the clock, five upgrades, `cards.py` and `record.py` | | Two failed timing rules while the machine ran out of memory. The others passed, except for the errors below. |
+
+- **A closed region denied lost writes; fixed in `d94d470`.** Between the restore and the replay, other regions refused withdrawals from a confirmed account with `account_not_found`.
+- **A read that waited across a restore lacked its token's write; fixed in `c0b11f8`.** With a timeout of 20 s, 18 of 18 reads of six kinds succeeded without it. Now all get 503.
+
+`upgrade.py` restarts the processes itself, with `cluster wait` between them, so it does not test `cluster restart`.
+
+### Errors in the new rules
+
+| Rule | Error | Correction |
+| --- | --- | --- |
+| `*_exactly_once` | A write that survives a restore in part has several entries, and advances have their own. | The entries of a write that may have been lost count as their sum. Advances must cancel out. |
+| `atomic_snapshot` | An advance raises the sum in the other regions too. | Until 5 s after the opening, the surplus may equal a sum of outstanding advances. |
+| `retries_without_store` | It failed with every region's store down. | It applies while one is down. |
+| `no_safety_alarm` | It matched the alarm that a clock differs. | It excludes that alarm. |
+| `date_not_behind` | The first upgraded region has no agreed time, and was 2.5 s behind. | That is a partition, as documented. |
+| `unavailable_needs_partition` | `72d9fb2` refused a debit just after a heal, a known defect. | The old releases get 1 s. |
+| `convergence` | It was measured in an idle upgrade, without a reader. | It is measured only under load. |
+
+Nobody else has reviewed these corrections.
+
+### Review of the tests changed since `b49466a`
+
+Only the changes that their authors submitted were reviewed.
+
+| Change | Verdict |
+| --- | --- |
+| `f175f41`: the checker accepts a void of an expired hold | As strict: the old refusals are now violations. |
+| The checker's concurrency | As strict. With `--reuse-accounts`, it skips a history above `MaxHistoryLength` silently. |
+| `8eeb3ba`, `d17cc27`: expected times in four scenarios | As strict, with the same inputs |
+| `5fc34eb`: parallel fault tests, and the restore fault's coverage without the preceding load | The same limits and counters |
+| `3aa6025`: the simulator resends a change of settings | Accepted: only if no surviving node has it, which nothing promises to survive. |
+| `4daffb5`: a restore test waits for uploads | The same assertions. It no longer covers restore points under a backlog of uploads. |
+| Long simulator tests are skipped below four cores | Accepted: CI's timeout disables the skip. |
+
+### Not covered
+
+On separate machines: a clock that is behind, a partition within a region, a restore onto new hosts or during backfill, and upgrades. `remote_record.py` sends no adjustment, excess
+capture or change of rights regions, so only the product's tests replay those.
