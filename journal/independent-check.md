@@ -6,7 +6,7 @@ rules**; see [Timing failures](#timing-failures). The previous check, at `9e6645
 [A later check](#the-check-at-740c13e) extended the scripts, and explains the late answers.
 [The next](#the-check-at-d35097b) has three new findings, and [another](#the-check-at-c147d47) checks their fixes.
 In [a later one](#the-check-at-77f523b), every run passes. A heal through a region that has just restarted, which [took 6.1 s](#the-check-at-c196b28), only just meets the 5 s.
-[The latest](#the-check-on-separate-machines-at-38eac3f) ran on separate machines, and has two open findings.
+[The latest](#the-check-on-separate-machines-at-38eac3f) ran on separate machines, and has one open finding.
 
 ## Promises and evidence
 
@@ -697,7 +697,7 @@ The record has 141,670 calls and 63,835 confirmed writes. The regions converged 
 
 - **A silent store is abandoned only after 10 s; not fixed.** Until its first request timed out, `eu` did not ask another region. Three of 293 retries got 504, as did two attempts
   of a new withdrawal whose time-ordered ID was 46 s old. On one machine the store's connections were closed instead, and every such retry was answered.
-- **A hold that expires during its replay is then refused with `hold_closed` instead of `hold_expired`; not fixed.** Two lost holds had a timeout of 4 s and nine captures with
+- **A hold that expires during its replay is then refused with `hold_closed` instead of `hold_expired`; [fixed](#after-the-last-two-fixes).** Two lost holds had a timeout of 4 s and nine captures with
   `keep_open` each. They expired after three and five, and the others came from the available balance, as documented. The amounts are right.
 - **The replay dominates the downtime.** The restore took 9 s, and the audit, replay and opening 56 s. The captures of one hold were up to 1.7 s apart.
 
@@ -722,6 +722,17 @@ The record has 141,670 calls and 63,835 confirmed writes. The regions converged 
 - **A read that waited across a restore lacked its token's write; fixed in `c0b11f8`.** With a timeout of 20 s, 18 of 18 reads of six kinds succeeded without it. Now all get 503.
 
 `upgrade.py` restarts the processes itself, with `cluster wait` between them, so it does not test `cluster restart`.
+
+### After the last two fixes
+
+`7c4b0f1` adds that fix of the hold's state, and `a6fe037`, which lets two of three peers vouch for a disk during a move. A review of both found no bug. It was checked
+on one machine only, and no run moved a replica.
+
+| Run | Confirmed | Result |
+| --- | --- | --- |
+| `disasters.py`, with 900 lost writes replayed | 72,403 | No violation |
+| `upgrade.py`: from `99caaee`, idle; from `72d9fb2`, under load | 23,184; 67,755 | No violation |
+| A capture after a hold has expired between two replays | | `hold_expired`; `38eac3f` answers `hold_closed` |
 
 ### Errors in the new rules
 
