@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -26,6 +27,12 @@ type statusServer struct {
 func (s *statusServer) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.NodeStatus, error) {
 	s.callCount.Add(1)
 	return &s.status, nil
+}
+
+// Execute keeps the stream open, since its end would cancel the client's unary calls to the node.
+func (*statusServer) Execute(stream grpc.BidiStreamingServer[pb.OperationBatch, pb.ResultBatch]) error {
+	<-stream.Context().Done()
+	return nil
 }
 
 // The first server stands for a host that keeps using a leaked key, and the second reports its revocation.
@@ -57,12 +64,12 @@ func TestRevokedCertificateIsRefused(t *testing.T) {
 		return err
 	}
 
-	c, err := New(endpoints, Options{Region: "us", DisableLeaderRouting: true})
+	c, err := New(endpoints, Options{Region: "us", DisableLeaderRouting: true, SilenceTimeout: time.Minute})
 	require.NoError(t, err)
 	defer c.Close()
 	leaked := c.getNodes()[0].connection
 	require.NoError(t, getStatus(t.Context(), leaked))
-	c.refreshLeaders(c.getNodes()[1], map[string]*node{})
+	require.True(t, c.refreshLeaders(c.getNodes()[1], map[string]*node{}))
 	callCount := servers[0].callCount.Load()
 	require.Error(t, getStatus(t.Context(), leaked))
 
