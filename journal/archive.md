@@ -195,6 +195,20 @@ with 3,000 reads of the store per second and repeated elections. The simulator's
 
 With both changes installed in that cluster, the reads fell to about 100 per second, and the retries ended within a minute. The two were not measured separately.
 
+## Disks on busy machines
+
+`38eac3f` ran on 15 one-core machines for 1,260 s at 15,000/s, with 10,000,000 accounts and 256 MiB of local history. The stores were paused for the first 295 s. Two of the
+regions had no delay between them. 0.970 were on time, with no violation.
+
+| Nodes | Disk, MiB, every 240 s |
+| --- | --- |
+| A typical one of ten | 704, 1,569, 1,387, 1,276, 1,185, 1,042 |
+| The worst of the other five | 750, 1,545, 2,319, 2,169, 2,533, 3,235 |
+
+**Wrong guess: that the earlier runs were only too short.** Five nodes reached 2,700 to 3,600 MiB, and fell to 710 to 850 MiB about a minute after the load. Other
+replicas of their regions deleted in time, so the uploads had been committed. A replica deletes only what its own image covers. So the likely cause is that a busy node's background
+budget lets an image take longer than the run. Unlike the index, an image does not leave the budget when it is behind. The images' progress was not recorded, and this is not fixed.
+
 ## Limits
 
 - Two damaged objects in one parity group of arrivals, index or filter keys cannot be repaired. Neither can the loss of a whole segment or bucket.

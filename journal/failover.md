@@ -106,6 +106,11 @@ One run of `d17cc27` on 60 one-core machines, with 40,000,000 accounts at 60,000
 
 The faults overlapped, so the last two rows include the cost of the rows above them.
 
+A run of `38eac3f` on other machines had the faster copy, the stepwise load and the faster refill. A machine was destroyed at 2 s, and a region restarted at 9 s.
+
+- The copy ended at 191 s. The windows during it had 0.89 to 0.97, which includes the restarted region. The copied shard had 0.75 over the whole run.
+- The restarted shards confirmed after 6.6, 12.1, 12.8 and 17.3 s. The hosts of the last three leaders took 9 to 12% of their cores. Those shards were back at 0.9 after about 140 s.
+
 ## Open
 
 - A page that the virtual machine has never used costs about 30 µs to touch. In the first run on a new machine, the first two faults had
