@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,5 +37,12 @@ func TestReadmeFiguresAgreeWithPerformancePage(t *testing.T) {
 		for _, claim := range findInDocument(t, "README.md", readmePattern) {
 			require.Equal(t, expected, claim[1:], claim[0])
 		}
+	}
+
+	// A row that starts with "The same" has the machines of the row above.
+	pageText := findInDocument(t, page, `(?s).+`)[0][0]
+	for _, rows := range findInDocument(t, "README.md", `(?m)^\| (\d+) .*machines.*(?:\n\| The same.*)*`) {
+		isInvalid := regexp.MustCompile(`(?m)^\| ` + rows[1] + `\b.*\\\*`).MatchString(pageText)
+		require.Equal(t, isInvalid, strings.Contains(rows[0], "invalid"), rows[0])
 	}
 }
