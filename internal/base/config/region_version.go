@@ -24,10 +24,30 @@ type negotiatedRegion struct {
 	}
 }
 
+// v4Region has the JSON fields of a Region that version.V4 decodes. It rejects any other.
+type v4Region struct {
+	negotiatedRegion
+	Groups  []struct{ Replicas, Departing, Recreating any }
+	Restore struct {
+		Count, Version, State any
+		DownVersion           any `json:"down_version"`
+		AuthoritySHA256       any `json:"authority_sha256"`
+		LostPeriods           []struct {
+			After, Until      any
+			TokenShift        any `json:"token_shift"`
+			RestorePointLimit any `json:"restore_point_limit"`
+		} `json:"lost_periods"`
+	}
+}
+
 // GetRegionVersion returns the cluster version from which every node can decode encoded, a result of Region.Encode.
 func GetRegionVersion(encoded []byte) version.Number {
-	if DecodeJSON(encoded, new(negotiatedRegion)) != nil {
+	switch {
+	case DecodeJSON(encoded, new(negotiatedRegion)) == nil:
+		return version.Negotiated
+	case DecodeJSON(encoded, new(v4Region)) == nil:
+		return version.V4
+	default:
 		return version.Latest
 	}
-	return version.Negotiated
 }

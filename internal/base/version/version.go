@@ -26,11 +26,13 @@ const (
 	Negotiated Number = 3
 	// V4 is the second version with rolling upgrades. CHANGELOG.md lists what it enables.
 	V4 Number = 4
+	// V5 is the third version with rolling upgrades. CHANGELOG.md lists what it enables.
+	V5 Number = 5
 
 	// Oldest is the lowest version at which this binary runs. It must not exceed the previous release's Latest.
 	Oldest = Negotiated
 	// Latest is the highest version at which this binary runs. docs/testing.md says when to raise it.
-	Latest = V4
+	Latest = V5
 )
 
 // Range is the versions from Min to Max.

@@ -34,3 +34,14 @@ func TestClusterVersionGatesNewEntries(t *testing.T) {
 		require.ErrorContains(t, err, "escrowdb cluster upgrade", "entry %v", entry)
 	}
 }
+
+func TestVersion4AllowsItsOwnEntries(t *testing.T) {
+	region := configtest.NewCluster(1, 3, 3, "us").NewRegionSuccessor(0).Regions[0]
+	region.Groups[0].IsRecreating = true
+	region.Restore = config.Restore{
+		Count: 1, Version: 1, DownVersion: 1, State: config.RestoreOpen,
+		LostPeriods: []config.LostPeriod{{After: 1, Until: 2, TokenShift: 3, RestorePointLimit: 4}},
+	}
+	require.Equal(t, version.V4, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: region.Encode()}}))
+	require.Equal(t, version.V5, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}))
+}

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"encoding/binary"
+	"math"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -25,6 +27,7 @@ var earlierVersions = [...]struct {
 	limits commandLimits
 }{
 	{version.Negotiated, commandLimits{commandElapsedTime, postings.KindSummaryDebit, postings.NameRecent, postings.FlagRole<<1 - 1, postings.RoleAdvance, postings.ReasonAmountExceedsPayment}},
+	{version.V4, commandLimits{commandEvidence, postings.KindHint, postings.NameRecent, math.MaxUint8, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
 }
 
 func (used commandLimits) getVersion() version.Number {
@@ -46,14 +49,14 @@ func GetCommandVersion(command []byte) version.Number {
 		if used.flags = posting.ReadFields(&reader, false); reader.Err() != nil {
 			return version.Latest
 		}
-		if len(posting.GetRightsRegions()) > 0 {
-			return version.V4
-		}
-		if posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {
-			return version.V4
-		}
 		used.kind, used.nameEncoding = posting.Kind, postings.NameEncoding(command[1]>>postings.NameEncodingShift)
 		used.role, used.reason = posting.Role, postings.ToStoredReason(posting.Refusal)
+		if posting.HasHoldOption(^(postings.KeepOpen | postings.AllowExcess | postings.AllowMissing)) {
+			return version.Latest
+		}
+		if len(posting.GetRightsRegions()) > 0 || posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {
+			return max(version.V4, used.getVersion())
+		}
 	}
 	return used.getVersion()
 }

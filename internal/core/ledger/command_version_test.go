@@ -37,6 +37,26 @@ func TestCommandVersionCoversEveryEnumeration(t *testing.T) {
 	requireVersion(false, flagged)
 }
 
+// The numbers are those of the release d572b19.
+func TestVersion4AllowsItsOwnCommands(t *testing.T) {
+	requireVersion := func(isReleased bool, command []byte) {
+		t.Helper()
+		require.Equal(t, isReleased, ledger.GetCommandVersion(command) <= version.V4, "command %x", command)
+	}
+	encodeWrite := func(posting postings.Posting) []byte { return ledger.AppendWrite(nil, &ledger.Write{Posting: posting}) }
+	for value := uint8(3); value < 64; value++ {
+		requireVersion(value <= 23, []byte{value})
+		requireVersion(value <= 4, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Role: postings.RepairRole(value)}))
+		requireVersion(value <= 7, encodeWrite(postings.Posting{Kind: postings.KindCapture, Detail: postings.AppendCaptureDetail(nil, "hold", postings.HoldOptions(value), nil)}))
+		if postings.Kind(value) != postings.KindEscape {
+			requireVersion(value <= 29, encodeWrite(postings.Posting{Kind: postings.Kind(value)}))
+		}
+	}
+	for reason := range pb.Reason_name {
+		requireVersion(reason <= 16, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Refusal: pb.Reason(reason)}))
+	}
+}
+
 // applyLocalOnlyCommands applies local_only withdrawals of 61, 101 and 60, as 72d9fb2 encodes them, to an account with a local
 // share of 60 and a balance of 100.
 func applyLocalOnlyCommands(t *testing.T, number version.Number) (results []ledger.Result, streamEnd stream.Cursor) {

@@ -16,7 +16,7 @@ func TestClusterVersionGatesNewKindsAndCommands(t *testing.T) {
 	f := shardtest.NewFixture(t, 2, 1)
 	f.Turn.ClusterVersion = version.Latest - 1
 	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: postings.Posting{Kind: math.MaxUint8}}), "escrowdb cluster upgrade")
-	newRole := postings.Posting{Kind: postings.KindDeposit, Role: postings.RoleAdvance + 1}
+	newRole := postings.Posting{Kind: postings.KindDeposit, Role: postings.RoleUnreserved + 1}
 	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: newRole}), "escrowdb cluster upgrade")
 	require.Zero(t, f.Proposer.CountWrites())
 

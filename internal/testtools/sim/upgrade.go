@@ -4,13 +4,21 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// upgradeSeedInterval selects the seeds that start at version.Oldest.
-const upgradeSeedInterval = 3
+const (
+	// upgradeSeedInterval selects the seeds that start at version.Oldest.
+	upgradeSeedInterval = 3
+	// v4SeedInterval selects those of the other seeds that start at version.V4.
+	v4SeedInterval = 10
+)
 
 // selectClusterVersion must precede startCluster.
 func (s *simulation) selectClusterVersion() {
-	if s.options.Workload == nil && s.options.Seed%upgradeSeedInterval == 0 {
+	switch {
+	case s.options.Workload != nil:
+	case s.options.Seed%upgradeSeedInterval == 0:
 		s.scenario.cluster.ClusterVersion = version.Oldest
+	case s.options.Seed%v4SeedInterval == 0:
+		s.scenario.cluster.ClusterVersion = version.V4
 	}
 }
 
