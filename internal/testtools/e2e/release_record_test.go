@@ -57,6 +57,21 @@ var (
 		{"account freeze us.unfrozen --id us.freeze", "confirmed"},
 		{"account unfreeze us.unfrozen --id eu.unfreeze", "confirmed"},
 	}
+	// writesOfVersion4 are in the fixtures from d572b19 on.
+	writesOfVersion4 = []scriptedWrite{
+		{"account create us.traveler --currency USD --opening-balance 5000 --rights-regions us", "confirmed"},
+		{"account create eu.airline --currency USD", "confirmed"},
+		{"hold create us.traveler eu.airline 300 --id us.adjusted", "confirmed"},
+		{"hold adjust us.traveler us.adjusted 400 --id us.raise", "confirmed"},
+		{"hold capture us.traveler us.adjusted eu.airline 420 us.fees 30 --id us.excess --allow-excess", "confirmed"},
+		{"hold create us.traveler eu.airline 50 --id us.exhausted", "confirmed"},
+		{"hold capture us.traveler us.exhausted 50 --id us.whole-capture --keep-open", "confirmed"},
+		{"hold void us.traveler us.late --id us.reversal --allow-missing", "confirmed"},
+		{"account freeze us.traveler --id us.fraud", "confirmed"},
+		{"account freeze us.traveler --id us.court", "confirmed"},
+		{"account unfreeze us.traveler --id us.ambiguous", "freeze_id_required"},
+		{"account unfreeze us.traveler --id us.cleared --freeze-id us.fraud", "confirmed"},
+	}
 	// Neither region has received the other's writesDuringPartition when the nodes are killed.
 	writesDuringPartition = []scriptedWrite{
 		{"account freeze us.late-unfreeze --id us.concurrent --timeout 3s", "confirmed"},
@@ -82,13 +97,14 @@ func TestRecordRelease(t *testing.T) {
 	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
 	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "2")
 
-	cluster.executeWrites(t, writesBeforeBackup)
+	writes := slices.Concat(writesBeforeBackup, writesOfVersion4)
+	cluster.executeWrites(t, writes)
 	// Without --id, the ID is time-ordered, and is stored in another encoding.
 	cluster.requireSuccess(t, "transfer", "us.alice", "eu.shop", "3")
 	waitUntil(t, "the hold expires", func() bool {
 		return strings.Contains(string(cluster.fetchAnswer(t, "hold get us.alice us.expired")), `"expired"`)
 	})
-	answers := releaseAnswers{Backup: cluster.recordAnswers(t, writesBeforeBackup)}
+	answers := releaseAnswers{Backup: cluster.recordAnswers(t, writes)}
 	cluster.requireSuccess(t, "backup", "--region", "us", filepath.Join(directory, releaseBackupName))
 	cluster.applyFault(t, "isolate eu")
 	cluster.executeWrites(t, writesDuringPartition)
@@ -97,7 +113,7 @@ func TestRecordRelease(t *testing.T) {
 	_, resumed := newReleaseCluster(t)
 	require.NoError(t, os.CopyFS(resumed.directory, os.DirFS(cluster.directory)))
 	resumed.startProcesses(t)
-	answers.Data = resumed.recordAnswers(t, slices.Concat(writesBeforeBackup, writesDuringPartition))
+	answers.Data = resumed.recordAnswers(t, slices.Concat(writes, writesDuringPartition))
 	content, err := json.Marshal(answers)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, releaseAnswersName), content, 0o600))
@@ -135,7 +151,7 @@ func (c *devCluster) recordAnswers(t *testing.T, writes []scriptedWrite) (answer
 	return answers
 }
 
-// removeRuntimeFiles leaves the disks, the configuration and the API tokens.
+// removeRuntimeFiles leaves the disks, the configuration, the archive key and the API tokens.
 func removeRuntimeFiles(t *testing.T, dataDirectory string) {
 	require.NoError(t, os.Remove(devcluster.GetEndpointsPath(dataDirectory)))
 	for _, pattern := range []string{
@@ -145,7 +161,7 @@ func removeRuntimeFiles(t *testing.T, dataDirectory string) {
 		paths, err := filepath.Glob(filepath.Join(dataDirectory, pattern))
 		require.NoError(t, err)
 		for _, path := range paths {
-			if filepath.Ext(path) != ".token" {
+			if filepath.Ext(path) != ".token" && filepath.Base(path) != "archive.key" {
 				require.NoError(t, os.RemoveAll(path))
 			}
 		}

@@ -19,6 +19,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
 // The names in an archive of testdata/releases. TestRecordRelease writes one.
@@ -75,6 +76,7 @@ func TestReleasedDataDirectory(t *testing.T) {
 func TestReleasedBackup(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, cluster *devCluster, backupPath string, answers releaseAnswers) {
 		outputDirectory := filepath.Join(t.TempDir(), "restored")
+		cluster.relocateArchive(t)
 		output, err := newCommand(t, "restore", "us", "eu", "--config", filepath.Join(cluster.directory, "cluster.json"),
 			"--from", backupPath, "--output", outputDirectory, "--accept-data-loss").CombinedOutput()
 		require.NoError(t, err, "%s", output)
@@ -92,6 +94,18 @@ func TestReleasedBackup(t *testing.T) {
 		cluster.requireSuccess(t, "cluster", "upgrade")
 		cluster.requireUnfreeze(t)
 	})
+}
+
+// relocateArchive points the stopped cluster's configuration, if it has an archive, at the extracted copy.
+func (c *devCluster) relocateArchive(t *testing.T) {
+	configuration, err := devcluster.LoadConfiguration(c.directory)
+	require.NoError(t, err)
+	if configuration.Archive != nil {
+		for region := range configuration.Archive.URLs {
+			configuration.Archive.URLs[region] = "file://" + devcluster.GetArchiveDirectory(c.directory)
+		}
+		require.NoError(t, configuration.Save(filepath.Join(c.directory, "cluster.json")))
+	}
 }
 
 // forEachRelease extracts each archive, and calls run with its cluster, which is stopped.

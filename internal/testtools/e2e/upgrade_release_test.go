@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,8 +20,12 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// previousRelease is the commit of the newest release.
-const previousRelease = "72d9fb2"
+const (
+	// previousRelease is the commit of the newest release.
+	previousRelease = "d572b19"
+	// secondRelease is the commit of the oldest release that upgrades node by node.
+	secondRelease = "72d9fb2"
+)
 
 // buildCommit builds the binary of a commit from the Git history. It skips the test if the checkout has no history, or is
 // shallow and lacks the commit.
@@ -45,11 +50,11 @@ func buildCommit(t *testing.T, commit string) string {
 	return filepath.Join(directory, "escrowdb")
 }
 
-// TestUpgradeFromPreviousRelease follows docs/upgrading.md under load.
-func TestUpgradeFromPreviousRelease(t *testing.T) {
+// TestUpgradeFromSecondRelease follows docs/upgrading.md under load.
+func TestUpgradeFromSecondRelease(t *testing.T) {
 	currentPath, err := buildBinary()
 	require.NoError(t, err)
-	previousPath := buildCommit(t, previousRelease)
+	previousPath := buildCommit(t, secondRelease)
 	directory, cluster := newReleaseCluster(t)
 	cluster.executable = filepath.Join(directory, "escrowdb")
 	cluster.installBinary(t, previousPath)
@@ -93,7 +98,11 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), version.ErrUnsupported.Error())
 	cluster.requireSuccess(t, backupArguments...)
-	logPaths, err := filepath.Glob(filepath.Join(cluster.directory, "*.log"))
+	cluster.requireCleanLogs(t)
+}
+
+func (c *devCluster) requireCleanLogs(t *testing.T) {
+	logPaths, err := filepath.Glob(filepath.Join(c.directory, "*.log"))
 	require.NoError(t, err)
 	for _, path := range logPaths {
 		content, err := os.ReadFile(path)
@@ -102,13 +111,81 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 	}
 }
 
+// TestUpgradeFromPreviousRelease follows docs/upgrading.md under load, with archived history, open holds and a restored region.
+func TestUpgradeFromPreviousRelease(t *testing.T) {
+	currentPath, err := buildBinary()
+	require.NoError(t, err)
+	previousPath := buildCommit(t, previousRelease)
+	directory, cluster := newReleaseCluster(t)
+	cluster.executable = filepath.Join(directory, "escrowdb")
+	cluster.installBinary(t, previousPath)
+	require.NoError(t, os.Mkdir(cluster.directory, 0o700))
+	cluster.startProcesses(t, "--shards", "2", "--local-history", "16KiB")
+	runPreviousBinary := func(arguments ...string) {
+		output, err := exec.Command(previousPath, append(arguments, "--data-dir", cluster.directory)...).CombinedOutput()
+		require.NoError(t, err, "%v: %s", arguments, output)
+	}
+	writes := slices.Concat(writesBeforeBackup, writesOfVersion4, []scriptedWrite{
+		{"account create us.guest --currency USD --opening-balance 1000", "confirmed"},
+		{"hold create us.guest eu.airline 100 --id eu.mixed", "confirmed"},
+		{"hold create us.guest eu.airline 100 --id us.mixed", "confirmed"},
+		{"hold create us.guest eu.airline 100 --id eu.upgraded", "confirmed"},
+	})
+	cluster.executeWrites(t, writes)
+	cluster.archiveHistory(t)
+	cluster.waitForConvergence(t)
+	cluster.applyRegionFault(t, "kill", "eu")
+	cluster.removeDisks(t, "eu-1", "eu-2", "eu-3")
+	runPreviousBinary("restore", "eu", "--accept-data-loss")
+	runPreviousBinary("open", "eu")
+	backupArguments := []string{"backup", "--region", "us", filepath.Join(directory, releaseBackupName)}
+	runPreviousBinary(backupArguments...)
+	load := startLoad(t, cluster)
+	load.waitForProgress(t)
+
+	cluster.installBinary(t, currentPath)
+	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
+	cluster.applyFault(t, "stop us-1")
+	cluster.applyFault(t, "start us-1")
+	load.waitForProgress(t)
+	// An upgraded leader proposes the commands of version 4.
+	cluster.requireNewWrites(t)
+	cluster.requireUnfreeze(t)
+	cluster.executeWrites(t, []scriptedWrite{
+		{"hold capture us.guest eu.mixed 110 --id eu.mixed-capture --allow-excess", "confirmed"},
+		{"hold capture us.guest us.mixed 110 --id us.mixed-capture --allow-excess", "confirmed"},
+	})
+	cluster.waitForOutput(t, `outdated nodes \[us-2 us-3 `, "cluster", "upgrade")
+	for _, region := range slices.DeleteFunc(slices.Clone(regions), func(region string) bool { return region == "eu" }) {
+		cluster.requireSuccess(t, "cluster", "restart", "--region", region)
+		load.waitForProgress(t)
+	}
+	cluster.requireSuccess(t, backupArguments...)
+	runPreviousBinary(backupArguments...)
+
+	cluster.waitForOutput(t, fmt.Sprintf("The cluster version is %d", version.Latest), "cluster", "upgrade")
+	cluster.waitForOutput(t, fmt.Sprintf(`(?s)(cluster version %d.*){%d}`, version.Latest, 3*len(regions)), "status")
+	cluster.executeWrites(t, []scriptedWrite{
+		{"hold capture us.guest eu.upgraded 100 --id eu.upgraded-capture", "confirmed"},
+		{"hold capture us.guest eu.mixed 1 --id eu.late-capture --allow-excess", "hold_closed"},
+	})
+	load.initialCount += 6 // The payments of requireNewWrites and requireUnfreeze, and three captures.
+	cluster.executeWrites(t, writes)
+	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
+	load.waitForProgress(t)
+	load.verifyLedger(t)
+	cluster.requireBalances(t, map[string]int64{"us.guest": 680})
+	cluster.requireSuccess(t, append(backupArguments, "--verify")...)
+	cluster.requireCleanLogs(t)
+}
+
 func TestBackfillCompletesBetweenReleases(t *testing.T) {
 	const workerCount, depositsPerWorker = 100, 10
 	currentPath, err := buildBinary()
 	require.NoError(t, err)
 	directory, cluster := newReleaseCluster(t)
 	cluster.executable = filepath.Join(directory, "escrowdb")
-	cluster.installBinary(t, buildCommit(t, previousRelease))
+	cluster.installBinary(t, buildCommit(t, secondRelease))
 	topologyPath := filepath.Join(directory, "topology.json")
 	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
 	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "1")
