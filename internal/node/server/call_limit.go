@@ -46,6 +46,9 @@ func (s *service) submitWithinLimit(
 		return callLimitFailure, ConvertError(callLimitFailure)
 	}
 	defer s.queue.releaseSlot()
+	if err := s.checkToken(getCallOptions(ctx)); err != nil {
+		return nil, err
+	}
 	return s.executeRequest(ctx, request, receiveTime, timeout)
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 func (s *service) GetConfiguration(ctx context.Context, _ *pb.GetConfigurationRequest) (*pb.Configuration, error) {
-	if err := getCallOptions(ctx).requireScope(config.ScopeAdmin); err != nil {
+	if err := s.authorizeCall(ctx, config.ScopeAdmin); err != nil {
 		return nil, err
 	}
 	return &pb.Configuration{Content: string(s.cluster.Load().Encode())}, nil
@@ -23,7 +23,7 @@ func (s *service) GetConfiguration(ctx context.Context, _ *pb.GetConfigurationRe
 func (s *service) ListConfigurationChanges(
 	ctx context.Context, _ *pb.ListConfigurationChangesRequest,
 ) (*pb.ListConfigurationChangesResponse, error) {
-	if err := getCallOptions(ctx).requireScope(config.ScopeRead); err != nil {
+	if err := s.authorizeCall(ctx, config.ScopeRead); err != nil {
 		return nil, err
 	}
 	response := new(pb.ListConfigurationChangesResponse)
@@ -37,7 +37,7 @@ func (s *service) ListConfigurationChanges(
 }
 
 func (s *service) ApplyConfiguration(ctx context.Context, message *pb.Configuration) (*pb.ApplyConfigurationResponse, error) {
-	if err := getCallOptions(ctx).requireScope(config.ScopeAdmin); err != nil {
+	if err := s.authorizeCall(ctx, config.ScopeAdmin); err != nil {
 		return nil, err
 	}
 	next, err := config.Parse([]byte(message.GetContent()))

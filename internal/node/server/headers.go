@@ -28,6 +28,9 @@ const (
 type callOptions struct {
 	secret, tokenName string
 	scope             config.Scope
+	// cluster and expireTime are those with which the secret was authenticated.
+	cluster    *config.Cluster
+	expireTime time.Time
 	// revoked ends when the secret stops being valid. Only streams have it.
 	revoked context.Context
 	token   []uint64
@@ -48,6 +51,7 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 	if err = s.authenticateCall(getValues(authorizationHeader), &options); err != nil {
 		return ctx, s.metrics.countRejection(err)
 	}
+	markConnectionAuthenticated(ctx)
 	for _, text := range getValues(tokenHeader) {
 		if options.token, err = s.converter.MergeToken(options.token, tokenHeader, text); err != nil {
 			return ctx, err
@@ -84,17 +88,26 @@ func (s *service) authenticateCall(values []string, options *callOptions) error 
 	if !strings.EqualFold(scheme, "Bearer") {
 		return status.Error(codes.Unauthenticated, "invalid Authorization header: expected \"Bearer TOKEN\"")
 	}
-	secret = strings.TrimSpace(secret)
-	apiToken, found := s.cluster.Load().Authenticate(secret)
+	return s.authenticateSecret(strings.TrimSpace(secret), options)
+}
+
+func (s *service) authenticateSecret(secret string, options *callOptions) error {
+	cluster := s.cluster.Load()
+	apiToken, found := cluster.Authenticate(secret)
 	if !found {
 		return status.Error(codes.Unauthenticated, "invalid Authorization header: unknown token")
 	}
-	if !apiToken.ExpireTime.IsZero() && time.Until(apiToken.ExpireTime) <= 0 {
+	if hasExpired(apiToken.ExpireTime) {
 		return status.Errorf(codes.Unauthenticated, "invalid Authorization header: token %q expired at %s", apiToken.Name,
 			apiToken.ExpireTime.Format(time.RFC3339))
 	}
 	options.secret, options.tokenName, options.scope = secret, apiToken.Name, apiToken.Scope
+	options.cluster, options.expireTime = cluster, apiToken.ExpireTime
 	return nil
+}
+
+func hasExpired(expireTime time.Time) bool {
+	return !expireTime.IsZero() && time.Until(expireTime) <= 0
 }
 
 // getCallOptions returns the options that parseHeaders stored. It panics for a call that was not authenticated.

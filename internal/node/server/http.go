@@ -59,6 +59,7 @@ func newHTTPServer(service *service, tlsConfig *tls.Config, logger *slog.Logger)
 	}
 	return &http.Server{
 		Handler:           mux,
+		ConnContext:       addPeerToContext,
 		TLSConfig:         tlsConfig.Clone(),
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: handshakeTimeout,
@@ -72,7 +73,8 @@ func newHTTPServer(service *service, tlsConfig *tls.Config, logger *slog.Logger)
 // wrapRoute adds authentication, header and query parsing, and the body size limit to a JSON route.
 func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request, pathParameters map[string]string) {
-		ctx, err := s.parseHeaders(request.Context(), request.Header.Values)
+		// net/http cancels the context at EOF, although a client that has only shut down its sending side awaits the outcome.
+		ctx, err := s.parseHeaders(context.WithoutCancel(request.Context()), request.Header.Values)
 		if err != nil {
 			writeError(writer, err)
 			return
@@ -119,7 +121,7 @@ func rejectOversizedBody(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *service) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if err := s.checkReadiness(request.Context()); err != nil {
+	if err := s.checkReadiness(context.WithoutCancel(request.Context())); err != nil {
 		http.Error(writer, "not ready: "+status.Convert(err).Message(), http.StatusServiceUnavailable)
 		return
 	}
@@ -152,6 +154,10 @@ func handleRoutingError(
 }
 
 func writeError(writer http.ResponseWriter, err error) {
+	// The gateway maps Canceled to 499, but a 4xx status means that the request was not executed.
+	if status.Code(err) == codes.Canceled {
+		err = status.Error(codes.Unavailable, status.Convert(err).Message())
+	}
 	writeErrorWithStatus(writer, runtime.HTTPStatusFromCode(status.Code(err)), err)
 }
 

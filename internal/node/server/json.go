@@ -47,9 +47,9 @@ func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
 		return nil, err
 	}
 	data = append(data, '\n')
-	// A protobuf enum value cannot be named "". The pattern cannot occur inside a string, where quotes are escaped, nor
-	// in metadata, whose keys are sorted.
-	return bytes.ReplaceAll(data, []byte(`"status":"confirmed","reason":"none"`), []byte(`"status":"confirmed","reason":""`)), nil
+	// A protobuf enum value cannot be named "". The pattern cannot start inside a string, where a backslash precedes each
+	// quote, nor occur in metadata, whose keys are sorted.
+	return bytes.ReplaceAll(data, []byte(`,"status":"confirmed","reason":"none"`), []byte(`,"status":"confirmed","reason":""`)), nil
 }
 
 func (m *jsonMarshaler) marshalCompact(value any) ([]byte, error) {

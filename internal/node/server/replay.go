@@ -69,7 +69,7 @@ func (o *ReplayOrder[Completion]) AddWrite(request *wire.Request, finished Compl
 // the call.
 func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequest) (*pb.ReplayWritesResponse, error) {
 	options := getCallOptions(ctx)
-	if err := options.requireScope(config.ScopeAdmin); err != nil {
+	if err := s.authorizeCall(ctx, config.ScopeAdmin); err != nil {
 		return nil, err
 	}
 	if len(message.Writes) == 0 || len(message.Writes) > MaxReplayWrites {
@@ -98,6 +98,10 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 				if predecessor != nil {
 					<-predecessor
 				}
+			}
+			if s.checkToken(options) != nil {
+				// Unauthenticated would mean that no write of the call was executed.
+				cancel(status.Error(codes.Unavailable, "the Authorization token became invalid during the replay; repeat it with a valid one"))
 			}
 			if ctx.Err() == nil {
 				response, err := s.submitAndWait(ctx, request, options.selectTimeout(ctx))

@@ -7,9 +7,33 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
-var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this stream has expired, was revoked, or has changed")
+var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this call has expired, was revoked, or has changed")
+
+// checkToken returns errTokenRevoked unless the token of a call is still what it was when the headers arrived. The client
+// decides how much later it sends the message, so every execution is preceded by this check.
+func (s *service) checkToken(options *callOptions) error {
+	if s.cluster.Load() == options.cluster && !hasExpired(options.expireTime) {
+		return nil
+	}
+	var current callOptions
+	if s.authenticateSecret(options.secret, &current) != nil || current.scope != options.scope || current.tokenName != options.tokenName {
+		return errTokenRevoked
+	}
+	return nil
+}
+
+// authorizeCall returns an error unless the token of the call ctx is valid now, and allows required.
+func (s *service) authorizeCall(ctx context.Context, required config.Scope) error {
+	options := getCallOptions(ctx)
+	if err := s.checkToken(options); err != nil {
+		return err
+	}
+	return options.requireScope(required)
+}
 
 // announceReload wakes every watchToken.
 func (s *service) announceReload() {
@@ -53,18 +77,17 @@ func (s *service) interceptStream(server any, stream grpc.ServerStream, info *gr
 	defer revoke()
 	getCallOptions(stream.Context()).revoked = revoked
 	go s.watchToken(stream.Context(), revoke)
-	return handler(server, revocableStream{stream, revoked})
+	return handler(server, revocableStream{stream, s})
 }
 
 type revocableStream struct {
 	grpc.ServerStream
-	revoked context.Context
+	service *service
 }
 
 func (s revocableStream) RecvMsg(message any) error {
-	err := s.ServerStream.RecvMsg(message)
-	if err == nil && s.revoked.Err() != nil {
-		return errTokenRevoked
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
 	}
-	return err
+	return s.service.checkToken(getCallOptions(s.Context()))
 }

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -95,7 +94,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams,
 	}
 	s.serving.Go(func() {
-		listener := netutil.LimitListener(s.httpListener, maxConnections)
+		listener := newLimitedListener(s.httpListener, maxConnections)
 		var err error
 		if o.TLS == nil {
 			err = s.httpServer.Serve(listener)
@@ -107,7 +106,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		}
 	})
 	s.serving.Go(func() {
-		err := s.grpcServer.Serve(netutil.LimitListener(grpcListener, maxConnections))
+		err := s.grpcServer.Serve(newLimitedListener(grpcListener, maxConnections))
 		if err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			o.Logger.Error("gRPC server failed", "address", grpcListener.Addr(), "error", err)
 		}

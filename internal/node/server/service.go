@@ -61,7 +61,12 @@ func (s *service) GetAccount(ctx context.Context, message *pb.GetAccountRequest)
 func (s *service) BatchGetAccounts(
 	ctx context.Context, message *pb.BatchGetAccountsRequest,
 ) (*pb.BatchGetAccountsResponse, error) {
-	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertBatchGetAccounts, s.converter.RenderAccounts)
+	response, err := executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertBatchGetAccounts, s.converter.RenderAccounts)
+	// A gRPC client would report a larger response as RESOURCE_EXHAUSTED, which tells the application to retry.
+	if size := response.SizeVT(); size > MaxMessageSize {
+		return nil, newFieldError("ids length", len(message.Ids), "the accounts take %d bytes, and the limit is %d; request fewer accounts", size, MaxMessageSize)
+	}
+	return response, err
 }
 
 func (s *service) GetPayment(ctx context.Context, message *pb.GetPaymentRequest) (*pb.Payment, error) {
@@ -86,7 +91,7 @@ func executeUnary[Message, Result any](
 	convert func(*Message, *wire.Request) error, render func(*wire.Request, *wire.Response) *Result,
 ) (*Result, error) {
 	options := getCallOptions(ctx)
-	if err := options.requireScope(scope); err != nil {
+	if err := s.authorizeCall(ctx, scope); err != nil {
 		return nil, s.metrics.countRejection(err)
 	}
 	request := &wire.Request{Token: options.token}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -31,11 +32,13 @@ func (s *service) serveStatementCSV(writer http.ResponseWriter, request *http.Re
 	}
 	writer.Header().Set("Content-Type", "text/csv; charset=utf-8")
 	writer.Header().Set("Content-Disposition", `attachment; filename="`+query.AccountId+`.csv"`)
+	// The timeout of a later page starts when it is read, not when the socket received the request (getReceiveTime).
+	pageContext := context.WithValue(request.Context(), http.LocalAddrContextKey, nil)
 	output := statementcsv.NewWriter(writer)
 	for err = output.WritePage(page); err == nil && page.NextPageToken != ""; {
 		extendWriteDeadline(writer)
 		query.PageToken = page.NextPageToken
-		if page, err = s.GetStatement(request.Context(), query); err == nil {
+		if page, err = s.GetStatement(pageContext, query); err == nil {
 			err = output.WritePage(page)
 		}
 	}

@@ -19,9 +19,9 @@ import (
 const (
 	// MaxStreamOperations is the limit on a stream's operations whose results have not been sent.
 	MaxStreamOperations = 4 * MaxBatchOperations
-	// These keep a message of results below gRPC's default receive limit of 4 MiB. Only a payment can exceed 3 KiB.
-	maxResultsPerMessage      = 512
-	maxPaymentBytesPerMessage = 2 << 20
+	// These keep a message of results below gRPC's default receive limit of 4 MiB.
+	maxResultsPerMessage     = 512
+	maxResultBytesPerMessage = 2 << 20
 )
 
 // LeaderTracker is a Backend that knows when a shard's leader changes.
@@ -263,8 +263,8 @@ func (e *executeStream) sendMessage(message *pb.ResultBatch, advice pace.Advice)
 
 // countMessageResults returns how many leading completions fit in one message.
 func countMessageResults(completions []completion) (count int) {
-	for byteCount := 0; count < min(len(completions), maxResultsPerMessage) && byteCount < maxPaymentBytesPerMessage; count++ {
-		byteCount += completions[count].response.GetPayment().SizeVT()
+	for byteCount := 0; count < min(len(completions), maxResultsPerMessage) && byteCount < maxResultBytesPerMessage; count++ {
+		byteCount += completions[count].response.SizeVT()
 	}
 	return count
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -74,10 +75,15 @@ func formatCounterparties(entry *pb.Entry) string {
 	return strings.Join(payeeIDs, " ")
 }
 
+// convertibleTextPattern matches text that does not start with a letter, a Boolean, a date that starts with an English month, and an
+// amount after a currency such as R$ or kr.
+var convertibleTextPattern = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[\s./-]*\d[\d\s,./:-]*$|` +
+	`\pL{1,3}(\p{Sc}\s*|\.?\s+)-?\d[\d\s,.]*$)`)
+
 // protectText puts an apostrophe before text that a spreadsheet would evaluate as a formula or convert to a number
 // or a date, and before text that starts with one, so that removing one leading apostrophe always restores it.
 func protectText(text string) string {
-	if text != "" && strings.ContainsRune("=+-@'\t\r\n .(0123456789", rune(text[0])) {
+	if convertibleTextPattern.MatchString(text) {
 		return "'" + text
 	}
 	return text

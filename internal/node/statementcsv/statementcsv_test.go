@@ -37,3 +37,12 @@ func TestProtectText(t *testing.T) {
 		require.Equal(t, expected, protectText(text))
 	}
 }
+
+func TestProtectTextCoversOtherLocales(t *testing.T) {
+	for _, text := range []string{"$100", "€5", ",5", "＝1+1", "TRUE", "Jan 5", "March-21", "R$ 12,50", "kr 100"} {
+		require.Equal(t, "'"+text, protectText(text))
+	}
+	for _, text := range []string{"Überweisung 17", "true story", "market fee 2", "inv-17"} {
+		require.Equal(t, text, protectText(text))
+	}
+}

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func TestMessageAfterRevocationIsRejectedByEveryMethod(t *testing.T) {
+	backend := &fixedBackend{response: &wire.Response{Code: wire.Code_UNAVAILABLE}}
+	f := startFixture(t, backend, nil)
+	for _, method := range f.listMethods(t) {
+		if isHealthMethod("/" + string(method.Parent().FullName()) + "/" + string(method.Name())) {
+			continue
+		}
+		header, revoke := f.addAdminToken()
+		stream := f.openStream(t, method, header)
+		// The server reads a connection's headers in order, so it has accepted the stream when it answers a later call.
+		_, err := f.client.GetConfiguration(withAuthorization(t.Context(), header), new(pb.GetConfigurationRequest))
+		require.NoError(t, err)
+		revoke()
+		_, _ = stream.SendMsg(&emptypb.Empty{}), stream.CloseSend()
+		require.Equal(t, codes.Unauthenticated, status.Code(stream.RecvMsg(&emptypb.Empty{})), method.FullName())
+	}
+	require.Nil(t, backend.getLastRequest())
+}
+
+func TestTokenThatExpiresInTheCallQueueExecutesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, cluster := newFixedService(t.Context(), wire.Code_OK), newTestCluster()
+		header := http.Header{authorizationHeader: {"Bearer " + cluster.AddToken("expiring", config.ScopeWrite)}}
+		cluster.Tokens[0].ExpireTime = time.Now().Add(100 * time.Millisecond)
+		s.cluster.Store(cluster)
+		ctx, err := s.parseHeaders(t.Context(), header.Values)
+		require.NoError(t, err)
+		s.queue.setAdmission(1, time.Millisecond)
+		require.True(t, s.queue.tryAcquireSlot(1))
+		time.AfterFunc(200*time.Millisecond, s.queue.releaseSlot)
+		_, err = s.Deposit(ctx, &pb.DepositRequest{AccountId: "us.a", Id: "us.k", Amount: 1})
+		require.Equal(t, codes.Unauthenticated, status.Code(err))
+		require.Nil(t, s.backend.(*fixedBackend).getLastRequest())
+	})
+}
