@@ -84,7 +84,7 @@ func revokeCertificate(ctx context.Context, s *adminSession, arguments []string)
 	if !slices.Contains(next.RevokedCertificates, serialNumber) {
 		next.RevokedCertificates = append(next.RevokedCertificates, serialNumber)
 	}
-	if err := s.applyRevocation(ctx, next, "certificate "+serialNumber); err != nil {
+	if err := s.ApplyDurably(ctx, next); err != nil {
 		return err
 	}
 	s.editEndpointsFiles("revoked certificates", func(endpoints *client.Endpoints) bool {
@@ -93,5 +93,5 @@ func revokeCertificate(ctx context.Context, s *adminSession, arguments []string)
 		return !slices.Equal(previous, endpoints.RevokedCertificates)
 	})
 	s.logger.Printf("Add it to revoked_certificates in every other endpoints file, so that a client refuses it from its first connection.")
-	return nil
+	return s.reportRevocation(next, "certificate "+serialNumber)
 }

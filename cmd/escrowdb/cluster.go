@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,15 +146,21 @@ func showCluster(ctx context.Context, s *adminSession, _ []string) error {
 func applyConfiguration(ctx context.Context, s *adminSession, arguments []string) error {
 	next, err := config.Load(arguments[0])
 	if err == nil {
-		err = s.Cluster.CheckEdit(next)
+		err = cmp.Or(s.Cluster.CheckEdit(next), s.checkOwnToken(next))
 	}
-	if err == nil {
-		err = s.Apply(ctx, next)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		s.logger.Printf("Every node that answers runs configuration version %d. The others receive it when they return.", next.Version)
+	previous := s.Cluster
+	if err := s.ApplyDurably(ctx, next); err != nil {
+		return err
 	}
-	return err
+	s.logger.Printf("Every node that answers runs configuration version %d. The others receive it when they return.", next.Version)
+	if len(s.UnconfirmedNodes) > 0 && previous.IsRestrictedBy(next) {
+		return fmt.Errorf("%v may still accept credentials that the file revokes or limits; check with `escrowdb cluster show` once they answer",
+			s.UnconfirmedNodes)
+	}
+	return s.checkArchiveMove(previous, next)
 }
 
 func newRestartCommand() *cobra.Command {

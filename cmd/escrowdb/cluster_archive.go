@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -91,7 +92,7 @@ func newArchiveCommand() *cobra.Command {
 			"A new URL must lead to the same objects as the old one. An archive cannot be removed.",
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, s *adminSession, _ []string) error {
-		next := s.Cluster.NewSuccessor()
+		previous, next := s.Cluster, s.Cluster.NewSuccessor()
 		err := flags.editCluster(next)
 		if err == nil && s.Cluster.Archive == nil {
 			if s.dataDirectory != "" {
@@ -100,7 +101,10 @@ func newArchiveCommand() *cobra.Command {
 			next.Archive.KeySHA256, err = hashDistributedKey(s.Cluster, configPath)
 		}
 		if err == nil {
-			err = s.Apply(ctx, next)
+			err = s.ApplyDurably(ctx, next)
+		}
+		if err == nil {
+			err = s.checkArchiveMove(previous, next)
 		}
 		if err == nil {
 			s.logger.Printf("Each node keeps %s of history, and archives the rest.", humanize.IBytes(next.Archive.LocalHistory))
@@ -111,6 +115,20 @@ func newArchiveCommand() *cobra.Command {
 	command.Flags().StringVar(&configPath, "config", "", "the `cluster.json` that init wrote, beside credentials/; needed for a new archive")
 	command.MarkFlagsOneRequired("archive", "local-history")
 	return command
+}
+
+// checkArchiveMove returns an error if a node whose region has a new URL in next did not confirm it.
+func (s *adminSession) checkArchiveMove(previous, next *config.Cluster) error {
+	names := slices.DeleteFunc(slices.Clone(s.UnconfirmedNodes), func(name string) bool {
+		id, _ := s.Cluster.FindNode(name)
+		region := s.Cluster.Regions[id.Region()].Name
+		return previous.Archive == nil || previous.Archive.URLs[region] == next.Archive.URLs[region]
+	})
+	if len(names) > 0 {
+		return fmt.Errorf("%v have not confirmed the new archive URL, and may still upload to the old one; keep the old store until "+
+			"`escrowdb cluster show` lists version %d or later for them", names, next.Version)
+	}
+	return nil
 }
 
 // hashDistributedKey returns the hash of the archive key beside configPath. If there is none, it generates one and returns

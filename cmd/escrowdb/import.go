@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,11 +56,23 @@ func newImportCommand() *cobra.Command {
 	}
 	flags.registerClusterFlags(command, time.Minute)
 	command.Flags().BoolVar(&options.CheckOnly, "check", false, "check the file, print its totals and open nothing")
-	command.Flags().IntVar(&expectedCount, "expect-count", 0, "open nothing unless the file has this `number` of accounts")
+	command.Flags().Var((*decimalFlag)(&expectedCount), "expect-count", "open nothing unless the file has this `number` of accounts")
 	command.Flags().StringArrayVar(&expectedTotals, "expect-total", nil,
 		"open nothing unless the balances sum to `CURRENCY=MINOR_UNITS`; repeat it for every currency of the file")
 	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "do not read the column with this `name`; may be repeated")
 	command.Flags().StringArrayVar(&options.AllowedCurrencies, "allow-currency", nil,
 		"accept this currency `code` although ISO 4217 does not list it; may be repeated")
 	return command
+}
+
+// decimalFlag is an int that is read in base 10. pflag would read a zero-padded control count as octal.
+type decimalFlag int
+
+func (d *decimalFlag) Type() string   { return "int" }
+func (d *decimalFlag) String() string { return strconv.Itoa(int(*d)) }
+
+func (d *decimalFlag) Set(text string) error {
+	value, err := strconv.Atoi(text)
+	*d = decimalFlag(value)
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,7 +40,7 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 			if delay := options.RecreationDelay; delay != 0 && delay < recreation.MinDelay {
 				return fmt.Errorf("--recreate-after is %v, expected 0 or at least %v", delay, recreation.MinDelay)
 			}
-			if options.Cluster, err = config.Load(configPath); err != nil {
+			if options.Cluster, err = config.LoadAccepted(configPath, time.Now()); err != nil {
 				return err
 			}
 			if isSameFile(options.DataDirectory, filepath.Dir(configPath)) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -108,30 +109,41 @@ func revokeToken(ctx context.Context, s *adminSession, arguments []string) error
 	name, next := arguments[0], s.Cluster.NewSuccessor()
 	next.Tokens = slices.DeleteFunc(next.Tokens, func(token config.Token) bool { return token.Name == name })
 	if len(next.Tokens) == len(s.Cluster.Tokens) {
-		return fmt.Errorf("no token is named %q; `escrowdb token list` has the names", name)
+		if !s.Cluster.HasRevokedName(name) {
+			return fmt.Errorf("no token is named %q; `escrowdb token list` has the names", name)
+		}
+		next = s.Cluster
 	}
+	if err := cmp.Or(s.checkOwnToken(next), s.Cluster.CheckAdminRemains(next)); err != nil {
+		return err
+	}
+	if err := s.ApplyDurably(ctx, next); err != nil {
+		return err
+	}
+	return s.reportRevocation(next, "token "+name)
+}
+
+// checkOwnToken returns an error unless the token of this command is an admin token in next.
+func (s *adminSession) checkOwnToken(next *config.Cluster) error {
 	endpoints, err := s.loadEndpoints()
 	if err != nil {
 		return err
 	}
-	if _, isKept := next.Authenticate(endpoints.Token); !isKept {
-		return fmt.Errorf("token %q authenticates this command; create another admin token, and put it in the endpoints file first", name)
+	if kept, _ := next.Authenticate(endpoints.Token); kept.Scope != config.ScopeAdmin {
+		own, _ := s.Cluster.Authenticate(endpoints.Token)
+		return fmt.Errorf("token %q authenticates this command; create another admin token, and put it in the endpoints file first", own.Name)
 	}
-	isPermanentAdmin := func(token config.Token) bool { return token.Scope == config.ScopeAdmin && token.ExpireTime.IsZero() }
-	if !slices.ContainsFunc(next.Tokens, isPermanentAdmin) && slices.ContainsFunc(s.Cluster.Tokens, isPermanentAdmin) {
-		return fmt.Errorf("token %q is the last admin token that does not expire; create another first", name)
-	}
-	return s.applyRevocation(ctx, next, "token "+name)
+	return nil
 }
 
-// applyRevocation names the nodes that did not confirm next, since they may still accept the credential.
-func (s *adminSession) applyRevocation(ctx context.Context, next *config.Cluster, credential string) error {
-	if err := s.Apply(ctx, next); err != nil {
-		return err
-	}
+// reportRevocation returns an error if a node did not confirm next, since it may still accept the credential.
+func (s *adminSession) reportRevocation(next *config.Cluster, credential string) error {
 	s.logger.Printf("Revoked %s in configuration version %d.", credential, next.Version)
 	for _, name := range s.UnconfirmedNodes {
 		s.logger.Printf("%s has not confirmed it. If it runs, it accepts the credential until it reaches a node that has.", name)
+	}
+	if len(s.UnconfirmedNodes) > 0 {
+		return fmt.Errorf("the revocation of %s is unconfirmed on %v; repeat this command once they answer", credential, s.UnconfirmedNodes)
 	}
 	return nil
 }

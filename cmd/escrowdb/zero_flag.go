@@ -10,7 +10,7 @@ import (
 )
 
 // zeroFlagTexts has the text of the zero value, indexed like expectedFlagForms.
-var zeroFlagTexts = map[string]string{"string": "", "int": "0", "uint": "0", "float": "0", "duration": "0s"}
+var zeroFlagTexts = map[string]string{"string": "", "int": "0", "uint": "0", "float": "0", "duration": "0s", "stringSlice": "[]"}
 
 // flagsWithValidZero lists the flags for which "" or 0 is an ordinary value.
 var flagsWithValidZero = []string{
@@ -24,7 +24,7 @@ func rejectZeroFlags(command *cobra.Command, _ []string) (err error) {
 		zero, hasZero := zeroFlagTexts[getFlagKind(flag)]
 		switch {
 		case !hasZero || flag.Value.String() != zero || slices.Contains(flagsWithValidZero, flag.Name):
-		case zero == "":
+		case zero == "" || zero == "[]":
 			err = errors.Join(err, fmt.Errorf(`--%s is "", expected a value; set it or omit the flag`, flag.Name))
 		default:
 			err = errors.Join(err, fmt.Errorf("--%s is %s, expected a positive value; set it or omit the flag", flag.Name, zero))

@@ -37,14 +37,16 @@ func TestZeroFlagValueDoesNotSelectTheDefault(t *testing.T) {
 	t.Setenv(endpointsVariable, "")
 	const bench = "bench --endpoints missing.json --workload peak "
 	for line, expected := range map[string]string{
-		"deposit us.a 1 --endpoints=":        `--endpoints is ""`,
-		"deposit us.a 1 --data-dir=":         `--data-dir is ""`,
-		"audit --region=":                    `--region is ""`,
-		"account entries us.a --page-size 0": "--page-size is 0",
-		"init --hosts missing --shards 0":    "--shards is 0",
-		bench + "--accounts 0":               "--accounts is 0",
-		bench + "--rate 0.0":                 "--rate is 0",
-		bench + "--batch-interval 0":         "--batch-interval is 0s",
+		"deposit us.a 1 --endpoints=":                          `--endpoints is ""`,
+		"deposit us.a 1 --data-dir=":                           `--data-dir is ""`,
+		"account create us.a --currency USD --rights-regions=": `--rights-regions is ""`,
+		"restore us --fence=":                                  `--fence is ""`,
+		"audit --region=":                                      `--region is ""`,
+		"account entries us.a --page-size 0":                   "--page-size is 0",
+		"init --hosts missing --shards 0":                      "--shards is 0",
+		bench + "--accounts 0":                                 "--accounts is 0",
+		bench + "--rate 0.0":                                   "--rate is 0",
+		bench + "--batch-interval 0":                           "--batch-interval is 0s",
 
 		bench + "--seed 0 --audit-interval 0 --surge-start 0":    "missing.json",
 		"deposit us.a 1 --reference= --consistency-token=":       "no cluster selected",
@@ -69,4 +71,10 @@ func TestHoldLastsSevenDaysByDefault(t *testing.T) {
 	_, err := cluster.runCommand(t, "hold create us.a us.b 1")
 	require.NoError(t, err)
 	require.Equal(t, 7*24*time.Hour, (<-requests).GetTimeout().AsDuration())
+}
+
+func TestExpectedCountIsDecimal(t *testing.T) {
+	flags := newImportCommand().Flags()
+	require.NoError(t, flags.Set("expect-count", "00000010"))
+	require.Equal(t, "10", flags.Lookup("expect-count").Value.String())
 }

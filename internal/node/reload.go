@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -49,6 +53,8 @@ type reloader struct {
 	// writtenContent is the file that this node wrote last, which holds writtenCluster and needs no parsing.
 	writtenContent []byte
 	writtenCluster *config.Cluster
+	// unwrittenCluster is the configuration of the last write that failed.
+	unwrittenCluster *config.Cluster
 	// lastContent and lastCluster are the file and the running configuration at the last comparison.
 	lastContent []byte
 	lastCluster *config.Cluster
@@ -70,11 +76,33 @@ func (r *reloader) watchFile(ctx context.Context) {
 func (r *reloader) reloadFile() {
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
-	current := r.current.Load()
-	content, err := rawio.ReadFile(r.path)
-	if err == nil && current == r.lastCluster && bytes.Equal(content, r.lastContent) {
+	if content, err := rawio.ReadFile(r.path); err == nil && r.current.Load() == r.lastCluster && bytes.Equal(content, r.lastContent) {
 		return
 	}
+	directory, err := lockConfigDirectory(r.path)
+	if err == nil {
+		defer directory.Close()
+		err = r.synchronizeFile()
+	}
+	r.setAlarm(err)
+}
+
+// lockConfigDirectory excludes the other processes that share the file at path, such as the host's witness, until the result is closed.
+func lockConfigDirectory(path string) (*os.File, error) {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+	}
+	return directory, nil
+}
+
+// synchronizeFile requires fileMutex and lockConfigDirectory.
+func (r *reloader) synchronizeFile() error {
+	current := r.current.Load()
+	content, err := rawio.ReadFile(r.path)
 	r.lastContent, r.lastCluster = content, current
 	next := r.writtenCluster
 	if err == nil && (next == nil || !bytes.Equal(content, r.writtenContent)) {
@@ -84,13 +112,16 @@ func (r *reloader) reloadFile() {
 		err = current.CheckSameCluster(next)
 	}
 	if err == nil {
-		err = r.reconcileFile(next, current)
+		err = r.reconcileFile(content, next, current)
 	}
-	r.setAlarm(err)
+	if err == nil && r.alarm.Load() != nil {
+		err = config.ClearRejections(r.path)
+	}
+	return err
 }
 
 // reconcileFile merges an edit of the file into the running configuration, and stores what the file lacks.
-func (r *reloader) reconcileFile(file, current *config.Cluster) error {
+func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) error {
 	if file == r.stored && file != current {
 		return r.storeCluster(current)
 	}
@@ -100,10 +131,15 @@ func (r *reloader) reconcileFile(file, current *config.Cluster) error {
 	}
 	// Only nodes write the history, and they extend it without a new version.
 	isCurrent := file.ReplaceHistory(current.History).ComputeDigest() == current.ComputeDigest()
+	// A process that shares the file may have merged a concurrent change into it, which need not raise the version.
+	isFromOtherProcess := file.Version == r.stored.Version && !slices.Equal(file.History, r.stored.History) && bytes.Equal(content, file.Encode())
 	if file = file.ReplaceHistory(r.stored.History); isCurrent || file.ComputeDigest() == r.stored.ComputeDigest() {
 		return r.storeCluster(current)
 	}
-	err := r.stored.CheckEdit(file)
+	var err error
+	if !isFromOtherProcess || r.stored.Merge(file) != file {
+		err = r.stored.CheckEdit(file)
+	}
 	if err == nil {
 		err = current.CheckSuccessor(file)
 	}
@@ -114,6 +150,10 @@ func (r *reloader) reconcileFile(file, current *config.Cluster) error {
 	// A rejected edit must not keep a revocation from being stored.
 	if running := r.current.Load(); running != r.stored {
 		err = errors.Join(err, r.storeCluster(running))
+	} else if err != nil {
+		if writeErr := running.RecordRejection(r.path, content, file); writeErr != nil {
+			err = errors.Join(err, r.recordWriteFailure(running, writeErr))
+		}
 	}
 	return err
 }
@@ -124,11 +164,19 @@ func (r *reloader) storeCluster(cluster *config.Cluster) error {
 		err = config.WriteFile(r.path, content)
 	}
 	if err != nil {
-		r.logger.Error("cannot write the configuration file", "error", err)
-		return fmt.Errorf("cannot store version %d in %s: check that its directory is writable", cluster.Version, r.path)
+		return r.recordWriteFailure(cluster, err)
 	}
 	r.stored, r.lastCluster, r.writtenContent, r.writtenCluster = cluster, nil, content, cluster
 	return nil
+}
+
+// recordWriteFailure makes the next poll repeat the write of cluster, and returns an error whose text does not vary between attempts.
+func (r *reloader) recordWriteFailure(cluster *config.Cluster, cause error) error {
+	if cluster != r.unwrittenCluster {
+		r.logger.Error("cannot write the configuration file", "error", cause)
+	}
+	r.lastCluster, r.unwrittenCluster = nil, cluster
+	return fmt.Errorf("cannot store version %d in %s: check that its directory is writable", cluster.Version, r.path)
 }
 
 // applyCluster stores and adopts an operator's change, and records it under tokenName. It discards the history of next.
@@ -147,6 +195,15 @@ func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, token
 	}
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
+	directory, err := lockConfigDirectory(r.path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	// The file may have a change of another process. A rejected one is replaced, and the next poll raises any other error.
+	if content, err := rawio.ReadFile(r.path); err == nil && !bytes.Equal(content, r.writtenContent) {
+		_ = r.synchronizeFile()
+	}
 	current := r.current.Load()
 	merged := current.Merge(next)
 	merged = merged.RecordChanges(current, merged, tokenName, time.Now())

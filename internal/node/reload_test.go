@@ -1,11 +1,15 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,7 +71,7 @@ func TestReloadAcceptsOnlyValidSuccessors(t *testing.T) {
 
 func TestNoFileUndoesARevocation(t *testing.T) {
 	path, first := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(2, 3, 3, "us")
-	secret := first.AddToken("leaked", config.ScopeAdmin)
+	secret := first.AddToken("leaked", config.ScopeWrite)
 	require.NoError(t, first.Save(path))
 	reloader := newReloader(path, first, 0, slog.New(slog.DiscardHandler))
 	revoked, outdated := first.NewSuccessor(), first.NewSuccessor().NewSuccessor()
@@ -109,4 +113,96 @@ func TestMembershipChangeNeedsTheCoordinator(t *testing.T) {
 	require.ErrorIs(t, reloader.commitMembership(t.Context(), concurrent), config.ErrConcurrentChange)
 	require.ErrorIs(t, reloader.applyCluster(t.Context(), concurrent, "admin"), config.ErrConcurrentChange)
 	require.NoError(t, reloader.applyCluster(t.Context(), committed, "admin"))
+}
+
+// newStoredReloader returns a reloader whose file has a token "reports" with the scope read.
+func newStoredReloader(t *testing.T) *reloader {
+	path, cluster := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(2, 3, 3, "us")
+	cluster.AddToken("reports", config.ScopeRead)
+	require.NoError(t, cluster.Save(path))
+	return newReloader(path, cluster.Clone(), 0, slog.New(slog.DiscardHandler))
+}
+
+func replaceInFile(t *testing.T, path, previous, next string) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), previous)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte(previous), []byte(next), 1), 0o600))
+}
+
+func TestRejectedEditStaysRejectedAfterARestart(t *testing.T) {
+	r := newStoredReloader(t)
+	replaceInFile(t, r.path, `"scope": "read"`, `"scope": "write"`)
+	r.reloadFile()
+	cluster, err := config.LoadAccepted(r.path, time.Now())
+	require.NoError(t, err)
+	r = newReloader(r.path, cluster, 0, r.logger)
+	r.reloadFile()
+	require.Equal(t, config.ScopeRead, r.current.Load().Tokens[0].Scope)
+	require.Contains(t, *r.alarm.Load(), "expected more than the running version")
+
+	replaceInFile(t, r.path, `"version": 0`, `"version": 1`)
+	r.reloadFile()
+	require.Equal(t, config.ScopeWrite, r.current.Load().Tokens[0].Scope)
+	entries, err := os.ReadDir(filepath.Dir(r.path))
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
+
+func TestEditOfAStoppedNodeIsInTheHistory(t *testing.T) {
+	r := newStoredReloader(t)
+	cluster, err := config.LoadAccepted(r.path, time.Now())
+	require.NoError(t, err)
+	require.Empty(t, cluster.History)
+	replaceInFile(t, r.path, `"scope": "read"`, `"scope": "write"`)
+	cluster, err = config.LoadAccepted(r.path, time.Now())
+	require.NoError(t, err)
+	newReloader(r.path, cluster, 0, r.logger).reloadFile()
+	stored, err := config.Load(r.path)
+	require.NoError(t, err)
+	require.Len(t, stored.History, 1)
+	require.Regexp(t, `change token "reports" .* to scope write`, stored.History[0].Description)
+}
+
+func TestFailedWriteOfTheFileIsRepeated(t *testing.T) {
+	r := newStoredReloader(t)
+	// The name of the temporary file is too long with this one, also for root. The content stays the same.
+	writablePath := r.path
+	r.path = filepath.Join(filepath.Dir(r.path), string(bytes.Repeat([]byte("c"), 255)))
+	require.NoError(t, os.Link(writablePath, r.path))
+	revoked := r.current.Load().NewSuccessor()
+	revoked.Tokens = nil
+	r.adoptCluster(revoked)
+	r.reloadFile()
+	require.Contains(t, *r.alarm.Load(), "cannot store version 1")
+
+	r.path = writablePath
+	r.reloadFile()
+	require.Nil(t, r.alarm.Load())
+	stored, err := config.Load(r.path)
+	require.NoError(t, err)
+	require.Empty(t, stored.Tokens)
+}
+
+func TestProcessesThatShareAFileKeepEachOthersChanges(t *testing.T) {
+	const changeCount = 20
+	first := newStoredReloader(t)
+	var processes sync.WaitGroup
+	for index, r := range []*reloader{first, newReloader(first.path, first.current.Load(), 1, first.logger)} {
+		processes.Go(func() {
+			for number := range changeCount {
+				current := r.current.Load()
+				next := current.NewSuccessor()
+				next.AddToken(fmt.Sprint("token-", index, "-", number), config.ScopeRead)
+				r.adoptCluster(next.RecordChanges(current, next, "admin", time.Now()))
+				if r.reloadFile(); r.alarm.Load() != nil {
+					t.Error(*r.alarm.Load())
+				}
+			}
+		})
+	}
+	processes.Wait()
+	stored, err := config.Load(first.path)
+	require.NoError(t, err)
+	require.Len(t, stored.Tokens, 2*changeCount+1)
 }

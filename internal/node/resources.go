@@ -3,9 +3,10 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"log/slog"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -42,9 +43,19 @@ type resourceMonitor struct {
 }
 
 // watchResources takes samples until ctx ends.
-func (m *resourceMonitor) watchResources(ctx context.Context, dataDirectory string) {
-	m.takeSample(dataDirectory)
-	timing.RunPeriodically(ctx, resourceSampleInterval, func() { m.takeSample(dataDirectory) })
+func (m *resourceMonitor) watchResources(ctx context.Context, dataDirectory string, logger *slog.Logger) {
+	sampleAndLog := func() {
+		// Only this goroutine changes quarantineNames.
+		previous := m.quarantineNames
+		m.takeSample(dataDirectory)
+		for _, name := range m.quarantineNames {
+			if !slices.Contains(previous, name) {
+				logger.Error("alarm", "cause", describeQuarantine(name))
+			}
+		}
+	}
+	sampleAndLog()
+	timing.RunPeriodically(ctx, resourceSampleInterval, sampleAndLog)
 }
 
 // takeSample counts allocated blocks, since history logs can be sparse. It omits the write-ahead log, which is bounded. If dataDirectory
@@ -114,6 +125,10 @@ func (m *resourceMonitor) describeDisk(status *pb.NodeStatus, localHistory uint6
 	}
 	counters["quarantined_disks"] = uint64(len(m.quarantineNames))
 	for _, name := range m.quarantineNames {
-		status.Alarms = append(status.Alarms, fmt.Sprintf("the disk was unusable, and its files are in %s", name))
+		status.Alarms = append(status.Alarms, describeQuarantine(name))
 	}
+}
+
+func describeQuarantine(name string) string {
+	return "the disk was unusable, and its files are in " + name
 }

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +44,14 @@ func TestDiskUsageOmitsHoles(t *testing.T) {
 	require.Positive(t, counters["disk_available_bytes"])
 	require.Positive(t, counters["disk_used_bytes"])
 	require.Less(t, counters["disk_used_bytes"], uint64(fileSize))
+}
+
+func TestExistingQuarantineIsLoggedAtTheStart(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, quarantinePrefix+"1"), 0o700))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var output strings.Builder
+	new(resourceMonitor).watchResources(ctx, directory, slog.New(slog.NewTextHandler(&output, nil)))
+	require.Contains(t, output.String(), `level=ERROR msg=alarm cause="the disk was unusable`)
 }

@@ -1,9 +1,6 @@
 package node
 
 import (
-	"fmt"
-	"strings"
-
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -19,7 +16,6 @@ func describePeerVersions(status *pb.NodeStatus, cluster *config.Cluster, networ
 		}
 	}
 	if names := network.ListIncompatiblePeers(); len(names) > 0 {
-		status.Alarms = append(status.Alarms, fmt.Sprintf("incompatible peers, which lack wire version %s or have another cluster ID: %s",
-			version.GetSupported(), strings.Join(names, ", ")))
+		status.Alarms = append(status.Alarms, transport.DescribeIncompatiblePeers(names...))
 	}
 }

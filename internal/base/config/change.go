@@ -149,7 +149,7 @@ func (c *Cluster) CheckRequest(next *Cluster, home int) (needsCommit bool, err e
 	} else {
 		err = c.checkOmittedCredentials(next)
 	}
-	return needsCommit, cmp.Or(c.CheckSuccessor(next), err)
+	return needsCommit, cmp.Or(c.CheckSuccessor(next), err, c.CheckAdminRemains(c.MergeCredentials(next)))
 }
 
 func (r *Region) checkSuccessor(next *Region) error {

@@ -19,7 +19,7 @@ func (c *Cluster) CheckEdit(next *Cluster) error {
 	case next.GetClusterVersion() < c.GetClusterVersion():
 		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
 	}
-	if err := cmp.Or(c.checkOmittedCredentials(next), c.checkArchiveEdit(next)); err != nil {
+	if err := cmp.Or(c.checkOmittedCredentials(next), c.checkArchiveEdit(next), c.CheckAdminRemains(next)); err != nil {
 		return err
 	}
 	if merged := c.Merge(next); merged.ComputeDigest() != next.ComputeDigest() {
@@ -45,12 +45,29 @@ func (c *Cluster) checkOmittedCredentials(next *Cluster) error {
 	return nil
 }
 
+// CheckAdminRemains returns an error if c has an admin token without an expiry, and next has none.
+func (c *Cluster) CheckAdminRemains(next *Cluster) error {
+	isPermanentAdmin := func(token Token) bool { return token.Scope == ScopeAdmin && token.ExpireTime.IsZero() }
+	if index := slices.IndexFunc(c.Tokens, isPermanentAdmin); index >= 0 && !slices.ContainsFunc(next.Tokens, isPermanentAdmin) {
+		return fmt.Errorf("token %q is the last admin token that does not expire; create another first", c.Tokens[index].Name)
+	}
+	return nil
+}
+
+// IsRestrictedBy reports whether next refuses a certificate or a request that c accepts.
+func (c *Cluster) IsRestrictedBy(next *Cluster) bool {
+	return len(next.RevokedCertificates) > len(c.RevokedCertificates) || slices.ContainsFunc(c.Tokens, func(token Token) bool {
+		index := next.indexToken(token.SHA256)
+		return index < 0 || !next.Tokens[index].Scope.Allows(token.Scope) || !next.Tokens[index].ExpireTime.Equal(token.ExpireTime)
+	})
+}
+
 // explainDiscardedEdit names a setting in which merged differs from edited.
 func explainDiscardedEdit(merged, edited *Cluster) error {
 	if merged.RightsPolicy != edited.RightsPolicy {
 		return fmt.Errorf("rights_policy is outdated: %w", ErrConcurrentChange)
 	}
-	if merged.ArchiveStamp.isAfter(edited.Clone().ArchiveStamp) {
+	if merged.ArchiveStamp != edited.Clone().ArchiveStamp {
 		return fmt.Errorf("archive is outdated: %w", ErrConcurrentChange)
 	}
 	for _, token := range edited.Tokens {

@@ -14,14 +14,14 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// A file has formatVersion from version.V4 on, and negotiatedFormatVersion before. An earlier release then reports
-// version.ErrUnsupported instead of an unknown field.
-const negotiatedFormatVersion, formatVersion = 2, 3
+// A file has formatVersion from version.V5 on, v4FormatVersion at version.V4, and negotiatedFormatVersion before. An earlier release
+// then reports version.ErrUnsupported instead of an unknown field.
+const negotiatedFormatVersion, v4FormatVersion, formatVersion = 2, 3, 4
 
 type clusterFile struct {
 	FormatVersion int `json:"format_version"`
 	Cluster
-	// IssuedTokensDigest shows an edit of IssuedTokens without the previous file. Only formatVersion has it.
+	// IssuedTokensDigest shows an edit of IssuedTokens without the previous file. Files have it from v4FormatVersion.
 	IssuedTokensDigest uint64 `json:"issued_tokens_digest,omitempty,string"`
 }
 
@@ -33,6 +33,15 @@ func Load(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster configuration: %w", err)
 	}
+	cluster, err := parseStoredFile(path, content)
+	if err == nil {
+		cluster.recordEdits()
+	}
+	return cluster, err
+}
+
+// parseStoredFile leaves the edits in content unstamped.
+func parseStoredFile(path string, content []byte) (*Cluster, error) {
 	file, err := parseFile(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -40,7 +49,6 @@ func Load(path string) (*Cluster, error) {
 	if file.IssuedTokensDigest != 0 && file.IssuedTokensDigest != file.hashIssuedTokens() {
 		return nil, fmt.Errorf("%s: issued_tokens was edited, so a deleted token could stay valid; undo that, or edit a new export", path)
 	}
-	file.recordEdits()
 	return &file.Cluster, nil
 }
 
@@ -126,7 +134,10 @@ func (c *Cluster) Save(path string) error {
 func (c *Cluster) Encode() []byte {
 	file := clusterFile{FormatVersion: negotiatedFormatVersion, Cluster: *c.Clone()}
 	if c.GetClusterVersion() >= version.V4 {
-		file.FormatVersion, file.IssuedTokensDigest = formatVersion, file.hashIssuedTokens()
+		file.FormatVersion, file.IssuedTokensDigest = v4FormatVersion, file.hashIssuedTokens()
+	}
+	if c.GetClusterVersion() >= version.V5 {
+		file.FormatVersion = formatVersion
 	}
 	content, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {

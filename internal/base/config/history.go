@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,8 +28,13 @@ type Change struct {
 // RecordChanges returns c with a record of each setting in which next differs from previous. It returns c itself if there is
 // none, or if the cluster version has no history.
 func (c *Cluster) RecordChanges(previous, next *Cluster, tokenName string, now time.Time) *Cluster {
+	return c.recordStampedChanges(previous.Clone(), next.Clone(), tokenName, now)
+}
+
+// recordStampedChanges is RecordChanges for the stamps that previous and next have now.
+func (c *Cluster) recordStampedChanges(previous, next *Cluster, tokenName string, now time.Time) *Cluster {
 	var changes []Change
-	describeChanges(previous.Clone(), next.Clone(), func(subjectVersion uint64, format string, arguments ...any) {
+	describeChanges(previous, next, func(subjectVersion uint64, format string, arguments ...any) {
 		description := fmt.Sprintf(format, arguments...)
 		changes = append(changes, Change{hashValues(subjectVersion, description), next.Version, now.UnixMilli(), tokenName, description})
 	})
@@ -36,6 +42,16 @@ func (c *Cluster) RecordChanges(previous, next *Cluster, tokenName string, now t
 		return c
 	}
 	return c.ReplaceHistory(mergeHistories(c.History, changes))
+}
+
+// revocationPrefix precedes the quoted name in the description of a token's revocation.
+const revocationPrefix = "revoke token "
+
+// HasRevokedName reports whether the history lists the revocation of a token with the given name.
+func (c *Cluster) HasRevokedName(name string) bool {
+	return slices.ContainsFunc(c.History, func(change Change) bool {
+		return strings.HasPrefix(change.Description, revocationPrefix+strconv.Quote(name))
+	})
 }
 
 // ReplaceHistory returns a copy of c with history.
@@ -72,7 +88,7 @@ func describeChanges(previous, next *Cluster, record changeRecorder) {
 	}
 	for _, token := range previous.Tokens {
 		if next.indexToken(token.SHA256) < 0 {
-			record(0, "revoke token %s", token.formatIdentity())
+			record(0, revocationPrefix+"%s", token.formatIdentity())
 		}
 	}
 	for _, serialNumber := range next.RevokedCertificates {
@@ -83,7 +99,7 @@ func describeChanges(previous, next *Cluster, record changeRecorder) {
 	if previous.GetClusterVersion() != next.GetClusterVersion() {
 		record(0, "raise the cluster version to %d", next.GetClusterVersion())
 	}
-	if previous.RightsPolicy != next.RightsPolicy {
+	if previous.RightsPolicyStamp.Digest != next.RightsPolicyStamp.Digest {
 		record(next.RightsPolicyStamp.Version, "set rights_policy to %q", next.RightsPolicy)
 	}
 	if previous.ArchiveStamp != next.ArchiveStamp {

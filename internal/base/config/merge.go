@@ -18,7 +18,7 @@ func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clon
 //     coordinator commits one membership per version, so the later one descends from the earlier.
 //   - A restored region is open if either side has opened it after that restore.
 //   - A token stays unless either side has revoked it. Revoked certificates and the history are unions. Versions take the maximum.
-//   - A node's addresses, a token's settings, the rights policy and the archive are those with the later Stamp.
+//   - A node's addresses, a token's settings, the rights policy and each setting of the archive are those with the later Stamp.
 //     A restore also replaces its region's addresses.
 func (c *Cluster) Merge(other *Cluster) *Cluster {
 	return c.mergeRegions(other, func(int) bool { return true })
@@ -30,9 +30,7 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 	if other.RightsPolicyStamp.isAfter(merged.RightsPolicyStamp) {
 		merged.RightsPolicy, merged.RightsPolicyStamp = other.RightsPolicy, other.RightsPolicyStamp
 	}
-	if other.ArchiveStamp.isAfter(merged.ArchiveStamp) {
-		merged.Archive, merged.ArchiveStamp = other.Archive, other.ArchiveStamp
-	}
+	merged.mergeArchive(other)
 	for index := range merged.Regions {
 		kept, discarded := &merged.Regions[index], &other.Regions[index]
 		if compareMemberships(kept, discarded) < 0 && isAccepted(index) {

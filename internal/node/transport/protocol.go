@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -61,7 +62,10 @@ func (t *Transport) findNegotiatedProtocol(secure *tls.Conn) (protocol, error) {
 func (l *link) recordHandshakeError(err error) {
 	// The type of a received alert is not exported.
 	if remote, found := errors.AsType[*net.OpError](err); found && remote.Err.Error() == noApplicationProtocol.Error() {
-		l.refusalTime.Store(new(time.Now()))
+		// The alarm starts unless it is still up.
+		if previous := l.refusalTime.Swap(new(time.Now())); previous == nil || time.Since(*previous) >= timing.AlarmLifetime {
+			l.transport.options.Logger.Error("alarm", "cause", DescribeIncompatiblePeers(l.transport.getCluster().GetNodeOrTombstone(l.peer).Name))
+		}
 	}
 }
 
@@ -82,4 +86,9 @@ func (t *Transport) ListIncompatiblePeers() (names []string) {
 		}
 	}
 	return names
+}
+
+// DescribeIncompatiblePeers returns the text of the alarm for the named peers.
+func DescribeIncompatiblePeers(names ...string) string {
+	return fmt.Sprintf("incompatible peers, which lack wire version %s or have another cluster ID: %s", version.GetSupported(), strings.Join(names, ", "))
 }

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +50,19 @@ func TestInitialReleaseIsRefusedInBothDirections(t *testing.T) {
 	require.Error(t, eu.getLink(usNode, liveClass).dialPeer(t.Context(), false))
 	require.Zero(t, us.GetWireVersion(euNode))
 	require.Equal(t, []string{fixture.cluster.GetNode(euNode).Name}, us.ListIncompatiblePeers())
+}
+
+func TestIncompatiblePeerIsLoggedOnce(t *testing.T) {
+	t.Parallel()
+	fixture := newFixture(t)
+	fixture.startWithVersions(euNode, version.Range{Min: version.Initial, Max: version.Initial})
+	var output strings.Builder
+	options := fixture.newOptions(usNode, func(config.NodeID, []byte) {})
+	options.Logger = slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelError}))
+	us := fixture.startWithOptions(options)
+	for range 2 {
+		require.Error(t, us.getLink(euNode, liveClass).dialPeer(t.Context(), false))
+	}
+	us.Close()
+	require.Equal(t, 1, strings.Count(output.String(), `msg=alarm cause="incompatible peers`), output.String())
 }

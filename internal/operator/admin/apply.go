@@ -16,6 +16,15 @@ import (
 // regions. A change of a region's membership is committed by that region, which rejects a concurrent one. Other regions,
 // and the nodes that do not answer, receive what they lack from their peers.
 func (o *Operator) Apply(ctx context.Context, next *config.Cluster) error {
+	return o.applyChange(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next) })
+}
+
+// ApplyDurably is Apply, except that a node which already has next from a peer must also store it before it counts as confirmed.
+func (o *Operator) ApplyDurably(ctx context.Context, next *config.Cluster) error {
+	return o.applyChange(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
+}
+
+func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, buildRequest func(running *config.Cluster) *config.Cluster) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
@@ -28,7 +37,7 @@ func (o *Operator) Apply(ctx context.Context, next *config.Cluster) error {
 			return err
 		}
 	}
-	return o.waitUntil(ctx, func() (string, error) { return o.distributeSettings(ctx, next, changedRegions) })
+	return o.waitUntil(ctx, func() (string, error) { return o.distributeSettings(ctx, next, changedRegions, buildRequest) })
 }
 
 // buildMembershipRequest returns a node's configuration with the settings of next, and with its membership of region.
@@ -77,10 +86,12 @@ func isRejection(err error) bool {
 }
 
 // distributeSettings sends the settings of next to the nodes that lack them, and returns what to wait for, or "".
-func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster, changedRegions []int) (unmetCondition string, _ error) {
+func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster, changedRegions []int,
+	buildRequest func(running *config.Cluster) *config.Cluster,
+) (unmetCondition string, _ error) {
 	o.adoptCluster(o.Cluster.Merge(next))
 	names := o.listNodeNames()
-	answers := o.updateConfigurations(ctx, names, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next) })
+	answers := o.updateConfigurations(ctx, names, buildRequest)
 	o.UnconfirmedNodes = nil
 	var lastError error
 	for _, name := range names {

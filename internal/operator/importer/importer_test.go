@@ -116,10 +116,13 @@ func TestWholeFileIsCheckedBeforeAnyOpening(t *testing.T) {
 		"unlisted currency": {text: complete, totals: totals[:1], expectedError: "the EUR total is 7 minor units, and no --expect-total"},
 		"other count":       {text: complete, count: new(0), expectedError: "the account count is 2, expected 0"},
 
-		"split amount":             {text: splitAmount + "us.b,USD,900,north\n", expectedError: "line 2, column 3: 1,250 is either one amount"},
-		"column of digit groups":   {text: splitAmount + "us.b,USD,9000,251\n"},
-		"digit group with a total": {text: splitAmount + "us.b,USD,2,251\n", totals: []string{"USD=3"}},
-		"digit group after quotes": {text: addColumn("reference") + "us.a,USD,\"1\",250\nus.b,USD,2,\n"},
+		"split amount":                {text: splitAmount + "us.b,USD,900,north\n", expectedError: "line 2, column 3: 1,250 is either one amount"},
+		"decimal comma":               {text: addColumn("reference") + "us.a,EUR,1200,5\nus.b,EUR,7,x\n", expectedError: "line 2, column 3: 1200,5 is either one amount"},
+		"decimal comma beside groups": {text: splitAmount + "us.b,USD,9000,251\nus.c,USD,12,50\n", expectedError: "12,50 is either one amount"},
+		"decimals with a total":       {text: addColumn("reference") + "us.a,EUR,12,50\nus.b,EUR,7,x\n", totals: []string{"EUR=19"}},
+		"column of digit groups":      {text: splitAmount + "us.b,USD,9000,251\n"},
+		"digit group with a total":    {text: splitAmount + "us.b,USD,2,251\n", totals: []string{"USD=3"}},
+		"digit group after quotes":    {text: addColumn("reference") + "us.a,USD,\"1\",250\nus.b,USD,2,\n"},
 		"explicitly ignored columns": {
 			text:           addColumn("Was Frozen,status,metadata") + "us.a,USD,1,x,frozen,x\nus.b,USD,1,,,\n",
 			ignoredColumns: []string{"was_frozen", "status", "metadata"},

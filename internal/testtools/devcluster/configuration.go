@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
@@ -36,7 +37,7 @@ func LoadConfiguration(directory string) (*config.Cluster, error) {
 		if !isConfigDirectory || !entry.IsDir() {
 			continue
 		}
-		stored, err := config.Load(GetNodeConfigPath(directory, name))
+		stored, err := config.LoadAccepted(GetNodeConfigPath(directory, name), time.Now())
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {

@@ -68,7 +68,9 @@ func TestConfigurationChangesOnBothSidesOfAPartitionMerge(t *testing.T) {
 	}
 	usEndpoints.Regions["eu"] = client.RegionEndpoints{Nodes: unreachable}
 	require.NoError(t, usEndpoints.Save(usPath))
-	require.Contains(t, runCLI("token revoke second", "--endpoints", usPath), "eu-2 has not confirmed")
+	output, err := newCommand(t, "token", "revoke", "second", "--endpoints", usPath).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "eu-2 has not confirmed")
 	require.False(t, acceptsToken("us", second))
 	require.True(t, acceptsToken("eu", second))
 
@@ -82,6 +84,7 @@ func TestConfigurationChangesOnBothSidesOfAPartitionMerge(t *testing.T) {
 		})
 	}
 	require.False(t, acceptsToken("us", second))
+	runCLI("token revoke second", "--data-dir", directory)
 
 	// An export is edited as the first release documents it.
 	var fields map[string]any

@@ -167,6 +167,7 @@ func TestDeploymentWithTLSRotatesCredentials(t *testing.T) {
 		requireStatus(http.StatusOK, node.HTTP+"/v1/accounts/us.alice", applicationEndpoints.Token)
 	}
 	d.requireCLI("token revoke checkout")
+	d.requireCLI("token revoke checkout") // A repeat checks the confirmations again.
 	for _, node := range nodes {
 		requireStatus(http.StatusUnauthorized, node.HTTP+"/v1/accounts/us.alice", applicationEndpoints.Token)
 	}
@@ -174,7 +175,7 @@ func TestDeploymentWithTLSRotatesCredentials(t *testing.T) {
 	require.ErrorContains(t, err, "token")
 	for arguments, expected := range map[string]string{
 		"token revoke admin":                  "authenticates this command",
-		"token revoke checkout":               `no token is named "checkout"`,
+		"token revoke unknown":                `no token is named "unknown"`,
 		"token create read --scope read":      `a token named "read" exists`,
 		"token create other --scope everyone": `scope is "everyone"`,
 		"certificate revoke 12":               "expected 40 lower-case hexadecimal digits",
@@ -186,14 +187,19 @@ func TestDeploymentWithTLSRotatesCredentials(t *testing.T) {
 	const certificatePath = "credentials/nodes/us-1.pem"
 	secrets := append(listSecrets(t, d.getPath("cluster")), applicationEndpoints.Token)
 	revokeCommand := regexp.MustCompile(`certificate revoke \w+`).FindString(d.requireCLI("certificate reissue us-1 --config cluster/cluster.json"))
-	require.Contains(t, d.requireCLI(revokeCommand), "Updated the revoked certificates in "+d.getPath("cluster", "application-endpoints.json"))
+	// us-1 stops serving when it learns of the revocation, so it confirms only if the command reaches it before its peers do.
+	output, _ := d.runCLI(revokeCommand)
+	require.Contains(t, output, "Updated the revoked certificates in "+d.getPath("cluster", "application-endpoints.json"))
 	requireStatus(0, nodes[0].HTTP+"/healthz", "")
 	require.Contains(t, requireStatus(http.StatusOK, nodes[1].HTTP+"/v1/status", d.endpoints.Token), strings.Fields(revokeCommand)[2])
 	d.stopNode("us-1")
-	require.Contains(t, d.requireCLI(revokeCommand), "us-1 has not confirmed")
+	output, err = d.runCLI(revokeCommand)
+	require.Contains(t, output, "us-1 has not confirmed")
+	require.ErrorContains(t, err, "is unconfirmed on [us-1]")
 	d.installFile("us-1", certificatePath)
 	d.startNode("us-1")
 	d.waitUntilReady()
+	d.requireCLI(revokeCommand)
 	require.Contains(t, requireStatus(http.StatusOK, nodes[0].HTTP+"/v1/accounts/us.alice", d.endpoints.Token), `"100"`)
 	requireStatus(http.StatusUnauthorized, nodes[0].HTTP+"/v1/accounts/us.alice", applicationEndpoints.Token)
 

@@ -35,7 +35,7 @@ func TestRestoreKeepsARevocationThatOnlyTheLostRegionHad(t *testing.T) {
 	}
 	cluster.requireSuccess(t, "account", "create", "us.alice", "--currency", "USD")
 	applyToRegion("stop", "eu")
-	cluster.requireSuccess(t, "token", "revoke", "write")
+	require.Contains(t, cluster.requireFailure(t, "token", "revoke", "write"), "is unconfirmed on [eu-1 eu-2 eu-3]")
 	applyToRegion("stop", "us")
 	applyToRegion("start", "eu")
 	peerConfigPath := devcluster.GetNodeConfigPath(cluster.directory, "eu-1")

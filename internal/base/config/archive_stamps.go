@@ -1,0 +1,70 @@
+package config
+
+import (
+	"maps"
+
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+// The keys of Cluster.ArchiveStamps. That of a URL is urlStampPrefix and the region's name.
+const localHistoryStampKey, keyStampKey, urlStampPrefix = "local_history", "key_sha256", "urls."
+
+// recordArchiveEdits stamps the archive. From version.V5 each of its settings has a stamp, which starts as old as ArchiveStamp, and
+// ArchiveStamp has the highest of their versions.
+func (c *Cluster) recordArchiveEdits() {
+	if c.Archive == nil {
+		return
+	}
+	c.ArchiveStamp.recordValue(hashValues(c.Archive), c.Version)
+	if c.GetClusterVersion() < version.V5 {
+		return
+	}
+	values := map[string]any{localHistoryStampKey: c.Archive.LocalHistory, keyStampKey: c.Archive.KeySHA256}
+	for region, location := range c.Archive.URLs {
+		values[urlStampPrefix+region] = location
+	}
+	stamps, highestVersion := map[string]Stamp{}, uint64(0)
+	for key, value := range values {
+		stamp, found := c.ArchiveStamps[key]
+		if !found {
+			stamp = Stamp{c.ArchiveStamp.Version, hashValues(value)}
+		}
+		stamp.recordValue(hashValues(value), c.Version)
+		stamps[key], highestVersion = stamp, max(highestVersion, stamp.Version)
+	}
+	c.ArchiveStamps, c.ArchiveStamp.Version = stamps, highestVersion
+}
+
+// mergeArchive gives c the later of each archive setting. Both must be clones, and c must have the higher cluster version.
+func (c *Cluster) mergeArchive(other *Cluster) {
+	if c.Archive == nil || other.Archive == nil || c.GetClusterVersion() < version.V5 {
+		if other.ArchiveStamp.isAfter(c.ArchiveStamp) {
+			c.Archive, c.ArchiveStamp, c.ArchiveStamps = other.Archive, other.ArchiveStamp, other.ArchiveStamps
+		}
+		return
+	}
+	upgraded := *other
+	upgraded.ClusterVersion = c.ClusterVersion
+	upgraded.recordArchiveEdits()
+	c.recordArchiveEdits()
+	stamps, archive := maps.Clone(c.ArchiveStamps), c.EditArchive()
+	adoptStamp := func(key string) bool {
+		isLater := upgraded.ArchiveStamps[key].isAfter(stamps[key])
+		if isLater {
+			stamps[key] = upgraded.ArchiveStamps[key]
+		}
+		return isLater
+	}
+	if adoptStamp(localHistoryStampKey) {
+		archive.LocalHistory = other.Archive.LocalHistory
+	}
+	if adoptStamp(keyStampKey) {
+		archive.KeySHA256 = other.Archive.KeySHA256
+	}
+	for region, location := range other.Archive.URLs {
+		if adoptStamp(urlStampPrefix + region) {
+			archive.URLs[region] = location
+		}
+	}
+	c.ArchiveStamps = stamps
+}
