@@ -1132,7 +1132,9 @@ type SegmentUpload struct {
 	// Set once the upload is verified.
 	Objects *SegmentObjects `protobuf:"bytes,4,opt,name=objects,proto3" json:"objects,omitempty"`
 	// If set, the message is between regions, and has only a shard and is_reply besides.
-	Chunk         *StreamChunk `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Chunk *StreamChunk `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// From cluster version 5. If set, the leader asks a follower to read another's upload from the store, or the follower has.
+	Checked       *SegmentObjects `protobuf:"bytes,7,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,6 +1200,13 @@ func (x *SegmentUpload) GetObjects() *SegmentObjects {
 func (x *SegmentUpload) GetChunk() *StreamChunk {
 	if x != nil {
 		return x.Chunk
+	}
+	return nil
+}
+
+func (x *SegmentUpload) GetChecked() *SegmentObjects {
+	if x != nil {
+		return x.Checked
 	}
 	return nil
 }
@@ -2240,6 +2249,9 @@ type LinkStatus struct {
 	Cursors []*Cursor `protobuf:"bytes,8,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// Only for the origins that the sender is catching up with.
 	CatchUps []*CatchUpStatus `protobuf:"bytes,9,rep,name=catch_ups,json=catchUps,proto3" json:"catch_ups,omitempty"`
+	// From cluster version 5. Origins whose stream, or whose backfill, the sender cannot send to the receiver, since its store is down.
+	UnreadableMask         uint32 `protobuf:"varint,20,opt,name=unreadable_mask,json=unreadableMask,proto3" json:"unreadable_mask,omitempty"`
+	UnreadableBackfillMask uint32 `protobuf:"varint,21,opt,name=unreadable_backfill_mask,json=unreadableBackfillMask,proto3" json:"unreadable_backfill_mask,omitempty"`
 	// The sender's monotonic time.
 	SendTimeMs uint64 `protobuf:"varint,10,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
 	// The least time that a batch from the receiver has queued since the last status. Absent if none has arrived.
@@ -2342,6 +2354,20 @@ func (x *LinkStatus) GetCatchUps() []*CatchUpStatus {
 		return x.CatchUps
 	}
 	return nil
+}
+
+func (x *LinkStatus) GetUnreadableMask() uint32 {
+	if x != nil {
+		return x.UnreadableMask
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetUnreadableBackfillMask() uint32 {
+	if x != nil {
+		return x.UnreadableBackfillMask
+	}
+	return 0
 }
 
 func (x *LinkStatus) GetSendTimeMs() uint64 {
@@ -3000,13 +3026,14 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eimage_checksum\x18\x05 \x01(\x06R\rimageChecksum\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x06 \x01(\bR\tisDeleted\x12!\n" +
-	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\xc9\x01\n" +
+	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\x82\x02\n" +
 	"\rSegmentUpload\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bis_reply\x18\x03 \x01(\bR\aisReply\x127\n" +
 	"\aobjects\x18\x04 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x120\n" +
-	"\x05chunk\x18\x06 \x01(\v2\x1a.escrowdb.wire.StreamChunkR\x05chunkJ\x04\b\x05\x10\x06\"e\n" +
+	"\x05chunk\x18\x06 \x01(\v2\x1a.escrowdb.wire.StreamChunkR\x05chunk\x127\n" +
+	"\achecked\x18\a \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\acheckedJ\x04\b\x05\x10\x06\"e\n" +
 	"\vStreamChunk\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -3094,7 +3121,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12&\n" +
 	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12'\n" +
-	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersionJ\x04\b\x0f\x10\x10\"\xfc\x03\n" +
+	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersionJ\x04\b\x0f\x10\x10\"\xdf\x04\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -3106,7 +3133,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x11subscription_mask\x18\x06 \x01(\rR\x10subscriptionMask\x12.\n" +
 	"\x04gaps\x18\a \x03(\v2\x1a.escrowdb.wire.StreamBatchR\x04gaps\x12/\n" +
 	"\acursors\x18\b \x03(\v2\x15.escrowdb.wire.CursorR\acursors\x129\n" +
-	"\tcatch_ups\x18\t \x03(\v2\x1c.escrowdb.wire.CatchUpStatusR\bcatchUps\x12 \n" +
+	"\tcatch_ups\x18\t \x03(\v2\x1c.escrowdb.wire.CatchUpStatusR\bcatchUps\x12'\n" +
+	"\x0funreadable_mask\x18\x14 \x01(\rR\x0eunreadableMask\x128\n" +
+	"\x18unreadable_backfill_mask\x18\x15 \x01(\rR\x16unreadableBackfillMask\x12 \n" +
 	"\fsend_time_ms\x18\n" +
 	" \x01(\x04R\n" +
 	"sendTimeMs\x12)\n" +
@@ -3252,35 +3281,36 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	7,  // 33: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
 	39, // 34: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
 	10, // 35: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	40, // 36: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	41, // 37: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	42, // 38: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	42, // 39: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	43, // 40: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	20, // 41: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	43, // 42: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	43, // 43: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	23, // 44: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	26, // 45: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	27, // 46: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	28, // 47: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	12, // 48: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	13, // 49: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	26, // 50: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	42, // 51: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	24, // 52: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	42, // 53: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	42, // 54: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	42, // 55: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	42, // 56: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	24, // 57: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	42, // 58: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	31, // 59: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	39, // 36: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	40, // 37: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	41, // 38: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	42, // 39: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	42, // 40: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	43, // 41: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	20, // 42: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	43, // 43: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	43, // 44: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	23, // 45: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	26, // 46: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	27, // 47: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	28, // 48: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	12, // 49: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	13, // 50: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	26, // 51: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	42, // 52: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	24, // 53: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	42, // 54: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	42, // 55: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	42, // 56: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	42, // 57: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	24, // 58: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	42, // 59: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	31, // 60: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
