@@ -83,7 +83,11 @@ func SelectError(errs ...error) error {
 	return cmp.Or(errs...)
 }
 
-type fetch struct{ waiters []func(err error) }
+type fetch struct {
+	waiters []func(err error)
+	// workingSets have requested some of its pages.
+	workingSets []*WorkingSet
+}
 
 func (f *fetch) notifyWaiters(err error) {
 	waiters := f.waiters
@@ -149,6 +153,8 @@ type Cache struct {
 	isFailing bool
 	// damaged has the objects that TakeDamage has not returned yet.
 	damaged []ObjectID
+	// workingSet is nil outside RunAttempt.
+	workingSet *WorkingSet
 }
 
 // NewCache returns an empty Cache, which calls onFetch with the result of each request.
@@ -157,6 +163,9 @@ func NewCache(store Store, onFetch func(objectName string, err error)) *Cache {
 	c.pages.maxSize, c.excerpts.maxSize = pageGenerationSize, excerptGenerationSize
 	return c
 }
+
+// SetSize limits the Cache to about size bytes.
+func (c *Cache) SetSize(size int) { c.pages.maxSize, c.excerpts.maxSize = size/3, size/6 }
 
 // GetStore returns the store that c reads.
 func (c *Cache) GetStore() Store { return c.store }
@@ -188,41 +197,44 @@ func (c *Cache) resumeQueuedReads() {
 // ComputeOnce caches the short result of compute like an excerpt. It may depend only on key and on the bytes at location.
 func (c *Cache) ComputeOnce(location Location, key uint64, compute func() ([]byte, error)) ([]byte, error) {
 	id := excerptID{location, key, resultLength}
-	if result := c.excerpts.find(id); result != nil {
+	if result := c.findExcerpt(id); result != nil {
 		return result, nil
 	}
 	result, err := compute()
 	if err == nil {
-		c.excerpts.add(id, append([]byte{}, result...))
+		stored := append([]byte{}, result...)
+		c.excerpts.add(id, stored)
+		c.workingSet.addExcerpt(id, stored)
 	}
 	return result, err
 }
 
 func (c *Cache) readCached(location Location, offset uint64, length int) ([]byte, error) {
 	id := excerptID{location, offset, length}
-	if data := c.excerpts.find(id); data != nil || length == 0 {
+	if data := c.findExcerpt(id); data != nil || length == 0 {
 		return data, nil
 	}
 	first, last := offset/pagePayloadSize, (offset+uint64(length)-1)/pagePayloadSize
 	var miss *Miss
+	payloads := make([][]byte, 0, last+1-first)
 	for page := (pageID{location, first}); page.index <= last; page.index++ {
-		if c.pages.find(page) == nil {
+		if payloads = append(payloads, c.findPage(page)); payloads[len(payloads)-1] == nil {
 			isFailing := c.isFailing || c.failedPages[page] || (miss != nil && miss.IsFailing)
 			miss = &Miss{Shard: location.Shard, IsFailing: isFailing, fetch: c.startFetch(page, last)}
 		}
 	}
 	if miss != nil {
+		c.requestPages(pageID{location, first}, last)
 		return nil, miss
 	}
-	data := make([]byte, 0, length)
-	for page, start := (pageID{location, first}), int(offset%pagePayloadSize); page.index <= last; page.index, start = page.index+1, 0 {
-		payload := c.pages.find(page)
-		data = append(data, payload[min(start, len(payload)):min(start+length-len(data), len(payload))]...)
+	data, start := make([]byte, 0, length), int(offset%pagePayloadSize)
+	for _, payload := range payloads {
+		data, start = append(data, payload[min(start, len(payload)):min(start+length-len(data), len(payload))]...), 0
 	}
 	if len(data) < length {
 		return nil, fmt.Errorf("read of %d bytes at offset %d is outside segment %+v", length, offset, location)
 	}
-	if length <= maxExcerptSize {
+	if c.workingSet.addExcerpt(id, data); length <= maxExcerptSize {
 		c.excerpts.add(id, data)
 	}
 	return data, nil
@@ -289,7 +301,11 @@ func (c *Cache) startFetch(page pageID, lastIndex uint64) *fetch {
 			}
 			size := min(len(data), PageSize)
 			if payload := next.verifyPage(data[:size]); payload != nil {
-				c.pages.add(next, slices.Clone(payload))
+				payload = slices.Clone(payload)
+				c.pages.add(next, payload)
+				for _, set := range started.workingSets {
+					set.addPage(next, payload)
+				}
 			} else if next == page && err == nil {
 				err = fmt.Errorf("page %d has a bad checksum: %w", page.index%pagesPerObject, storage.ErrCorrupt)
 			}

@@ -27,8 +27,13 @@ func (r *Reader) StartHoldScan(key postings.AccountKey) HoldScan {
 func (s *HoldScan) IsDone() bool { return s.Ordinal == 0 || s.UnlistedAmount <= 0 }
 
 // ContinueHoldScan examines the postings down to the previous anchor, and calls visit with each open hold until that returns false.
-// It may be called again after an archive.Miss.
+// It may be called again after an archive.Miss. The history must be complete, since a gap would hide the state of a hold.
 func (r *Reader) ContinueHoldScan(key postings.AccountKey, scan *HoldScan, visit func(hold *lookup.Hold) (hasMore bool)) error {
+	// findOpenHold needs the order of arrival, which another region's copy lacks.
+	return r.index.RunWithoutPeers(func() error { return r.scanHolds(key, scan, visit) })
+}
+
+func (r *Reader) scanHolds(key postings.AccountKey, scan *HoldScan, visit func(hold *lookup.Hold) (hasMore bool)) error {
 	cursor, batchSize := r.NewPostingCursor(key, scan.Ordinal, true), int((scan.Ordinal-1)%lookup.AnchorInterval+1)
 	for count := 0; count < batchSize && !scan.IsDone(); count++ {
 		ordinal, record, err := cursor.ReadPosting(batchSize)

@@ -24,6 +24,8 @@ type peerLookups struct {
 	answers, olderAnswers map[peerLookupID][]evidenceItem
 	// itemCount numbers the answers' items, whose links are unknown, above all real links.
 	itemCount uint64
+	// isDisabled is set during RunWithoutPeers.
+	isDisabled bool
 }
 
 type peerLookupID struct {
@@ -38,10 +40,17 @@ func (x *Index) SetPeerFinder(finder PeerFinder) {
 	x.peerLookups = peerLookups{findAtPeer: finder, pending: map[peerLookupID]*archive.Miss{}}
 }
 
+// RunWithoutPeers calls read, whose lookups ask no other region. The postings that they find have their real Arrival.Previous.
+func (x *Index) RunWithoutPeers(read func() error) error {
+	x.peerLookups.isDisabled = true
+	defer func() { x.peerLookups.isDisabled = false }()
+	return read()
+}
+
 // loadItemsOrAskPeer is loadSegmentItems, but asks another region if the store fails.
 func (x *Index) loadItemsOrAskPeer(number int, key Key) ([]evidenceItem, error) {
 	lookups, id, isOwn := &x.peerLookups, peerLookupID{key.Hash, number}, key.origin == x.region
-	if lookups.findAtPeer == nil || key.origin == noOrigin || (!isOwn && (x.evidence.isCollecting || len(x.candidates) > 0)) {
+	if lookups.findAtPeer == nil || lookups.isDisabled || key.origin == noOrigin || (!isOwn && (x.evidence.isCollecting || len(x.candidates) > 0)) {
 		return x.loadSegmentItems(number, key.Hash)
 	}
 	for _, answers := range [...]map[peerLookupID][]evidenceItem{lookups.answers, lookups.olderAnswers} {

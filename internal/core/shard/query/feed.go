@@ -45,13 +45,21 @@ func (r *Reader) getFeedPosition(index uint64) (_ feedPosition, err error) {
 // ReplyWithArrivals lists the confirmed payments in a range of the arrival log. Page size 0 asks for the log's end.
 func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 	var scan *feedScan
-	r.scheduleRead(operation, func() (hasMore bool, err error) {
+	var firstPosition feedPosition
+	r.schedulePage(operation, func() (hasMore bool, err error) {
 		if scan == nil {
 			if scan, err = r.startFeedScan(operation); scan == nil {
 				return false, err
 			}
+			firstPosition = scan.position
 		}
 		return r.continueFeedScan(operation, scan)
+	}, func() bool {
+		hasProgress := scan != nil && scan.position != firstPosition
+		if hasProgress {
+			r.sendFeedPage(operation, scan)
+		}
+		return hasProgress
 	})
 }
 
@@ -109,7 +117,12 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 		index++
 		scan.position = newFeedPosition(index, &record)
 	}
-	page.Positions, page.HasMore = append(page.Positions, scan.position), page.HasMore || index < scan.endIndex
-	r.reply(operation, &wire.Response{Feed: page})
+	r.sendFeedPage(operation, scan)
 	return false, nil
+}
+
+func (r *Reader) sendFeedPage(operation *call.Operation, scan *feedScan) {
+	page := scan.page
+	page.Positions, page.HasMore = append(page.Positions, scan.position), page.HasMore || scan.position>>feedChecksumBits < scan.endIndex
+	r.reply(operation, &wire.Response{Feed: page})
 }

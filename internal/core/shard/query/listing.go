@@ -5,6 +5,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -17,27 +18,37 @@ func (r *Reader) ReplyWithHolds(operation *call.Operation) {
 	scan := r.ledger.Listings.StartHoldScan(key)
 	if position := operation.Listing; position != nil {
 		scan = listing.HoldScan{ArrivalCount: position.ArrivalCount, Ordinal: min(position.Ordinal, scan.Ordinal), UnlistedAmount: position.UnlistedAmount}
-	} else if !scan.IsDone() && !r.RequireHistory(operation) {
-		return
 	}
 	page, firstOrdinal := new(wire.ListingPage), scan.Ordinal
 	hasRoom := func() bool { return len(page.Holds) < int(operation.PageSize) }
-	r.scheduleRead(operation, func() (bool, error) {
+	sendPage := func() {
+		if !scan.IsDone() {
+			page.Next = &wire.ListingPosition{ArrivalCount: scan.ArrivalCount, Ordinal: scan.Ordinal, UnlistedAmount: scan.UnlistedAmount}
+		}
+		r.reply(operation, &wire.Response{Listing: page})
+	}
+	if !scan.IsDone() && !r.RequireHistory(operation) {
+		return
+	}
+	r.schedulePage(operation, func() (bool, error) {
+		// A net change may have been applied since the last step.
+		if !scan.IsDone() && !r.RequireHistory(operation) {
+			return false, nil
+		}
 		err := r.ledger.Listings.ContinueHoldScan(key, &scan, func(hold *lookup.Hold) bool {
 			page.Holds = append(page.Holds, r.DescribeHold(hold))
 			return hasRoom()
 		})
-		if err != nil {
-			return false, err
+		if err != nil || !scan.IsDone() && hasRoom() && firstOrdinal-scan.Ordinal < maxPostingsPerPage {
+			return true, err
 		}
-		if !scan.IsDone() {
-			if hasRoom() && firstOrdinal-scan.Ordinal < maxPostingsPerPage {
-				return true, nil
-			}
-			page.Next = &wire.ListingPosition{ArrivalCount: scan.ArrivalCount, Ordinal: scan.Ordinal, UnlistedAmount: scan.UnlistedAmount}
-		}
-		r.reply(operation, &wire.Response{Listing: page})
+		sendPage()
 		return false, nil
+	}, func() bool {
+		if scan.Ordinal < firstOrdinal {
+			sendPage()
+		}
+		return scan.Ordinal < firstOrdinal
 	})
 }
 
@@ -59,7 +70,7 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 			sequence := operation.PageStart + uint64(len(page.Refunds)) + 1
 			found, err := r.ledger.Index.FindRefund(key, origin, operation.Payees[0].To, operation.GetRelatedName(), sequence, &record)
 			if err != nil {
-				return false, err
+				return false, r.prefetchRefunds(operation, key, sequence, err)
 			}
 			if found {
 				page.Refunds = append(page.Refunds, r.DescribePayment(&record))
@@ -71,4 +82,16 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 		}
 		return true, nil
 	})
+}
+
+// prefetchRefunds looks up the refunds of the page that follow sequence, whose lookup has failed with err, so that they are fetched together.
+func (r *Reader) prefetchRefunds(operation *call.Operation, key postings.AccountKey, sequence uint64, err error) error {
+	origin, last := r.turn.GetOwner(operation.Terms.GetRelatedId()), min(sequence+refundsPerStep, operation.PageStart+uint64(operation.PageSize))
+	for next := sequence + 1; next <= last && archive.FindMiss(err) != nil; next++ {
+		found, nextErr := r.ledger.Index.FindRefund(key, origin, operation.Payees[0].To, operation.GetRelatedName(), next, new(postings.Record))
+		if err = archive.SelectError(err, nextErr); !found && nextErr == nil {
+			break
+		}
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/core/background"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -17,15 +18,38 @@ type historyRead struct {
 }
 
 // scheduleRead calls tryStep until it has no more work or the operation expires. The first call is immediate if the budget allows.
-// A step that misses the archive's cache is repeated.
+// A step that misses the archive's cache is repeated, with all that it has read before.
 func (r *Reader) scheduleRead(operation *call.Operation, tryStep func() (hasMore bool, err error)) {
+	r.schedulePage(operation, tryStep, func() bool { return false })
+}
+
+// schedulePage is scheduleRead for a page that may end early. Once a step has missed the cache and half the timeout has passed, each
+// unfinished step is followed by tryEnd, which replies unless the page has made no progress. A retry would start over.
+func (r *Reader) schedulePage(operation *call.Operation, tryStep func() (hasMore bool, err error), tryEnd func() bool) {
+	endTime, hasMissed := r.turn.Now+(operation.Deadline-r.turn.Now)/2, false
+	var workingSet archive.WorkingSet
+	r.queueRead(operation, func() (hasMore bool, err error) {
+		r.ledger.History.GetArchive().RunAttempt(&workingSet, func() { hasMore, err = tryStep() })
+		if err == nil {
+			workingSet = archive.WorkingSet{}
+		}
+		isMiss := archive.FindMiss(err) != nil
+		if hasMissed = hasMissed || isMiss; (isMiss || hasMore && err == nil) && hasMissed && r.turn.Now >= endTime && tryEnd() {
+			r.turn.Counters["history_pages_ended_early"]++
+			return false, nil
+		}
+		return hasMore, err
+	})
+}
+
+func (r *Reader) queueRead(operation *call.Operation, tryStep func() (hasMore bool, err error)) {
 	isRepeat := func(other *call.Operation) bool { return other.CallID == operation.CallID }
 	runStep := func() bool {
 		hasMore, err := tryStep()
 		if err != nil {
 			r.waitingReads = append(r.waitingReads, operation)
 			r.AwaitArchive(err, func(error) { r.waitingReads = slices.DeleteFunc(r.waitingReads, isRepeat) })
-			r.HandleError(operation, err, func(*call.Operation) { r.scheduleRead(operation, tryStep) })
+			r.HandleError(operation, err, func(*call.Operation) { r.queueRead(operation, tryStep) })
 		}
 		return hasMore && err == nil
 	}

@@ -1,0 +1,154 @@
+package query
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+func newReaderOf(t *testing.T, state *ledger.Ledger) *readerFixture {
+	f := &readerFixture{Fixture: shardtest.NewFixture(t, ledgertest.RegionCount, 1)}
+	f.reader = NewReader(NewEnvironment(f.Turn), state, func(_ *call.Operation, response *wire.Response) { f.responses = append(f.responses, response) })
+	return f
+}
+
+func TestEveryPageOfHoldsRequiresTheWholeHistory(t *testing.T) {
+	origin, receiver := ledgertest.NewOrigin(t, 1), ledgertest.NewShard(t, 1)
+	origin.OpenAccount(1000)
+	for range 3 {
+		origin.MustApply(ledger.AppendWrite(nil, new(origin.NewWrite(postings.KindHold, 10))))
+	}
+	timestamp := origin.PostRandomly(0)
+	receiver.ReceiveRecords(origin.Shard)
+	receiver.ApplyNextCut(timestamp, 0)
+	f := newReaderOf(t, receiver.Ledger)
+	startPage := func(callID uint64, position *wire.ListingPosition) {
+		operation := f.newOperation(callID)
+		operation.Account, operation.PageSize, operation.Listing = "us.account-0", 1, position
+		f.reader.ReplyWithHolds(operation)
+	}
+	startPage(0, nil)
+	f.runTick()
+	next := f.responses[0].Listing.Next
+	require.NotNil(t, next)
+
+	f.Turn.HistoryReads.RunSlice(f.Turn.Now, 0)
+	startPage(1, next)
+	require.Len(t, f.responses, 1, "the page waits for the budget")
+	origin.PostRandomly(50)
+	receiver.StageNetChange(origin.BuildNetChange(receiver.History.GetStreamEnd(0).Offset), 1000)
+	timestamp = origin.PostRandomly(0)
+	receiver.ReceiveRecords(origin.Shard)
+	receiver.ApplyNextCut(timestamp, 0)
+	startPage(2, next)
+	f.runTick()
+	require.Len(t, f.responses, 3)
+	for _, response := range f.responses[1:] {
+		require.Equal(t, wire.Code_UNAVAILABLE, response.Code, "%v", response)
+	}
+}
+
+// archivedReader is a Reader of the shard of ledgertest.Alice in us.
+type archivedReader struct {
+	*readerFixture
+	cluster *ledgertest.ArchivingCluster
+	// ticksPerRound is the latency of the store.
+	ticksPerRound int
+}
+
+func newArchivedReader(cluster *ledgertest.ArchivingCluster) *archivedReader {
+	return &archivedReader{newReaderOf(cluster.T, cluster.GetShard(ledgertest.US).Ledger), cluster, 1}
+}
+
+// serveRequests starts one call of serve per request, and returns the responses that precede timeout.
+func (r *archivedReader) serveRequests(serve func(*call.Operation), timeout time.Duration, requests ...*wire.Request) []*wire.Response {
+	r.responses = nil
+	deadline := r.Turn.Now + timeout
+	for index, request := range requests {
+		serve(&call.Operation{Request: request, CallID: uint64(r.Turn.Now) + uint64(index), Deadline: deadline})
+	}
+	for tickCount := 0; len(r.responses) < len(requests) && r.Turn.Now < deadline; tickCount++ {
+		if r.runTick(); tickCount%r.ticksPerRound == 0 {
+			r.cluster.Stores[ledgertest.US].RunRound()
+		}
+		r.cluster.GetShard(ledgertest.US).History.GetArchive().Tick(r.Turn.Now)
+	}
+	return r.responses
+}
+
+func TestLaterPageOfHoldsTakesNoStateFromAnotherRegion(t *testing.T) {
+	c := ledgertest.NewArchivingCluster(t)
+	for index := range 3 {
+		c.RequireResult(ledgertest.NewHold(ledgertest.Alice, fmt.Sprint("hold-", index), ledgertest.Shop, 10))
+	}
+	ledgertest.AddDeposits(c, 60)
+	c.Replicate()
+	c.ArchiveHistory(ledgertest.US)
+	r := newArchivedReader(c)
+	first := r.serveRequests(r.reader.ReplyWithHolds, time.Second, &wire.Request{Account: ledgertest.Alice, PageSize: 1})[0]
+	request := &wire.Request{Account: ledgertest.Alice, PageSize: 10, Listing: first.Listing.Next}
+	require.Len(t, r.serveRequests(r.reader.ReplyWithHolds, time.Second, request)[0].Listing.Holds, 2)
+
+	c.RequireResult(ledgertest.NewCapture(ledgertest.Alice, "capture", "hold-1", 10, false))
+	c.Replicate()
+	c.ArchiveHistory(ledgertest.US)
+	c.Replicate()
+	c.ConnectPeer()
+	// The lookup leaves the answers of the peer for the capture in the leader's memory.
+	c.Stores[ledgertest.US].IsDown = true
+	require.NoError(t, c.RepeatAfterMisses(func() error {
+		_, err := c.GetShard(ledgertest.US).Index.FindHold([]byte(ledgertest.Alice), ledgertest.US, []byte("hold-1"), new(lookup.Hold))
+		return err
+	}))
+	c.Stores[ledgertest.US].IsDown = false
+	require.Len(t, r.serveRequests(r.reader.ReplyWithHolds, time.Second, request)[0].Listing.Holds, 2)
+}
+
+func TestPagesOfHoldsAndOfTheFeedEndBeforeTheirTimeout(t *testing.T) {
+	c := ledgertest.NewArchivingCluster(t)
+	c.RequireResult(ledgertest.NewHold(ledgertest.Alice, "oldest", ledgertest.Shop, 10))
+	for range 40 {
+		ledgertest.AddDeposits(c, 50)
+		c.ArchiveHistory(ledgertest.US)
+	}
+	r := newArchivedReader(c)
+	r.ticksPerRound = int(50 * time.Millisecond / timing.TickInterval)
+	servePage := func(serve func(*call.Operation), request *wire.Request) *wire.Response {
+		c.ClearCache(ledgertest.US)
+		responses := r.serveRequests(serve, 2*time.Second, request)
+		require.Len(t, responses, 1, "the page has timed out")
+		return responses[0]
+	}
+	holdCount, pageCount := 0, 0
+	for request := (&wire.Request{Account: ledgertest.Alice, PageSize: 10}); pageCount == 0 || request.Listing != nil; pageCount++ {
+		page := servePage(r.reader.ReplyWithHolds, request).Listing
+		holdCount, request.Listing = holdCount+len(page.Holds), page.Next
+	}
+	require.Equal(t, 1, holdCount)
+	require.Greater(t, pageCount, 1)
+
+	r.ticksPerRound *= 8
+	depositCount, request := 0, &wire.Request{PageSize: 10000}
+	for hasMore := true; hasMore; {
+		page := servePage(r.reader.ReplyWithArrivals, request).Feed
+		for _, payment := range page.Payments {
+			if payment.Kind == pb.PaymentKind_deposit {
+				depositCount++
+			}
+		}
+		hasMore, request.PageStart = page.HasMore, page.Positions[len(page.Positions)-1]
+	}
+	require.Equal(t, 40*50, depositCount)
+}
