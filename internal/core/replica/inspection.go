@@ -1,6 +1,10 @@
 package replica
 
-import "iter"
+import (
+	"iter"
+
+	"woodhaven.example/escrowdb/internal/core/ledger"
+)
 
 // GetCounter returns one of the counts of GetCounters, without copying the others.
 func (h *Host) GetCounter(name string) uint64 { return h.Counters[name] }
@@ -15,3 +19,6 @@ func (h *Host) IterateLedTerms() iter.Seq2[uint32, uint64] {
 		}
 	}
 }
+
+// GetLedger returns the state of a shard that this node hosts.
+func (h *Host) GetLedger(shard int) *ledger.Ledger { return h.shards[shard].Ledger }

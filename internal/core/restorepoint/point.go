@@ -28,7 +28,7 @@ import (
 // snapshot, and replays only the later history.
 //
 // Its body has the metadata, the part of each history log that no uploaded segment has, and an account image. Each replica of the
-// shard replaces one body. A header, which it replaces afterwards, has the upload ID.
+// shard has two positions, and replaces the body at the older one. A header, which it replaces afterwards, has the upload ID.
 type Point struct {
 	cache    *archive.Cache
 	location archive.Location
@@ -54,7 +54,11 @@ type restorePointHeader struct {
 // readSize makes a read fetch several objects at once, and fits in the cache.
 const readSize = 4 << 20
 
-// GetLocations returns where the replica at a position of the shard's placement stores its header and its body.
+// PositionCount is the number of a shard's restore points. The replica at index i of the placement has the positions i and, from cluster
+// version 5 on, i + config.ReplicaCount.
+const PositionCount = 2 * config.ReplicaCount
+
+// GetLocations returns where the restore point at position has its header and its body.
 func GetLocations(shard, position int, uploadID uint64) (header, body archive.Location) {
 	return archive.NewSlotLocation(shard, 2*position, 0), archive.NewSlotLocation(shard, 2*position+1, uploadID)
 }
@@ -123,13 +127,22 @@ func (b *Builder) RunStep() ([]byte, error) {
 	return data, err
 }
 
-// EncodeHeader returns the header of the body.
-func (b *Builder) EncodeHeader(restoreID, uploadID uint64) []byte {
+// EncodeHeader returns the header of the body. sequence orders the restore points of a replica. It is omitted if it is 0.
+func (b *Builder) EncodeHeader(restoreID, uploadID, sequence uint64) []byte {
 	encoded, _ := binary.Append(nil, binary.LittleEndian, restorePointHeader{restoreID, uploadID, uint64(len(b.metadata))})
+	if sequence > 0 {
+		encoded = binary.AppendUvarint(encoded, sequence)
+	}
 	return encoded
 }
 
-// Open returns the restore point of the replica at position, or nil if there is none that is valid after restore, the region's last.
+// DecodeSequence returns the sequence of an encoded header.
+func DecodeSequence(header []byte) uint64 {
+	sequence, _ := binary.Uvarint(header[min(len(header), binary.Size(restorePointHeader{})):])
+	return sequence
+}
+
+// Open returns the restore point at position, or nil if there is none that is valid after restore, the region's last.
 // options.Archive must be blocking.
 func Open(options ledger.Options, position int, restore *config.Restore) (*Point, error) {
 	var header restorePointHeader

@@ -145,7 +145,7 @@ func (s *Replica) Tick() {
 	if !s.group.IsTransferring() {
 		s.Files.CancelTransfer()
 	}
-	if s.archiving.Tick(s.leader != nil, s.leader == nil && s.CountMismatches() == 0); s.Files.NeedsCheckpoint() {
+	if s.archiving.Tick(s.leader != nil, s.CountMismatches() == 0); s.Files.NeedsCheckpoint() {
 		s.group.StartCheckpoint()
 	}
 	s.sums.Tick()
@@ -205,7 +205,7 @@ func (s *Replica) ReceiveSegmentUpload(from config.NodeID, message *wire.Segment
 	case message.Chunk != nil:
 		s.archiving.ReceiveChunk(from, message)
 	case message.IsReply && s.leader != nil:
-		s.leader.archiving.ReceiveReply(message)
+		s.leader.archiving.ReceiveReply(from, message)
 	case !message.IsReply && s.CountMismatches() == 0:
 		s.archiving.ReceiveRequest(from, message)
 	}

@@ -79,7 +79,7 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 	options := newLedgerOptions(cluster, region, shard)
 	options.Archive = r.NewCache(region)
 	var points []*restorepoint.Point
-	for position := range config.ReplicaCount {
+	for position := range restorepoint.PositionCount {
 		point, err := restorepoint.Open(options, position, &cluster.Regions[region].Restore)
 		if err == nil && point != nil && isUsable(point) {
 			points = append(points, point)

@@ -28,11 +28,13 @@ type Upload struct {
 	// isFailing means that the last attempt failed. healthyTime is that of the last Tick before which none had.
 	isFailing   bool
 	healthyTime time.Duration
+	// comparison is nil unless the store should already have the objects.
+	comparison *Comparison
 }
 
 type object struct {
-	name string
-	data []byte
+	firstPage pageID
+	data      []byte
 }
 
 // NewUpload returns an Upload without content.
@@ -77,17 +79,29 @@ func (u *Upload) finishPage() {
 
 func (u *Upload) finishObject() {
 	u.pendingCount++
-	u.putObject(object{pageID{u.page.Location, u.page.index - 1}.getObjectName(), u.buffer})
+	u.putObject(object{pageID{u.page.Location, u.page.index - 1}.getObject().getFirstPage(), u.buffer})
 	u.buffer = nil
 }
 
 func (u *Upload) putObject(o object) {
-	u.store.PutObject(o.name, o.data, func(err error) {
+	if u.comparison != nil {
+		u.compareObject(o)
+	} else {
+		u.writeObject(o)
+	}
+}
+
+func (u *Upload) writeObject(o object) {
+	name := o.firstPage.getObjectName()
+	u.store.PutObject(name, o.data, func(err error) {
 		if err != nil {
 			u.finishAttempt(o, false)
 			return
 		}
-		u.store.GetRange(o.name, 0, MaxObjectSize, func(data []byte, err error) { u.finishAttempt(o, err == nil && bytes.Equal(data, o.data)) })
+		if u.comparison != nil {
+			u.comparison.WrittenCount++
+		}
+		u.store.GetRange(name, 0, MaxObjectSize, func(data []byte, err error) { u.finishAttempt(o, err == nil && bytes.Equal(data, o.data)) })
 	})
 }
 

@@ -3,6 +3,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,11 +86,28 @@ func (b *Bucket) PutObject(ctx context.Context, name string, data []byte) error 
 		return err
 	}
 	name = b.prefix + name
-	encrypted := bytes.NewReader(newObjectCipher(b.key, name).encryptObject(data))
-	if err := b.objects.Upload(ctx, name, encrypted, &blob.WriterOptions{ContentType: "application/octet-stream"}); err != nil {
+	if err := b.writeObject(ctx, name, newObjectCipher(b.key, name).encryptObject(data)); err != nil {
 		return err
 	}
 	return b.directory.syncObject(name)
+}
+
+// writeObject keeps the previous object after an error. In a directory, blob.Bucket.Upload would replace it with the partial file.
+func (b *Bucket) writeObject(ctx context.Context, name string, stored []byte) error {
+	options := &blob.WriterOptions{ContentType: "application/octet-stream"}
+	if b.directory == "" {
+		return b.objects.Upload(ctx, name, bytes.NewReader(stored), options)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	writer, err := b.objects.NewWriter(ctx, name, options)
+	if err != nil {
+		return err
+	}
+	if _, err = writer.Write(stored); err != nil {
+		cancel()
+	}
+	return cmp.Or(err, writer.Close())
 }
 
 // DeleteObject removes an object, unless it is missing.

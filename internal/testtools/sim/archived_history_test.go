@@ -28,10 +28,25 @@ type archiveFixture struct {
 }
 
 func startArchiveFixture(t *testing.T) *archiveFixture {
+	return startArchiveFixtureWith(t, func(*scenario) {})
+}
+
+// useRegions returns a modifier that leaves the first regionCount regions.
+func useRegions(regionCount int) func(*scenario) {
+	return func(modified *scenario) {
+		regions := modified.topology.Regions[:regionCount]
+		modified.topology = &topology.Topology{Regions: regions, Links: slices.DeleteFunc(modified.topology.Links, func(link topology.Link) bool {
+			return !slices.Contains(regions, link.Between[0]) || !slices.Contains(regions, link.Between[1])
+		})}
+	}
+}
+
+func startArchiveFixtureWith(t *testing.T, modifyScenario func(*scenario)) *archiveFixture {
 	s := newSimulation(Options{Seed: 1})
 	s.scenario = drawScenario(s.random, s.options)
 	s.scenario.topology = topology.NewDefault()
 	s.scenario.tuning.ScrubInterval = time.Millisecond
+	modifyScenario(&s.scenario)
 	useOneShard(&s.scenario)
 	s.startCluster()
 	s.enableArchive(32<<10, s.random)
@@ -73,13 +88,17 @@ func (f *archiveFixture) readStatement(region int) *pb.Statement {
 
 // growHistory adds 16 KB of history to every region.
 func (f *archiveFixture) growHistory() {
+	f.writeFiller()
+	f.runFor(400 * time.Millisecond)
+}
+
+func (f *archiveFixture) writeFiller() {
 	var deposits []*pb.Operation
 	for range 16 {
 		deposit := &pb.DepositRequest{AccountId: "us.filler", Id: f.mintOrderedID(regionUS), Amount: 1, Metadata: map[string]string{"note": strings.Repeat("x", 1000)}}
 		deposits = append(deposits, &pb.Operation{Request: &pb.Operation_Deposit{Deposit: deposit}})
 	}
 	f.confirmOperations(regionUS, deposits...)
-	f.runFor(400 * time.Millisecond)
 }
 
 func (f *archiveFixture) archiveHistory() {

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
@@ -38,14 +41,32 @@ type objectStore struct {
 	maxDelay time.Duration
 	fault    storeFault
 	damage   objectDamage
+	// isFaultPermanent keeps fault after the load.
+	isFaultPermanent bool
+	// truncatesRestorePoints makes the store keep only half of each object of a restore point.
+	truncatesRestorePoints bool
+	// overrides has what some nodes reach instead of this store, such as the directory below an unmounted file system.
+	overrides map[config.NodeID]*objectStore
+}
+
+func newObjectStore(random source, maxDelay time.Duration) *objectStore {
+	return &objectStore{
+		random: random, objects: map[string][]byte{}, maxDelay: maxDelay, overrides: map[config.NodeID]*objectStore{},
+		damage: objectDamage{spared: map[string]bool{}, originals: map[string][]byte{}},
+	}
+}
+
+// addPrivateStore makes one node use an empty store of its own, until its entry in overrides is deleted.
+func (o *objectStore) addPrivateStore(id config.NodeID) *objectStore {
+	o.overrides[id] = newObjectStore(o.random, o.maxDelay)
+	return o.overrides[id]
 }
 
 // enableArchive gives every region an object store. It must precede the start of the nodes' processes.
 func (s *simulation) enableArchive(localHistory uint64, random source) {
 	s.scenario.tuning.LocalHistory = localHistory
 	for _, home := range s.regions {
-		home.store = &objectStore{random: random, objects: map[string][]byte{}, maxDelay: drawLogUniform(random, 200*time.Microsecond, 20*time.Millisecond)}
-		home.store.damage = objectDamage{spared: map[string]bool{}, originals: map[string][]byte{}}
+		home.store = newObjectStore(random, drawLogUniform(random, 200*time.Microsecond, 20*time.Millisecond))
 	}
 	s.logger.Info("archive", "local_history", localHistory)
 }
@@ -90,15 +111,15 @@ func (p *process) getArchive() archive.Store {
 }
 
 // runRequest calls execute at the store, even if the process has ended by then, and passes its error to done.
-func (c storeClient) runRequest(execute func(fault storeFault) error, done func(err error)) {
-	s, store := c.process.s, c.store
+func (c storeClient) runRequest(execute func(store *objectStore) error, done func(err error)) {
+	s, store := c.process.s, cmp.Or(c.store.overrides[c.process.id], c.store)
 	s.scheduleAfter(store.random.drawUniform(store.maxDelay), func() {
 		err, delay := errStoreFault, time.Duration(0)
-		if !s.client.isLoading {
+		if !s.client.isLoading && !store.isFaultPermanent {
 			store.fault = storeHealthy
 		}
 		if store.fault != storeDown {
-			err = execute(store.fault)
+			err = execute(store)
 		}
 		if store.fault == storeHanging {
 			err, delay = errStoreFault, storeTimeout
@@ -122,11 +143,14 @@ func (o *objectStore) damageCopy(data []byte) []byte {
 
 // PutObject implements archive.Store.
 func (c storeClient) PutObject(name string, data []byte, done func(err error)) {
-	c.runRequest(func(fault storeFault) error {
-		if c.store.observePut(name); fault != storeLosingWrites {
-			c.store.objects[name] = slices.Clone(data)
-		} else if c.store.random.drawChance(0.5) {
-			c.store.objects[name] = c.store.damageCopy(data)
+	c.runRequest(func(store *objectStore) error {
+		if store.truncatesRestorePoints && strings.Contains(name, "/slot-") {
+			data = data[:len(data)/2]
+		}
+		if store.observePut(name); store.fault != storeLosingWrites {
+			store.objects[name] = slices.Clone(data)
+		} else if store.random.drawChance(0.5) {
+			store.objects[name] = store.damageCopy(data)
 		}
 		return nil
 	}, done)
@@ -135,13 +159,13 @@ func (c storeClient) PutObject(name string, data []byte, done func(err error)) {
 // GetRange implements archive.Store.
 func (c storeClient) GetRange(name string, offset, length int, done func(data []byte, err error)) {
 	var data []byte
-	c.runRequest(func(fault storeFault) error {
-		object, exists := c.store.objects[name]
+	c.runRequest(func(store *objectStore) error {
+		object, exists := store.objects[name]
 		if !exists {
 			return os.ErrNotExist
 		}
-		if data = object[min(offset, len(object)):min(offset+length, len(object))]; fault == storeDamagingReads {
-			data = c.store.damageCopy(data)
+		if data = object[min(offset, len(object)):min(offset+length, len(object))]; store.fault == storeDamagingReads {
+			data = store.damageCopy(data)
 		}
 		return nil
 	}, func(err error) {
@@ -154,8 +178,8 @@ func (c storeClient) GetRange(name string, offset, length int, done func(data []
 
 // DeleteObject implements archive.Store.
 func (c storeClient) DeleteObject(name string, done func(err error)) {
-	c.runRequest(func(storeFault) error {
-		delete(c.store.objects, name)
+	c.runRequest(func(store *objectStore) error {
+		delete(store.objects, name)
 		return nil
 	}, done)
 }

@@ -29,18 +29,42 @@ func (f *Files) isImaged(segmentCount int) bool {
 func (f *Files) isImageNeededForDeletion() bool {
 	return f.history.Archive.Horizon > 0 && !f.isImaged(f.history.Archive.Horizon) && f.replayed > f.images.current.GetStart() &&
 		(!f.isImaged(f.history.Archive.DeletedCount) ||
-			f.history.GetSizeAfter(f.history.Archive.DeletedCount)-f.history.GetSizeAfter(f.history.Archive.Horizon) >= ImageBytesPerAccount*uint64(f.accounts.CountAccounts()+f.holds.OpenHolds.Len()))
+			f.getUndeletedSize() >= f.estimateImageSize())
 }
 
-// DeleteSegments deletes the segments below the horizon that the image and the filter cover, and returns their number. The next
-// checkpoint frees their disk space.
-func (f *Files) DeleteSegments() int {
+// getUndeletedSize returns the size of the local history below the horizon.
+func (f *Files) getUndeletedSize() uint64 {
+	return f.history.GetSizeAfter(f.history.Archive.DeletedCount) - f.history.GetSizeAfter(f.history.Archive.Horizon)
+}
+
+func (f *Files) estimateImageSize() uint64 {
+	return ImageBytesPerAccount * uint64(f.accounts.CountAccounts()+f.holds.OpenHolds.Len())
+}
+
+// maxUnpacedStepCount limits CountUnpacedSteps to about 2 ms per tick.
+const maxUnpacedStepCount = 4
+
+// CountUnpacedSteps returns the number of steps per tick with which the work that deletion waits for bypasses the background budget. That is
+// one once the local history below the horizon is 1.5 times the larger of an image and minSize, and one more for each further half.
+func (f *Files) CountUnpacedSteps(minSize uint64) int {
+	return int(min(max(2*f.getUndeletedSize()/max(f.estimateImageSize(), minSize, 1), 2)-2, maxUnpacedStepCount))
+}
+
+// FindDeletionLimit returns the number of the first segment that is not below the horizon, or that the image or the filter does not cover.
+func (f *Files) FindDeletionLimit() int {
 	count := f.history.Archive.DeletedCount
 	for !f.isBasePinned && count < f.history.Archive.Horizon && f.index.IsFiltered(count+1) && f.isImaged(count+1) &&
 		f.history.CountArchivedArrivals(count+1) <= f.replayed {
 		count++
 	}
-	addedCount := count - f.history.Archive.DeletedCount
+	return count
+}
+
+// DeleteSegments deletes the segments below both limit and FindDeletionLimit, and returns their number. The next checkpoint frees their
+// disk space.
+func (f *Files) DeleteSegments(limit int) int {
+	count := min(limit, f.FindDeletionLimit())
+	addedCount := max(count-f.history.Archive.DeletedCount, 0)
 	if addedCount > 0 {
 		f.setDeletedCount(count)
 	}

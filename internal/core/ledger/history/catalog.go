@@ -242,6 +242,16 @@ func (s *Store) DescribeSegment(number int) (archive.Segment, error) {
 	return found.describeObjects(), nil
 }
 
+// DescribeUpload returns the objects of an upload of the oldest sealed segment. It returns false for an upload of any other.
+func (s *Store) DescribeUpload(objects *wire.SegmentObjects) (archive.Segment, bool) {
+	table := &s.Archive.SegmentTable
+	if objects.Number != uint64(table.CountUploaded()) || len(s.Archive.Sealed) == 0 {
+		return archive.Segment{}, false
+	}
+	uploaded := Segment{table, table.GetEnd(table.CountUploaded()), &wire.Segment{LogEnds: s.Archive.Sealed[0].LogEnds, Objects: objects}}
+	return uploaded.describeObjects(), true
+}
+
 func (s *Segment) describeObjects() archive.Segment {
 	return archive.Segment{Location: s.GetLocation(), Sizes: [...]uint64{
 		s.sumLogSizes(archive.SectionStreams, len(s.End.LogEnds)),

@@ -127,7 +127,7 @@ func (c *ArchivingCluster) FinishBackgroundWork(region int) {
 		require.NoError(c.T, c.RepeatAfterMisses(step))
 		require.NoError(c.T, target.Scheduler.RunAll())
 	}
-	target.Files.DeleteSegments()
+	target.Files.DeleteSegments(math.MaxInt)
 }
 
 // ProposeWrite commits a write of alice in us, with its evidence.

@@ -45,8 +45,8 @@ func decodeSegmentEntry(encoded []byte) segmentEntry {
 	return segmentEntry{binary.BigEndian.Uint64(encoded) & storedHashMask, binary.BigEndian.Uint64(encoded[3:]) & storage.MaxIndexValue}
 }
 
-// SegmentBuilder produces the bytes of the oldest sealed segment. It runs in steps, between which the ledger may change. At each,
-// the ledger must be current and must not have that segment in its catalog.
+// SegmentBuilder produces the bytes of a segment, which are the same on every replica. It runs in steps, between which the ledger may
+// change. At each, the ledger must be current and must not have deleted that segment.
 type SegmentBuilder struct {
 	// Objects has its counts after the last step.
 	Objects *wire.SegmentObjects
@@ -59,8 +59,10 @@ type SegmentBuilder struct {
 	log    int
 	offset uint64
 	// anchorScan finds the anchors of the first segment, which has no subtotals. It may find one twice.
-	anchorScan                *storage.IndexScan
-	anchorLinks               map[uint64]bool
+	anchorScan  *storage.IndexScan
+	anchorLinks map[uint64]bool
+	// anchors has those that are not added yet, by their high hash bits. The order of the scan differs between replicas.
+	anchors                   [][]segmentEntry
 	nextArrival, nextSubtotal uint64
 	// buckets holds the entries of the current part of the index, by their high hash bits, and overflow those of the next.
 	buckets  [1 << entryBucketBits][]segmentEntry
@@ -72,16 +74,26 @@ type SegmentBuilder struct {
 
 // NewSegmentBuilder returns a builder of the oldest sealed segment, which must exist.
 func (x *Index) NewSegmentBuilder(uploadID uint64) *SegmentBuilder {
+	return x.newSegmentBuilder(x.history.Archive.CountUploaded(), x.history.Archive.Sealed[0], uploadID)
+}
+
+// NewUploadedSegmentBuilder returns a builder of a segment that is in the catalog and not deleted. End has its record.
+func (x *Index) NewUploadedSegmentBuilder(number int) *SegmentBuilder {
+	end := x.history.Archive.GetEnd(number + 1)
+	return x.newSegmentBuilder(number, end, end.Objects.UploadId)
+}
+
+func (x *Index) newSegmentBuilder(number int, end *wire.Segment, uploadID uint64) *SegmentBuilder {
 	table := &x.history.Archive.SegmentTable
-	number := table.CountUploaded()
 	b := &SegmentBuilder{
 		Objects: &wire.SegmentObjects{Shard: uint32(x.shard), Number: uint64(number), UploadId: uploadID},
-		index:   x, Segment: history.Segment{Table: table, Start: table.GetEnd(number), End: x.history.Archive.Sealed[0]},
+		index:   x, Segment: history.Segment{Table: table, Start: table.GetEnd(number), End: end},
 		minOrder:    max(x.history.Archive.FirstOrder, history.GetTimeOrder(table.GetEnd(number-1).GetClock())),
 		nextArrival: x.history.CountArchivedArrivals(number), nextSubtotal: history.GetLogEnd(table.GetEnd(number), x.history.CountLogs()-1) / history.SubtotalSize,
 	}
 	if number == 0 {
 		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: b.End.LogEnds[x.history.CountOrigins()] / postings.ArrivalSize}, map[uint64]bool{}
+		b.anchors = make([][]segmentEntry, len(b.buckets))
 	}
 	return b
 }
@@ -97,7 +109,7 @@ func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err er
 	for b.log < len(b.End.LogEnds) && max(b.offset, history.GetLogEnd(b.Start, b.log)) == b.End.LogEnds[b.log] {
 		b.log, b.offset = b.log+1, 0
 	}
-	switch isScanned := b.anchorScan == nil && arrivalCount+subtotalCount == 0; {
+	switch isScanned := len(b.anchors) == 0 && arrivalCount+subtotalCount == 0; {
 	case b.log < len(b.End.LogEnds):
 		b.offset = max(b.offset, history.GetLogEnd(b.Start, b.log))
 		data, err = b.index.history.GetLog(b.log).Read(b.offset, int(min(SegmentBytesPerStep, b.End.LogEnds[b.log]-b.offset)))
@@ -108,6 +120,8 @@ func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err er
 		b.writeBuckets(isScanned)
 	case b.anchorScan != nil:
 		err = b.addAnchors()
+	case len(b.anchors) > 0:
+		b.addSortedAnchors()
 	case arrivalCount > 0:
 		err = b.index.history.ScanArrivals(b.nextArrival, min(arrivalCount, segmentPostingsPerStep), b.addKeys)
 	default:
@@ -135,14 +149,24 @@ func (b *SegmentBuilder) addAnchors() error {
 	isFinished, err := b.anchorScan.RunStep(b.index.Keys, scannedEntriesPerStep, func(hash, value uint64) {
 		if hash&anchorBit != 0 && !b.anchorLinks[value] {
 			b.anchorLinks[value] = true
-			b.addEntry(segmentEntry{hash, value})
-			b.addFilterKey(hash, 0)
+			bucket := &b.anchors[hash>>(64-entryBucketBits)]
+			*bucket = append(*bucket, segmentEntry{hash, value})
 		}
 	})
 	if isFinished {
 		b.anchorScan, b.anchorLinks = nil, nil
 	}
 	return err
+}
+
+func (b *SegmentBuilder) addSortedAnchors() {
+	for ; len(b.anchors) > 0 && len(b.output) < segmentPostingsPerStep*history.FilterKeySize; b.anchors = b.anchors[1:] {
+		slices.SortFunc(b.anchors[0], func(x, y segmentEntry) int { return cmp.Compare(x.link, y.link) })
+		for _, entry := range b.anchors[0] {
+			b.addEntry(entry)
+			b.addFilterKey(entry.hash, 0)
+		}
+	}
 }
 
 func (b *SegmentBuilder) addSubtotals(count uint64) error {

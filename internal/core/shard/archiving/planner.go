@@ -3,6 +3,7 @@
 package archiving
 
 import (
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -13,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/proposal"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -39,6 +41,17 @@ type Planner struct {
 	requestTimer  timing.Timer
 	// replyDeadline is when another follower is asked. A follower pauses after twice that silence.
 	replyDeadline time.Duration
+	// uploads has each follower's last upload of the next segment. One enters the catalog once another node has read it.
+	uploads []reportedUpload
+	// reportTime is when the first of uploads was reported.
+	reportTime time.Duration
+}
+
+type reportedUpload struct {
+	uploader config.NodeID
+	objects  *wire.SegmentObjects
+	// check is the leader's own.
+	check *archive.Check
 }
 
 // NewPlanner returns the Planner of a leader that has applied all entries of earlier terms.
@@ -81,10 +94,11 @@ func (p *Planner) Tick(replicatedOffset uint64) {
 		open := p.proposer.OpenCommand()
 		open.Entry, proposed.Horizon = ledger.AppendHorizon(open.Entry, next), next
 	}
-	if proposed.UploadedCount == applied.SealedCount {
+	if p.continueChecks(); proposed.UploadedCount == applied.SealedCount {
 		p.replyDeadline = p.turn.Now + timing.ReplyTimeout
 	} else if p.requestTimer.TryFire(p.turn.Now, timing.LocalResendInterval) {
 		p.requestUpload()
+		p.requestChecks()
 	}
 }
 
@@ -97,17 +111,68 @@ func (p *Planner) requestUpload() {
 		&wire.SegmentUpload{Shard: uint32(p.ledger.GetShard()), Number: uint64(p.proposed.UploadedCount)})
 }
 
-// ReceiveReply takes a follower's reply, and proposes its upload once that is verified.
-func (p *Planner) ReceiveReply(reply *wire.SegmentUpload) {
-	if reply.Number != uint64(p.proposed.UploadedCount) {
+func (p *Planner) continueChecks() {
+	for _, upload := range p.uploads {
+		if upload.check.Tick(p.turn.Now); upload.check.IsComplete() {
+			p.proposeCatalog(upload.objects)
+			return
+		}
+		if upload.check.Err == nil {
+			p.replyDeadline = p.turn.Now + timing.ReplyTimeout
+		} else if archive.IsDamage(upload.check.Err) && p.turn.Now >= p.reportTime+timing.AlarmDelay {
+			p.turn.RaiseAlarm("no node finds another's uploads in the archive's store, so history stays on the disk")
+		}
+	}
+}
+
+// requestChecks asks the followers too, since the store may be unusable on the leader alone.
+func (p *Planner) requestChecks() {
+	for _, upload := range p.uploads {
+		for _, node := range p.turn.Placement[p.turn.Region][p.ledger.GetShard()] {
+			if node != p.turn.Node && node != upload.uploader && p.turn.ClusterVersion >= version.V5 {
+				sendMessage(p.outbox, node, &wire.SegmentUpload{Shard: uint32(p.ledger.GetShard()), Number: upload.objects.Number, Checked: upload.objects})
+			}
+		}
+	}
+}
+
+// ReceiveReply takes a follower's reply. The leader asks the next follower if no other node finds the upload of this one.
+func (p *Planner) ReceiveReply(from config.NodeID, reply *wire.SegmentUpload) {
+	switch {
+	case reply.Number != uint64(p.proposed.UploadedCount):
+	case reply.Checked != nil:
+		if slices.ContainsFunc(p.uploads, func(upload reportedUpload) bool {
+			return upload.objects.UploadId == reply.Checked.UploadId && upload.uploader != from
+		}) {
+			p.proposeCatalog(reply.Checked)
+		}
+	case reply.Objects == nil:
+		p.replyDeadline = p.turn.Now + timing.ReplyTimeout
+	case !slices.ContainsFunc(p.uploads, func(upload reportedUpload) bool { return upload.objects.UploadId == reply.Objects.UploadId }):
+		p.startCheck(from, reply.Objects)
+	}
+}
+
+func (p *Planner) startCheck(uploader config.NodeID, objects *wire.SegmentObjects) {
+	segment, isNext := p.ledger.History.DescribeUpload(objects)
+	if !isNext || p.ledger.History.GetArchive() == nil {
 		return
 	}
-	if p.replyDeadline = p.turn.Now + timing.ReplyTimeout; reply.Objects != nil {
-		open := p.proposer.OpenCommand()
-		open.Entry, p.requestTimer = ledger.AppendCatalog(open.Entry, reply.Objects), timing.Timer{}
-		p.proposed.UploadedCount++
-		p.turn.Counters["archive_segments_uploaded"]++
+	if len(p.uploads) == 0 {
+		p.reportTime = p.turn.Now
 	}
+	p.uploads = append(slices.DeleteFunc(p.uploads, func(upload reportedUpload) bool { return upload.uploader == uploader }),
+		reportedUpload{uploader, objects, archive.StartCheck(p.ledger.History.GetArchive().GetStore(), nil, segment)})
+	p.replyDeadline = p.turn.Now + timing.ReplyTimeout
+	p.requestChecks()
+}
+
+func (p *Planner) proposeCatalog(objects *wire.SegmentObjects) {
+	open := p.proposer.OpenCommand()
+	open.Entry, p.requestTimer, p.uploads = ledger.AppendCatalog(open.Entry, objects), timing.Timer{}, nil
+	p.replyDeadline = p.turn.Now + timing.ReplyTimeout
+	p.proposed.UploadedCount++
+	p.turn.Counters["archive_segments_uploaded"]++
 }
 
 func sendMessage(messages *outbox.Outbox, to config.NodeID, message *wire.SegmentUpload) {

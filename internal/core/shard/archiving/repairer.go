@@ -40,6 +40,8 @@ type repairer struct {
 	// damaged is in the order of the next attempts.
 	damaged []*damagedObject
 	chunks  []*pendingChunk
+	// rebuilder repairs what the parity cannot, while the replica has the segment.
+	rebuilder rebuilder
 
 	// unscrubbed has the remaining objects of the segment scrubbed.
 	scrubbed      archive.Segment
@@ -78,7 +80,9 @@ func (r *repairer) addDamage(id archive.ObjectID) {
 	}
 }
 
-func (r *repairer) handleTick(isLeader bool) {
+// handleTick takes nothing from the local history unless isHealthy is set.
+func (r *repairer) handleTick(isLeader, isHealthy bool) {
+	r.rebuilder.handleTick(isHealthy)
 	for _, id := range r.ledger.History.GetArchive().TakeDamage(r.ledger.GetShard()) {
 		r.addDamage(id)
 	}
@@ -87,12 +91,12 @@ func (r *repairer) handleTick(isLeader bool) {
 	}
 	runningSize := 0
 	for _, object := range slices.Clone(r.damaged) {
-		if object.repair != nil && r.continueRepair(object) {
+		if object.repair != nil && r.continueRepair(object, isHealthy) {
 			runningSize += object.segment.GetPayloadSize(object.id)
 		}
 	}
 	for _, object := range r.damaged {
-		if object.repair == nil && runningSize < maxRepairSize && r.turn.Now >= object.retryTime {
+		if object.repair == nil && runningSize < maxRepairSize && r.turn.Now >= object.retryTime && !r.rebuilder.isRebuilding(object.id.Number) {
 			runningSize += object.segment.GetPayloadSize(object.id)
 			r.startRepair(object)
 		}
@@ -110,7 +114,7 @@ func (r *repairer) startRepair(object *damagedObject) {
 }
 
 // continueRepair moves an object whose repair has failed to the end of the queue.
-func (r *repairer) continueRepair(object *damagedObject) (isRunning bool) {
+func (r *repairer) continueRepair(object *damagedObject, isHealthy bool) (isRunning bool) {
 	repair, name := object.repair, object.id.GetName()
 	isFinished, err := repair.Tick(r.turn.Now)
 	if !isFinished {
@@ -129,7 +133,11 @@ func (r *repairer) continueRepair(object *damagedObject) (isRunning bool) {
 	object.failureCount++
 	object.repair, object.retryTime = nil, r.turn.Now+archive.RetryDelay*time.Duration(min(object.failureCount, maxRetryDelayFactor))
 	r.damaged = append(r.damaged, object)
-	if r.addDamage(repair.Blocker); object.failureCount >= alarmFailureCount && (repair.Blocker.Section != 0 || repair.IsFromPeer) {
+	r.addDamage(repair.Blocker)
+	if repair.Blocker.Section == 0 && !repair.IsFromPeer || isHealthy && r.rebuilder.tryStart(object.id.Number) {
+		return false
+	}
+	if object.failureCount >= alarmFailureCount {
 		r.turn.RaiseAlarm(fmt.Sprintf("object %s of the archive is damaged or missing, and its repair keeps failing", name))
 	}
 	return false

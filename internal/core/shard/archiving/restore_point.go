@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/restorepoint"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -23,8 +24,8 @@ const storeCostPerByte = 5 * time.Nanosecond
 
 // restorePointWriter uploads a replica's restorepoint.Point.
 //
-// The replicas take turns by the size of the shard's history, and the leader skips its turn. So they need no messages, and an interrupted
-// upload leaves the restore point of another replica.
+// The replicas take turns by the size of the shard's history, and the leader skips its turn. So they need no messages. Each alternates
+// between two positions, so an interrupted upload leaves its previous restore point.
 type restorePointWriter struct {
 	turn   Environment
 	ledger *ledger.Ledger
@@ -32,12 +33,23 @@ type restorePointWriter struct {
 	nextEpoch uint64
 	retryTime time.Duration
 
+	// target is nil until the headers are read for the next upload.
+	target *uploadTarget
 	// builder is nil unless upload is that of the body.
 	builder *restorepoint.Builder
 	// upload is nil between two restore points.
 	upload         *archive.Upload
 	header         []byte
 	headerLocation archive.Location
+}
+
+// uploadTarget selects the older of a replica's two restore points.
+type uploadTarget struct {
+	// replicaIndex is the replica's index in the placement.
+	replicaIndex, pendingCount int
+	// nextSequences has, for each of the replica's positions, the sequence that follows its header's, or 0 if it has none.
+	nextSequences [2]uint64
+	hasFailed     bool
 }
 
 // needsBase reports whether the replica must keep its image and local history.
@@ -83,13 +95,46 @@ func (w *restorePointWriter) startDueUpload() {
 	if !isDue || position < 0 || w.turn.Now < w.retryTime || w.wouldDelayDeletion() {
 		return
 	}
+	var sequence uint64
+	if w.turn.ClusterVersion >= version.V5 {
+		if !w.updateTarget(position) {
+			return
+		}
+		next := w.target.nextSequences
+		if sequence = max(next[0], next[1], 1); next[1] < next[0] {
+			position += config.ReplicaCount
+		}
+	}
 	if w.builder = restorepoint.NewBuilder(w.ledger); w.builder == nil {
 		return
 	}
 	uploadID := w.turn.Random.Uint64()
 	headerLocation, bodyLocation := restorepoint.GetLocations(shard, position, uploadID)
-	w.header, w.headerLocation = w.builder.EncodeHeader(w.turn.Cluster.Regions[w.turn.Region].Restore.GetID(), uploadID), headerLocation
-	w.upload = archive.NewUpload(w.ledger.History.GetArchive().GetStore(), bodyLocation)
+	w.header, w.headerLocation = w.builder.EncodeHeader(w.turn.Cluster.Regions[w.turn.Region].Restore.GetID(), uploadID, sequence), headerLocation
+	w.upload, w.target = archive.NewUpload(w.ledger.History.GetArchive().GetStore(), bodyLocation), nil
+}
+
+// updateTarget reports whether w.target has the headers of the replica at replicaIndex, and otherwise reads them.
+func (w *restorePointWriter) updateTarget(replicaIndex int) bool {
+	if target := w.target; target != nil && target.replicaIndex == replicaIndex {
+		if target.pendingCount == 0 && target.hasFailed {
+			w.target, w.retryTime = nil, w.turn.Now+archive.RetryDelay
+		}
+		return target.pendingCount == 0 && !target.hasFailed
+	}
+	target := &uploadTarget{replicaIndex: replicaIndex}
+	w.target, target.pendingCount = target, len(target.nextSequences)
+	for index := range target.nextSequences {
+		location, _ := restorepoint.GetLocations(w.ledger.GetShard(), replicaIndex+index*config.ReplicaCount, 0)
+		archive.ReadFirstPage(w.ledger.History.GetArchive().GetStore(), location, func(header []byte, err error) {
+			if target.pendingCount--; err == nil {
+				target.nextSequences[index] = restorepoint.DecodeSequence(header) + 1
+			} else if !archive.IsDamage(err) {
+				target.hasFailed = true
+			}
+		})
+	}
+	return false
 }
 
 func (w *restorePointWriter) runStep() (hasMore bool) {

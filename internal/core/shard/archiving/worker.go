@@ -32,11 +32,15 @@ type Worker struct {
 	requestedNumber uint64
 	requestDeadline time.Duration
 	running         *runningUpload
-	// abandoned has the uploads of segments that the catalog has from another replica, until their objects are deleted.
+	// replaced has the earlier uploads of the running segment. The leader may still commit one.
+	replaced []*runningUpload
+	// abandoned has the uploads of segments that the catalog has from another upload, until their objects are deleted.
 	abandoned     []*archive.SegmentUpload
 	pinnedUntil   time.Duration
 	restorePoints restorePointWriter
 	repairer      repairer
+	checker       uploadChecker
+	deleter       deleter
 }
 
 type runningUpload struct {
@@ -44,13 +48,21 @@ type runningUpload struct {
 	upload  *archive.SegmentUpload
 	// isReported means that the leader has been told of the verification.
 	isReported bool
+	// failureDuration is the last result of upload.Tick.
+	failureDuration time.Duration
+	// A reported upload that is not in the catalog at checkTime is read again, by check.
+	checkTime time.Duration
+	check     *archive.Check
 }
 
 // NewWorker returns the idle Worker of a replica.
 func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
 	return &Worker{
 		turn: environment, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: environment, ledger: state},
-		repairer: repairer{turn: environment, outbox: messages, ledger: state},
+		repairer: repairer{
+			turn: environment, outbox: messages, ledger: state, rebuilder: rebuilder{turn: environment, ledger: state, conflicts: map[uint64]bool{}},
+		},
+		checker: uploadChecker{turn: environment, outbox: messages, ledger: state}, deleter: deleter{turn: environment, ledger: state},
 	}
 }
 
@@ -60,10 +72,14 @@ func (w *Worker) PinBase() {
 	w.ledger.Files.SetBasePinned(true)
 }
 
-// ReceiveRequest starts or continues an upload. A replica that cannot do so yet does not reply.
+// ReceiveRequest starts or continues an upload or a check. A replica that cannot upload does not reply, so the leader asks another.
 func (w *Worker) ReceiveRequest(leader config.NodeID, request *wire.SegmentUpload) {
+	if request.Checked != nil {
+		w.checker.receiveRequest(leader, request.Checked)
+		return
+	}
 	w.leader, w.requestedNumber, w.requestDeadline = leader, request.Number, w.turn.Now+2*timing.ReplyTimeout
-	if w.updateUpload() {
+	if w.updateUpload() && w.running.failureDuration < timing.ReplyTimeout {
 		w.sendReply()
 	}
 }
@@ -80,23 +96,31 @@ func (w *Worker) sendReply() {
 func (w *Worker) updateUpload() bool {
 	progress, cache := w.ledger.History.GetArchiveProgress(), w.ledger.History.GetArchive()
 	if w.running != nil && w.running.builder.Objects.Number < uint64(progress.UploadedCount) {
-		objects := w.running.builder.Objects
-		committed, err := w.ledger.History.DescribeSegment(int(objects.Number))
-		if w.turn.RecordFailure(err); err == nil && committed.UploadID != objects.UploadId {
-			w.turn.Counters["archive_uploads_abandoned"]++
-			w.abandoned = append(w.abandoned, w.running.upload)
+		committed, err := w.ledger.History.DescribeSegment(int(w.running.builder.Objects.Number))
+		w.turn.RecordFailure(err)
+		for _, own := range append(w.replaced, w.running) {
+			if err == nil && committed.UploadID != own.builder.Objects.UploadId {
+				w.turn.Counters["archive_uploads_abandoned"]++
+				w.abandoned = append(w.abandoned, own.upload)
+			}
 		}
-		w.running = nil
+		w.running, w.replaced = nil, nil
 	}
 	if cache == nil || w.turn.Now >= w.requestDeadline || !w.ledger.Files.IsCurrent() ||
 		w.requestedNumber != uint64(progress.UploadedCount) || progress.UploadedCount == progress.SealedCount {
 		return false
 	}
 	if w.running == nil {
-		location := archive.Location{Shard: w.ledger.GetShard(), Number: w.requestedNumber, UploadID: w.turn.Random.Uint64()}
-		w.running = &runningUpload{builder: w.ledger.Index.NewSegmentBuilder(location.UploadID), upload: archive.NewSegmentUpload(cache.GetStore(), location)}
+		w.startUpload()
 	}
 	return true
+}
+
+func (w *Worker) startUpload() {
+	location := archive.Location{Shard: w.ledger.GetShard(), Number: w.requestedNumber, UploadID: w.turn.Random.Uint64()}
+	w.running = &runningUpload{
+		builder: w.ledger.Index.NewSegmentBuilder(location.UploadID), upload: archive.NewSegmentUpload(w.ledger.History.GetArchive().GetStore(), location),
+	}
 }
 
 // ReceiveChunk takes a message with a Chunk from another region.
@@ -109,14 +133,12 @@ func (w *Worker) ReceiveChunk(from config.NodeID, message *wire.SegmentUpload) {
 }
 
 // Tick offers the steps of the upload and of the filter to the background budget, and deletes what it may.
-// The replica starts a restore point only if it isHealthyFollower.
-func (w *Worker) Tick(isLeader, isHealthyFollower bool) {
+// isHealthy means that no comparison has found the replica to differ from another.
+func (w *Worker) Tick(isLeader, isHealthy bool) {
 	if w.ledger.History.GetArchive() != nil {
 		// A restore point pins the local history, so the segments that a new image covers are deleted first.
-		if count := w.ledger.Files.DeleteSegments(); count > 0 {
-			w.turn.Counters["archive_segments_deleted"] += uint64(count)
-		}
-		w.restorePoints.handleTick(isHealthyFollower)
+		w.deleter.handleTick()
+		w.restorePoints.handleTick(!isLeader && isHealthy && !w.deleter.isAboutToDelete())
 	}
 	w.ledger.Files.SetBasePinned(w.turn.Now < w.pinnedUntil || w.restorePoints.needsBase())
 	if w.ledger.History.GetArchive() == nil {
@@ -129,15 +151,28 @@ func (w *Worker) Tick(isLeader, isHealthyFollower bool) {
 		w.continueUpload()
 	}
 	w.abandoned = slices.DeleteFunc(w.abandoned, func(upload *archive.SegmentUpload) bool { return upload.DeleteObjects(w.turn.Now) })
-	w.repairer.handleTick(isLeader)
+	w.checker.handleTick()
+	w.repairer.handleTick(isLeader, isHealthy)
+	w.runUnpacedSteps()
 	if w.ledger.Index.HasFilterStep() {
 		w.turn.Background.OfferStep(w.runFilterStep)
 	}
 }
 
+// runUnpacedSteps advances what the deletion of history waits for, while that is behind. A busy node's budget lets an image take minutes.
+func (w *Worker) runUnpacedSteps() {
+	for count := w.ledger.Files.CountUnpacedSteps(w.turn.getLocalSize()); count > 0 && w.turn.Err == nil; count-- {
+		w.restorePoints.runStep()
+		if w.ledger.Index.HasFilterStep() {
+			w.runFilterStep()
+		}
+		w.turn.RecordFailure(w.ledger.Files.RunFileStep())
+	}
+}
+
 func (w *Worker) continueUpload() {
 	upload := w.running.upload
-	if upload.Tick(w.turn.Now) >= timing.AlarmDelay {
+	if w.running.failureDuration = upload.Tick(w.turn.Now); w.running.failureDuration >= timing.AlarmDelay {
 		w.turn.RaiseAlarm("uploads to the archive are failing, so history stays on the disk")
 	}
 	if progress := w.ledger.History.GetArchiveProgress(); progress.SealedCount-progress.UploadedCount >= unpacedSegmentCount {
@@ -145,21 +180,45 @@ func (w *Worker) continueUpload() {
 	}
 	if upload.HasRoom() {
 		w.turn.Background.OfferStep(w.runUploadStep)
-	} else if upload.IsVerified() && !w.running.isReported {
-		w.sendReply()
+	} else if upload.IsVerified() {
+		if !w.running.isReported {
+			w.sendReply()
+		}
+		w.checkOwnUpload()
+	}
+}
+
+// checkOwnUpload replaces an upload that this node's store no longer has, as after a mount over the directory that received it.
+func (w *Worker) checkOwnUpload() {
+	switch own := w.running; {
+	case own.checkTime == 0 || own.check != nil && own.check.IsComplete():
+		own.checkTime, own.check = w.turn.Now+timing.ReplyTimeout, nil
+	case w.turn.Now < own.checkTime:
+	case own.check == nil:
+		segment, _ := w.ledger.History.DescribeUpload(own.builder.Objects)
+		own.check = archive.StartCheck(w.ledger.History.GetArchive().GetStore(), nil, segment)
+	case archive.IsDamage(own.check.Err):
+		w.replaced = append(w.replaced, own)
+		w.startUpload()
+	default:
+		own.check.Tick(w.turn.Now)
 	}
 }
 
 func (w *Worker) runUploadStep() (hasMore bool) {
-	builder, upload := w.running.builder, w.running.upload
+	return appendSegmentStep(w.turn, w.running.builder, w.running.upload)
+}
+
+// appendSegmentStep is a background.Step that moves the next bytes of builder to upload.
+func appendSegmentStep(environment Environment, builder *lookup.SegmentBuilder, upload *archive.SegmentUpload) (hasMore bool) {
 	if !upload.HasRoom() {
 		return false
 	}
 	section, data, err := builder.RunStep()
-	if w.turn.RecordFailure(err); err != nil {
+	if environment.RecordFailure(err); err != nil {
 		return false
 	}
-	w.turn.Counters["archive_bytes_uploaded"] += uint64(len(data))
+	environment.Counters["archive_bytes_uploaded"] += uint64(len(data))
 	if upload.Append(section, data); builder.IsFinished() {
 		upload.Close()
 	}
