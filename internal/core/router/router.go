@@ -15,6 +15,8 @@ import (
 const (
 	// SweepInterval is how often pending calls are checked for their deadline and for resending.
 	SweepInterval = 20 * time.Millisecond
+	// maxExpiryLead is how long before its deadline a call may expire, so that the regular sweeps answer it in time.
+	maxExpiryLead = SweepInterval + timing.TickInterval
 	// ResendInterval repeats a call in case it or its reply was lost. Every call is idempotent.
 	ResendInterval = 700 * time.Millisecond
 	// resendsPerStep of the calls that waited for a new leader take it as long as a step is charged. All at once, they would
@@ -88,7 +90,20 @@ func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duratio
 	if len(request.Token) > 0 {
 		r.slots[slot].restoreCount = r.turn.Cluster.CountRestores()
 	}
+	r.scheduleExpiry(&r.slots[slot])
 	return &r.slots[slot]
+}
+
+// getExpiryLead is a tenth of the call's timeout, from one tick to maxExpiryLead.
+func (c *pendingCall) getExpiryLead() time.Duration {
+	return min(max((c.deadline-c.startTime)/10, timing.TickInterval), maxExpiryLead)
+}
+
+// scheduleExpiry advances the next sweep if the call's timeout is too short for the regular ones.
+func (r *Router) scheduleExpiry(call *pendingCall) {
+	if lead := call.getExpiryLead(); lead < maxExpiryLead {
+		r.sweepTime = min(r.sweepTime, call.deadline-lead)
+	}
 }
 
 func (r *Router) sendCall(call *pendingCall) {
@@ -159,9 +174,16 @@ func (r *Router) Tick() {
 	}
 	r.sweepTime = now + SweepInterval
 	for slot := 0; slot < len(r.slots); slot++ {
-		switch call := &r.slots[slot]; {
-		case call.id == 0:
-		case call.deadline <= r.sweepTime+timing.TickInterval:
+		call := &r.slots[slot]
+		if call.id == 0 {
+			continue
+		}
+		isExpired := call.deadline-call.getExpiryLead() <= now
+		if !isExpired {
+			r.scheduleExpiry(call)
+		}
+		switch {
+		case isExpired:
 			r.turn.Counters["timeouts"]++
 			r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
 		case call.resendTime <= now:

@@ -17,14 +17,19 @@ import (
 func (r *Router) Submit(request *wire.Request, index int, done func(index int, response *wire.Response)) {
 	deadline := r.turn.Now + time.Duration(request.TimeoutMs)*time.Millisecond
 	request, lostToken := decodeToken(r.turn.Cluster, request)
+	if r.turn.ClusterVersion < version.V4 {
+		done = requireListedFreezes(done)
+	}
 	switch {
 	case lostToken != nil:
 		done(index, lostToken)
 	case r.turn.ClusterVersion < version.V4 && findFeatureOfV4(request) != "":
-		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V4, findFeatureOfV4(request)).Error()))
+		done(index, newVersionFailure(findFeatureOfV4(request)))
 	case !hasPriority(request, r.countPending()) && !r.admission.admitRequest(r.countPending()):
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
+	case r.turn.ClusterVersion < version.V4 && request.Operation == wire.Operation_UNFREEZE:
+		r.repeatUnfreeze(request, deadline, index, done)
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
 		read := &snapshotRead{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
 		read.start()

@@ -1,0 +1,84 @@
+package router
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// newLeaderlessRouter returns a Router that sends nothing, so that a test answers its calls.
+func newLeaderlessRouter(clusterVersion version.Number) *Router {
+	topology := &turn.Topology{Cluster: configtest.NewCluster(1, 3, 3, "us"), ClusterVersion: clusterVersion, ShardCount: 1, Leaders: make([]turn.Leader, 2)}
+	return New(Environment{Clock: new(turn.Clock), Topology: topology, Counters: turn.Counters{}, Random: rand.New(rand.NewPCG(1, 1))}, nil)
+}
+
+// submitAndAnswer answers each call of request with the response for its operation. It returns nil if the request stays pending.
+func submitAndAnswer(r *Router, request *wire.Request, responses map[wire.Operation]*wire.Response) (result *wire.Response) {
+	request.TimeoutMs = 1000
+	r.Submit(request, 0, func(_ int, response *wire.Response) { result = response })
+	for range responses {
+		for _, call := range r.slots {
+			if call.id != 0 {
+				r.receiveReply(&wire.Reply{Id: call.id, Response: responses[call.request.Operation]})
+			}
+		}
+	}
+	return result
+}
+
+func TestOldLeaderGetsOnlyRepeatedUnfreezes(t *testing.T) {
+	for lookupCode, expectedCode := range map[wire.Code]wire.Code{wire.Code_NOT_FOUND: wire.Code_UNAVAILABLE, wire.Code_OK: wire.Code_OK} {
+		request := &wire.Request{Operation: wire.Operation_UNFREEZE, Account: "us.a", PaymentId: "us.k"}
+		response := submitAndAnswer(newLeaderlessRouter(version.Negotiated), request,
+			map[wire.Operation]*wire.Response{wire.Operation_GET_PAYMENT: {Code: lookupCode, Payment: &pb.Payment{LiftedFreezeIds: []string{"us.f"}}}, wire.Operation_UNFREEZE: {}})
+		require.Equal(t, expectedCode, response.Code)
+		require.Equal(t, expectedCode == wire.Code_OK, len(response.LiftedFreezeIds) == 1)
+	}
+}
+
+func TestFrozenAccountWithoutFreezesIsNoAnswer(t *testing.T) {
+	for expectedCode, freezes := range map[wire.Code][]*pb.Freeze{wire.Code_UNAVAILABLE: nil, wire.Code_OK: {{Id: "us.f"}}} {
+		response := submitAndAnswer(newLeaderlessRouter(version.Negotiated), &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a"},
+			map[wire.Operation]*wire.Response{wire.Operation_GET_ACCOUNT: {Accounts: []*wire.AccountState{{Frozen: true, Freezes: freezes}}}})
+		require.Equal(t, expectedCode, response.Code)
+	}
+}
+
+func TestCursorOfAnOldNodeIsRejectedOnlyAfterTheUpgrade(t *testing.T) {
+	for clusterVersion, expectedCode := range map[version.Number]wire.Code{version.Negotiated: wire.Code_OK, version.V4: wire.Code_RESTORED} {
+		r := newLeaderlessRouter(clusterVersion)
+		r.turn.Cluster.Regions[0].Restore.Count = 1
+		request := &wire.Request{Operation: wire.Operation_LIST_CHANGES, PageSize: 1, Position: &wire.Position{FeedPositions: []uint64{5}}}
+		response := submitAndAnswer(r, request, map[wire.Operation]*wire.Response{wire.Operation_READ_ARRIVALS: {Feed: &wire.FeedPage{Positions: []uint64{5}}}})
+		require.Equal(t, expectedCode, response.Code)
+		require.Zero(t, response.Feed.GetRestoreCount())
+	}
+}
+
+func TestTimeoutFiresShortlyBeforeTheDeadline(t *testing.T) {
+	for timeout, maxLead := range map[time.Duration]time.Duration{
+		25 * time.Millisecond: timing.TickInterval, 100 * time.Millisecond: 10 * time.Millisecond, 2 * time.Second: 25 * time.Millisecond,
+	} {
+		for startTime := time.Duration(0); startTime < SweepInterval; startTime += timing.TickInterval {
+			r := newLeaderlessRouter(version.Latest)
+			r.callShard(0, new(wire.Request), time.Hour, 0, nil)
+			var endTime time.Duration
+			for ; endTime == 0; r.turn.Now += timing.TickInterval {
+				if r.Tick(); r.turn.Now == startTime {
+					r.callShard(0, new(wire.Request), startTime+timeout, 0, func(int, *wire.Response) { endTime = r.turn.Now })
+				}
+			}
+			require.LessOrEqual(t, endTime-startTime, timeout)
+			require.GreaterOrEqual(t, endTime-startTime, timeout-maxLead)
+		}
+	}
+}
