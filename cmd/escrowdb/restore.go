@@ -195,6 +195,10 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 			counts[repair.Kind]++
 		}
 		r.Logger.Printf("%s has every write until %s. Later ones may be lost.", region.Region, region.CompleteUntil.Format(time.RFC3339Nano))
+		if len(region.EarlierLostPeriods) > 0 {
+			r.Logger.Printf("  Its history survives until %s, but lacks the writes that earlier restores lost, unless they were replayed before that.",
+				region.HistoryUntil.Format(time.RFC3339Nano))
+		}
 		r.Logger.Printf("  Completed from their other half: %d credits, %d debits", counts[rebuild.RepairCredit], counts[rebuild.RepairDebit])
 		r.Logger.Printf("  Settled once the lost writes are replayed: %d openings, %d holds, %d advances",
 			counts[rebuild.RepairOpening], counts[rebuild.RepairHold], counts[rebuild.RepairAdvance])

@@ -30,7 +30,7 @@ func (r *restoreCommand) replacesCredentials() bool {
 func storeArchiveConfiguration(archive *backup.Archive, cluster *config.Cluster) error {
 	stored, err := config.Load(archive.GetConfigPath())
 	if err == nil {
-		cluster = cluster.MergeCredentials(stored)
+		cluster = cluster.MergeStoredCredentials(stored)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -49,7 +49,7 @@ func mergeRevocations(cluster *config.Cluster, archives []*backup.Archive) (*con
 		if err != nil {
 			return nil, fmt.Errorf("archive %s: %w", archive.Directory, err)
 		}
-		cluster = cluster.MergeCredentials(stored)
+		cluster = cluster.MergeStoredCredentials(stored)
 	}
 	return cluster, nil
 }
@@ -65,7 +65,7 @@ func (r *restoreCommand) applyRevocations() (err error) {
 		if err != nil {
 			return fmt.Errorf("--config: %w", err)
 		}
-		r.Cluster = r.Cluster.MergeCredentials(stored)
+		r.Cluster = r.Cluster.MergeStoredCredentials(stored)
 	}
 	if r.Cluster, err = mergeRevocations(r.Cluster, r.Sources); err != nil {
 		return err

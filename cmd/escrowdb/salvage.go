@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -24,7 +25,7 @@ type salvageCommand struct {
 }
 
 func newSalvageCommand() *cobra.Command {
-	var configPath string
+	var configPath, nodeName string
 	var s salvageCommand
 	command := &cobra.Command{
 		Use:     "salvage --config FILE DATA_DIRECTORY ARCHIVE",
@@ -38,8 +39,10 @@ func newSalvageCommand() *cobra.Command {
 			}
 			s.keys.setDefaultDirectory(configPath)
 			s.logger = log.New(command.OutOrStdout(), "", 0)
-			size, err := s.salvageDisk(command.Context(), cluster, arguments[0], arguments[1])
+			size, err := s.salvageDisk(command.Context(), cluster, nodeName, arguments[0], arguments[1])
 			switch {
+			case errors.Is(err, replica.ErrNodeUnknown):
+				return fmt.Errorf("%w; pass --name", err)
 			case err != nil && size > 0:
 				return fmt.Errorf("%w\nthe %d intact bytes are copied: pass --from %s to escrowdb restore", err, size, arguments[1])
 			case errors.Is(err, fs.ErrNotExist):
@@ -54,6 +57,7 @@ func newSalvageCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the node's own cluster.json `file`, whose revocations the archive keeps")
+	command.Flags().StringVar(&nodeName, "name", "", "the node's name; needed only if the disk has lost its write-ahead log")
 	command.Flags().BoolVar(&s.copiesAll, "full-history", false, "also copy the history that a restore point in the object store has")
 	s.keys.registerEncryptionFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
@@ -68,7 +72,7 @@ func (s *salvageCommand) salvageInPlace(ctx context.Context, cluster *config.Clu
 		return nil, fmt.Sprintf("%s has no disk at %s", name, dataDirectory), nil
 	}
 	s.keys.isUnencrypted = true
-	size, err := s.salvageDisk(ctx, cluster, dataDirectory, archiveDirectory)
+	size, err := s.salvageDisk(ctx, cluster, name, dataDirectory, archiveDirectory)
 	if err != nil {
 		warning = fmt.Sprintf("Salvaged %d bytes from the disk of %s, but not the rest: %v", size, name, err)
 	}
@@ -83,7 +87,8 @@ func (s *salvageCommand) salvageInPlace(ctx context.Context, cluster *config.Clu
 }
 
 // salvageDisk returns the number of bytes that it copied, also after an error.
-func (s *salvageCommand) salvageDisk(ctx context.Context, cluster *config.Cluster, dataDirectory, archiveDirectory string) (size uint64, err error) {
+func (s *salvageCommand) salvageDisk(ctx context.Context, cluster *config.Cluster, name, dataDirectory, archiveDirectory string,
+) (size uint64, err error) {
 	err = node.UseStoppedDisk(dataDirectory, func(disk storage.FS) error {
 		archive, err := backup.Open(archiveDirectory, cluster, true)
 		if err != nil {
@@ -94,7 +99,7 @@ func (s *salvageCommand) salvageDisk(ctx context.Context, cluster *config.Cluste
 			return err
 		}
 		initialSize := archive.GetSize()
-		err = errors.Join(storeArchiveConfiguration(archive, cluster), archive.Salvage(disk, cluster, s.keys.newObjectReader(ctx, cluster), s.copiesAll))
+		err = errors.Join(storeArchiveConfiguration(archive, cluster), archive.Salvage(disk, cluster, name, s.keys.newObjectReader(ctx, cluster), s.copiesAll))
 		size = archive.GetSize() - initialSize
 		return err
 	})

@@ -89,3 +89,14 @@ func compareRestores(a, b Restore) int {
 func (r *Region) hasSameRestore(other *Region) bool {
 	return compareRestores(r.Restore, other.Restore) == 0
 }
+
+// MergeStoredCredentials is MergeCredentials for a configuration from an archive or a stopped node. If a restore of all regions lies
+// between the two, it has invalidated tokens that it did not know, so stored then contributes only its revocations.
+func (c *Cluster) MergeStoredCredentials(stored *Cluster) *Cluster {
+	if stored.Regions[0].Restore.AuthoritySHA256 == c.Regions[0].Restore.AuthoritySHA256 {
+		return c.MergeCredentials(stored)
+	}
+	known := stored.Clone()
+	known.Tokens = slices.DeleteFunc(known.Tokens, func(token Token) bool { return c.indexToken(token.SHA256) < 0 })
+	return c.MergeCredentials(known)
+}

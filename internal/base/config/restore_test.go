@@ -1,6 +1,8 @@
 package config_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +89,19 @@ func TestPeriodOfAnEarlierReleaseKeepsItsTokens(t *testing.T) {
 		require.Equal(t, expected, timestamp)
 		require.Equal(t, expected != component, isLost)
 	}
+}
+
+func TestConfigurationFromBeforeARestoreOfAllRegionsAddsNoToken(t *testing.T) {
+	restored := configtest.NewCluster(1, 3, 3, "us")
+	stored := restored.NewSuccessor()
+	token := config.Token{Name: "leaked", SHA256: strings.Repeat("a", 64), Scope: config.ScopeAdmin}
+	stored.Tokens = append(stored.Tokens, token)
+	hasToken := func(cluster *config.Cluster) bool {
+		return slices.ContainsFunc(cluster.Tokens, func(other config.Token) bool { return other.Name == token.Name })
+	}
+	require.True(t, hasToken(restored.MergeStoredCredentials(stored)))
+
+	restored.Regions[0].Restore.AuthoritySHA256 = strings.Repeat("b", 64)
+	require.False(t, hasToken(restored.MergeStoredCredentials(stored)))
+	require.False(t, hasToken(restored.MergeStoredCredentials(stored).Merge(stored)))
 }

@@ -61,13 +61,21 @@ func (l *Ledger) completeWrite(write Write, partial postings.Record) error {
 	posting.Timestamp, posting.Refusal, posting.AccountID, result.Timestamp = l.clock, pb.Reason_none, nil, l.clock
 	if err = l.AppendPosting(&posting); err == nil && (posting.Kind == postings.KindDebit || remainder.IsSplitCapture()) {
 		err = l.issueCredits(&remainder)
-	} else if err == nil && posting.OpensFrozen {
-		err = l.appendOpeningFreeze(&posting)
-	}
-	if err == nil {
-		err = l.appendOpeningRegions(&posting)
+	} else if err == nil {
+		err = l.FinishOpening(&posting, false)
 	}
 	return cmp.Or(err, l.addResult(result))
+}
+
+// FinishOpening posts the records that follow opening, if it is an opening or the completion of one. hasFreeze omits the first of them.
+func (l *Ledger) FinishOpening(opening *postings.Posting, hasFreeze bool) (err error) {
+	if opening.OpensFrozen && !hasFreeze {
+		err = l.appendOpeningFreeze(opening)
+	}
+	if err == nil && opening.CompletesOpening() {
+		err = l.appendOpeningRegions(opening)
+	}
+	return err
 }
 
 // selectUnpaidPayees returns the payee list of those of named that p does not pay, and their elements of resolved, which may be empty.

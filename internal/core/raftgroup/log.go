@@ -70,13 +70,27 @@ func (s *Stored) GetCheckpoint() (state, files []byte) { return s.checkpoint.Get
 func (s *Stored) VisitEntries(apply func(entry []byte) error) (term, index uint64, err error) {
 	term, index = s.checkpoint.GetTerm(), s.checkpoint.GetIndex()
 	for _, entry := range s.entries {
-		if term, index = entry.Term, entry.Index; raftpb.EntryType(entry.Type) == raftpb.EntryNormal && len(entry.Data) > 0 {
+		if term, index = entry.Term, entry.Index; isCommandEntry(entry) {
 			if err := apply(entry.Data); err != nil {
 				return 0, 0, fmt.Errorf("apply entry %d: %w", index, err)
 			}
 		}
 	}
 	return term, index, nil
+}
+
+// CountCommittedEntries returns how many of the entries of VisitEntries the replica knows to be committed.
+func (s *Stored) CountCommittedEntries() (count int) {
+	for _, entry := range s.entries {
+		if entry.Index <= s.last.GetCommit() && isCommandEntry(entry) {
+			count++
+		}
+	}
+	return count
+}
+
+func isCommandEntry(entry *wire.RaftEntry) bool {
+	return raftpb.EntryType(entry.Type) == raftpb.EntryNormal && len(entry.Data) > 0
 }
 
 // logStore is the replica's Raft log in memory, from the checkpoint before the last.

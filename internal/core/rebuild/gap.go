@@ -79,6 +79,17 @@ func (t OpeningTable) AddRecords(records []byte) error {
 	})
 }
 
+// AddNetChange adds the openings that netChange carries.
+func (t OpeningTable) AddNetChange(netChange *netchange.NetChange) error {
+	return stream.VisitRecords(netChange.Records, func(payload []byte) error {
+		if payload[0] != netchange.RecordPosting {
+			return nil
+		}
+		_, record := netchange.SplitPostingRecord(payload)
+		return t.AddRecords(record)
+	})
+}
+
 // BuildReplacement returns the records that replace those of the gap. openings has those of the surviving records of all origins,
 // and receives the gap's. lastCut is the last marker before the gap, and nextCut the first after it.
 func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut) ([]byte, error) {

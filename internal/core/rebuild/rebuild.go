@@ -21,12 +21,12 @@ import (
 // the other origins' streams reproduces the shard, and any prefix is a state that the shard really had. But the
 // shards' prefixes end at different times. Up to the floor, the last cut in every prefix, each transfer has both
 // halves. Above it, RunRound appends the missing ones. Nothing that survives is dropped or rewritten, since a peer may
-// hold it, and since its money may have left the ledger.
+// hold it, and since its money may have left the ledger. Streams that contradict each other give a ConflictError.
 type Rebuilder struct {
 	// Ledger is empty or has the state of a Point.
 	Ledger     *ledger.Ledger
 	ShardCount int
-	// Floor is the oldest of the last markers of the region's own streams.
+	// Floor is a cut whose marker all the region's own streams have, and that no replacement follows.
 	Floor cut.Cut
 	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
@@ -46,6 +46,9 @@ type Rebuilder struct {
 	needsFeedCorrections bool
 	// nameCount is the number of repair names that are used or skipped.
 	nameCount int
+	// lastDecisionTimestamp is that of the region's last posting above Floor that is no credit. It only rises in a stream.
+	lastDecisionTimestamp cut.Timestamp
+	lastOpening           lastOpening
 }
 
 // TailPosting is a credit or a hold, with the IDs of the accounts that it links.
@@ -106,6 +109,7 @@ func (r *Rebuilder) replayOwnRecord(encoded []byte) error {
 			return err
 		}
 		r.addCut(marker)
+		r.lastOpening.payload = nil
 		// The numbers skip after a replacement, and in a stream from a StreamTrimmer.
 		l.History.OverrideCut(marker.Number-1, &l.History.GetCut().Vector)
 		return l.ApplyCut(&marker)
@@ -128,6 +132,7 @@ func (r *Rebuilder) replayOwnPosting(encoded []byte) error {
 	if err := l.ApplyRecord(&record); err != nil {
 		return err
 	}
+	r.lastOpening.observePosting(&record.Posting, payload)
 	return r.addTailPosting(payload)
 }
 
@@ -144,8 +149,14 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 		return nil
 	}
 	var posting postings.Posting
-	if err := posting.Decode(bytes.Clone(payload)); err != nil || posting.IsRefused() {
+	if err := posting.Decode(bytes.Clone(payload)); err != nil {
 		return err
+	}
+	if posting.Kind != postings.KindCredit {
+		r.lastDecisionTimestamp = max(r.lastDecisionTimestamp, posting.Timestamp)
+	}
+	if posting.IsRefused() {
+		return nil
 	}
 	accountID, currency := string(l.Accounts.GetAccountID(posting.Account)), l.Accounts.GetCurrency(posting.Account)
 	if posting.Kind == postings.KindCredit {
@@ -203,7 +214,12 @@ func (r *Rebuilder) GetLastCut() cut.Cut {
 // applyCutsBefore applies the surviving cuts whose components are all below timestamp if the shard lacks them.
 // A posting at timestamp can have depended on those only.
 func (r *Rebuilder) applyCutsBefore(timestamp cut.Timestamp) error {
-	for index := r.Ledger.History.GetCut().Number - r.Floor.Number; index < uint64(len(r.cuts)) && slices.Max(r.cuts[index].Vector[:]) < timestamp; index++ {
+	return r.applyCutsWhile(func(next *cut.Cut) bool { return slices.Max(next.Vector[:]) < timestamp })
+}
+
+// applyCutsWhile applies the surviving cuts that the shard lacks, up to the first for which isNeeded is false.
+func (r *Rebuilder) applyCutsWhile(isNeeded func(next *cut.Cut) bool) error {
+	for index := r.Ledger.History.GetCut().Number - r.Floor.Number; index < uint64(len(r.cuts)) && isNeeded(&r.cuts[index]); index++ {
 		if err := r.Ledger.ApplyCut(&r.cuts[index]); err != nil {
 			return err
 		}

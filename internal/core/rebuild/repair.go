@@ -23,6 +23,8 @@ const (
 	RepairDebit RepairKind = "debit"
 	// RepairOpening opens, without its opening balance, an account that a surviving posting names.
 	RepairOpening RepairKind = "opening"
+	// RepairFreeze is the freeze of a surviving opening.
+	RepairFreeze RepairKind = "freeze"
 	// RepairHold is the part of a lost hold that a RepairDebit captures.
 	RepairHold RepairKind = "hold"
 	// RepairAdvance is a deposit that replaces the lost funding of a RepairDebit or a RepairHold.
@@ -49,6 +51,12 @@ func (r *Rebuilder) completePayments() error {
 	for len(r.unmatched) > 0 {
 		first, count := r.unmatched[0], 1
 		err := r.applyCutsBefore(first.Timestamp)
+		if err == nil {
+			// The cut with the opening may have a later component of another region. No cut that covers the payment may precede it.
+			err = r.applyCutsWhile(func(next *cut.Cut) bool {
+				return next.Vector[r.Ledger.GetRegion()] < first.Timestamp && r.lacksRemoteOpening(first.getRepairedAccountID())
+			})
+		}
 		if err != nil || r.lacksRemoteOpening(first.getRepairedAccountID()) {
 			return err
 		}
@@ -103,6 +111,10 @@ func (r *Rebuilder) postRepair(kind RepairKind, cause postings.Name, accountID s
 		posting.PaymentName = name
 	}
 	l := r.Ledger
+	// Another region never applies a posting that follows a marker which covers it.
+	if covered := l.History.GetCut().Vector[l.GetRegion()]; posting.Timestamp <= covered {
+		return fmt.Errorf("%w: a repair has timestamp %d, expected one above the last marker's %d", postings.ErrInvariant, posting.Timestamp, covered)
+	}
 	l.RaiseClock(posting.Timestamp)
 	return l.AppendPosting(&posting)
 }

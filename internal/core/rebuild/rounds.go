@@ -73,7 +73,7 @@ func (r *Rebuilder) sendExpectedCredits(_ []Message, output outbox) error {
 		output.addPosting(credit.PayeeID, credit)
 	}
 	r.cuts, r.expectedCredits = nil, nil
-	return nil
+	return r.finishLastOpening()
 }
 
 // matchCredits keeps the expected credits that the shard lacks, and sends each credit without a debit to the shard of its payer.
@@ -115,7 +115,7 @@ func (r *Rebuilder) matchCredits(inbox []Message, output outbox) (err error) {
 		output.addPosting(credit.PayerID, credit)
 	}
 	r.credits = nil
-	return nil
+	return r.checkMissingCredits()
 }
 
 func comparePayments(a, b TailPosting) int {
@@ -124,7 +124,11 @@ func comparePayments(a, b TailPosting) int {
 
 // completeCoveredPayments posts the missing halves up to the first that needs a lost cut. It sends each hold to the shard of its payee.
 func (r *Rebuilder) completeCoveredPayments(inbox []Message, output outbox) error {
-	r.unmatched = append(r.unmatched, listPostings(inbox)...)
+	credits := listPostings(inbox)
+	if err := r.checkLostDebits(credits); err != nil {
+		return err
+	}
+	r.unmatched = append(r.unmatched, credits...)
 	slices.SortStableFunc(r.unmatched, comparePayments)
 	if err := r.completePayments(); err != nil {
 		return err
@@ -149,14 +153,14 @@ func (r *Rebuilder) completeRemainingPayments(inbox []Message, output outbox) er
 	if next.Number++; next.Vector != r.GetLastCut().Vector {
 		r.addCut(next)
 	}
-	if err := r.applyCutsBefore(math.MaxUint64); err != nil {
-		return err
-	}
 	if err := r.completePayments(); err != nil {
 		return err
 	}
 	if len(r.unmatched) > 0 {
 		return fmt.Errorf("the opening of account %q is in no source", r.unmatched[0].getRepairedAccountID())
+	}
+	if err := r.applyCutsBefore(math.MaxUint64); err != nil {
+		return err
 	}
 	for _, hold := range listPostings(inbox) {
 		if key, found := r.Ledger.Accounts.FindAccount([]byte(hold.PayeeID)); !found || key != hold.GetProgress().PayeeKey {

@@ -16,6 +16,12 @@ import (
 // Checkpoint is the initial state of a group, and the description of its files. The zero value is an empty group.
 type Checkpoint struct{ State, Files []byte }
 
+// restoreTermBits is the part of a Raft term that counts the elections since the region's last restore.
+const restoreTermBits = 32
+
+// GetRestoreCount returns the number of restores of its region that precede a Raft term.
+func GetRestoreCount(term uint64) uint64 { return term >> restoreTermBits }
+
 // Format prepares an empty disk as one of a new cluster. It must not be used for a node that has lost its disk.
 func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return len(region.Groups) > 0 }) {
@@ -51,7 +57,7 @@ func FormatWithCheckpoints(fs storage.FS, cluster *config.Cluster, node config.N
 		if position := slices.Index(targets, node); position >= 0 {
 			record.Replicas = append(record.Replicas, &wire.HostedReplica{Group: uint32(index), JoinVersion: joinVersions[position]})
 			wal.Append(uint32(index), true, raftgroup.Bootstrap{
-				Placement: targets, JoinVersions: joinVersions, Incarnation: initial.Incarnation, Term: restore.Count<<32 + 1,
+				Placement: targets, JoinVersions: joinVersions, Incarnation: initial.Incarnation, Term: restore.Count<<restoreTermBits + 1,
 				State: checkpoints[index].State, Files: checkpoints[index].Files,
 			}.Encode())
 		}

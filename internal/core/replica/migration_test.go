@@ -58,7 +58,7 @@ func TestNewerDiskIsLeftUnchanged(t *testing.T) {
 	require.NoError(t, storage.WriteFile(fs, "wal.added-by-next-release", []byte("data")))
 	expected := readAllFiles(t, fs)
 	_, openError := cluster.openHost(0, fs)
-	salvageError := SalvageShards(fs, cluster.configuration, func(int) *archive.Cache { return nil }, func(SalvagedShard) error { return nil })
+	salvageError := SalvageShards(fs, cluster.configuration, "", func(int) *archive.Cache { return nil }, func(SalvagedShard) error { return nil })
 	formatError := Format(fs, cluster.configuration, 0)
 	require.NoError(t, cluster.scheduler.RunAll())
 	require.Equal(t, expected, readAllFiles(t, fs))

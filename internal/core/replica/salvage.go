@@ -16,7 +16,9 @@ import (
 // SalvageShards calls visit with what is intact of each shard on the disk of a stopped node, and returns all that is lost
 // as one error. It also applies entries that are not known to be committed, since the replicas that knew may be lost. It
 // changes no history and stores no checkpoint, so the node could still start. openArchive returns a blocking cache, or nil.
-func SalvageShards(disk storage.FS, cluster *config.Cluster, openArchive func(region int) *archive.Cache, visit func(shard SalvagedShard) error,
+// nodeName may be empty, and is needed only if the disk has lost its node record.
+func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, openArchive func(region int) *archive.Cache,
+	visit func(shard SalvagedShard) error,
 ) error {
 	checkFormat := newFormatCheck(version.Latest)
 	_, records, loss := storage.OpenWAL(disk, new(storage.InlineScheduler), storage.WALOptions{CheckRecords: checkFormat})
@@ -34,12 +36,16 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, openArchive func(re
 		loss = fmt.Errorf("the newest writes of all shards may be lost: %w", loss)
 	}
 	record, node, err := decodeSalvagedRecord(records[nodeRecordKey], cluster)
+	if err == nil && record == nil {
+		node, err = resolveUnidentifiedDisk(cluster, nodeName)
+	}
 	if err != nil {
 		return err
 	}
 	fs := storage.SalvageFS{FS: disk, IsLog: isHistoryFile}
 	for index := range cluster.ShardCount {
 		shard, group := SalvagedShard{Region: node.Region(), Shard: index}, uint32(index)
+		shard.RestoreVersion, shard.HasNodeRecord = record.GetRestoreVersion(), record != nil
 		var err error
 		if slices.ContainsFunc(record.GetReplicas(), func(hosted *wire.HostedReplica) bool { return hosted.Group == group }) {
 			options := ledger.Options{Region: node.Region(), RegionCount: len(cluster.Regions), Shard: index, ShardCount: cluster.ShardCount, FS: fs}
@@ -74,9 +80,34 @@ func decodeSalvagedRecord(records [][]byte, cluster *config.Cluster) (*wire.Node
 		return nil, 0, fmt.Errorf("%w: it belongs to node %s, which is not in the configuration", ErrWrongDisk, record.NodeName)
 	}
 	if downVersion := cluster.Regions[node.Region()].Restore.DownVersion; record.RestoreVersion < downVersion {
-		return nil, 0, fmt.Errorf("%w: configuration version %d fenced its region, so its last records may depend on lost ones", ErrWrongDisk, downVersion)
+		return nil, 0, newFencedDiskError(downVersion)
 	}
 	return record, node, compareNodeRecords(record, newNodeRecord(cluster, node))
+}
+
+// ErrNodeUnknown means that a disk has lost its node record, and that its salvage depends on its region.
+var ErrNodeUnknown = errors.New("the disk has no write-ahead log, which names its node")
+
+// resolveUnidentifiedDisk returns the node of a disk without a node record. Without nodeName, it returns any node if the result of the
+// salvage is the same for all.
+func resolveUnidentifiedDisk(cluster *config.Cluster, nodeName string) (config.NodeID, error) {
+	node, found := cluster.FindNode(nodeName)
+	isFenced := func(region config.Region) bool {
+		return region.Restore.DownVersion > 0 && region.Restore.DownVersion == region.Restore.Version
+	}
+	switch {
+	case nodeName != "" && !found:
+		return 0, fmt.Errorf("the node's name is %q, expected one of the configuration", nodeName)
+	case !found && len(cluster.Regions) > 1 && (cluster.Archive != nil || slices.ContainsFunc(cluster.Regions, isFenced)):
+		return 0, ErrNodeUnknown
+	case isFenced(cluster.Regions[node.Region()]):
+		return 0, newFencedDiskError(cluster.Regions[node.Region()].Restore.DownVersion)
+	}
+	return node, nil
+}
+
+func newFencedDiskError(downVersion uint64) error {
+	return fmt.Errorf("%w: configuration version %d fenced its region, so its last records may depend on lost ones", ErrWrongDisk, downVersion)
 }
 
 // checkRestore returns an error if the node's region has been restored since its disk was created, or if the configuration

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
@@ -22,6 +23,11 @@ type SalvagedShard struct {
 	// IsComplete means that the whole Raft log is applied. Otherwise a stream continues with the blocks in its file, which
 	// may end inside a record or skip a net change.
 	IsComplete bool
+	// Committed is nil unless entries are applied that a later leader may have overwritten. It describes the region's stream before them.
+	Committed *history.StreamSummary
+	// RestoreVersion is that of the node record, if HasNodeRecord is set.
+	RestoreVersion uint64
+	HasNodeRecord  bool
 
 	// replayed is nil if no checkpoint can be opened.
 	replayed *ledger.Ledger
@@ -67,7 +73,7 @@ func (s *SalvagedShard) applyRecords(options ledger.Options, records [][]byte) e
 	var loss error
 	// A failure may leave half of an entry applied, so each attempt starts at the checkpoint.
 	for entryLimit := math.MaxInt; ; {
-		replayed, appliedCount, err := replayEntries(options, stored, damaged, entryLimit)
+		replayed, appliedCount, err := s.replayEntries(options, stored, damaged, entryLimit)
 		kind := checkpoint.FileHistory
 		if damage := storage.FindDamage(err); damage != nil {
 			_, kind, _ = checkpoint.ParseFileName(damage.Name)
@@ -85,15 +91,17 @@ func (s *SalvagedShard) applyRecords(options ledger.Options, records [][]byte) e
 		case appliedCount < entryLimit:
 			entryLimit, loss = appliedCount, fmt.Errorf("its newest writes are lost: %w", err)
 		default:
+			s.Committed = nil
 			return fmt.Errorf("its checkpoint and its newest writes are lost: %w", err)
 		}
 	}
 }
 
 // replayEntries applies at most entryLimit entries to the checkpoint, and returns how many succeeded.
-func replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged checkpoint.DamagedFiles, entryLimit int) (*ledger.Ledger, int, error) {
-	scheduler, appliedCount := new(storage.InlineScheduler), 0
-	options.Scheduler = scheduler
+func (s *SalvagedShard) replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged checkpoint.DamagedFiles, entryLimit int,
+) (*ledger.Ledger, int, error) {
+	scheduler, appliedCount, committedCount := new(storage.InlineScheduler), 0, stored.CountCommittedEntries()
+	options.Scheduler, s.Committed = scheduler, nil
 	state, files := stored.GetCheckpoint()
 	replayed, err := ledger.OpenWithoutReplay(options, state, files, damaged)
 	if err == nil {
@@ -105,6 +113,12 @@ func replayEntries(options ledger.Options, stored *raftgroup.Stored, damaged che
 	_, _, err = stored.VisitEntries(func(entry []byte) error {
 		if appliedCount == entryLimit {
 			return nil
+		}
+		if store := &replayed.History; appliedCount == committedCount {
+			marker := store.GetMarker(s.Region)
+			s.Committed = &history.StreamSummary{
+				End: store.GetStreamEnd(s.Region), Latest: store.GetLatest(s.Region), Marker: cut.Cut{Number: marker.Number, Vector: marker.Vector},
+			}
 		}
 		for !replayed.Files.IsCurrent() {
 			if err := errors.Join(replayed.Files.RunBackgroundWork(), scheduler.RunAll()); err != nil {

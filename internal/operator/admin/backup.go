@@ -12,6 +12,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
@@ -31,9 +32,11 @@ type streamFetch struct {
 	// chunkSize is that of the longest response.
 	chunkSize uint64
 	// minimumVersion is the configuration that the shard's leader must run.
-	minimumVersion     uint64
-	endOffset          uint64
-	hasStagedNetChange bool
+	minimumVersion uint64
+	// rejectsLaterRestore makes minimumVersion the maximum too.
+	rejectsLaterRestore bool
+	endOffset           uint64
+	hasStagedNetChange  bool
 }
 
 // readWindow returns the response at offset, with the data of the concurrent calls that continue it.
@@ -68,8 +71,8 @@ func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offse
 		if err != nil {
 			return nil, err
 		}
-		if version := response.GetConfigurationVersion(); version < f.minimumVersion {
-			return nil, fmt.Errorf("the shard's leader runs configuration version %d, not %d", version, f.minimumVersion)
+		if actual := response.GetConfigurationVersion(); actual < f.minimumVersion || f.rejectsLaterRestore && actual > f.minimumVersion {
+			return nil, fmt.Errorf("the shard's leader runs configuration version %d, not %d", actual, f.minimumVersion)
 		}
 		f.endOffset = min(f.endOffset, response.GetEndOffset())
 		f.hasStagedNetChange = f.hasStagedNetChange || response.GetHasStagedNetChange()
@@ -94,23 +97,39 @@ func (o *Operator) listStreamNodes(region, shard int) (names []string) {
 // fetchStream extends a stream of archive from a region, and returns the end of that region's copy. The archive
 // stays shorter if the region lacks a part of the history.
 func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, region, shard, origin int) (backup.StreamEnd, error) {
-	fetch := &streamFetch{
-		copy: backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, endOffset: math.MaxUint64,
-		minimumVersion: o.Cluster.Regions[origin].Restore.Version,
+	return o.extendStream(ctx, archive, o.newStreamFetch(backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, false))
+}
+
+func (o *Operator) newStreamFetch(from backup.StreamCopy, rejectsLaterRestore bool) *streamFetch {
+	return &streamFetch{
+		copy: from, endOffset: math.MaxUint64, minimumVersion: o.Cluster.Regions[from.Origin].Restore.Version,
+		// A node of the first release answers with another version.
+		rejectsLaterRestore: rejectsLaterRestore && o.Cluster.GetClusterVersion() >= version.V4,
 	}
-	names, summary := o.listStreamNodes(region, shard), &archive.Shards[shard].Streams[origin]
-	progressTime := time.Now()
+}
+
+func (o *Operator) extendStream(ctx context.Context, archive *backup.Archive, fetch *streamFetch) (backup.StreamEnd, error) {
+	shard, origin := fetch.copy.Shard, fetch.copy.Origin
+	return o.runFetch(ctx, fetch, &archive.Shards[shard].Streams[origin].End.Offset, func(source backup.Source) error {
+		return archive.Extend(shard, origin, source)
+	})
+}
+
+// runFetch calls consume with the copy of fetch, again through another node if a call fails. consume advances readOffset.
+func (o *Operator) runFetch(ctx context.Context, fetch *streamFetch, readOffset *uint64, consume func(source backup.Source) error) (backup.StreamEnd, error) {
+	region, shard, origin := fetch.copy.Region, fetch.copy.Shard, fetch.copy.Origin
+	names, progressTime := o.listStreamNodes(region, shard), time.Now()
 	err := o.waitUntil(ctx, func() (string, error) {
 		nodeIndex := o.preferredNodeIndex.Load()
-		name, startOffset := names[int(nodeIndex)%len(names)], summary.End.Offset
+		name, startOffset := names[int(nodeIndex)%len(names)], *readOffset
 		var callError error
 		err := client.CallNode(ctx, o.endpoints, o.addresses[name], func(ctx context.Context, node pb.LedgerClient) error {
-			return archive.Extend(shard, origin, func(offset uint64) (data []byte, _ error) {
+			return consume(func(offset uint64) (data []byte, _ error) {
 				data, callError = fetch.readChunk(ctx, node, offset)
 				return data, callError
 			})
 		})
-		if summary.End.Offset > startOffset {
+		if *readOffset > startOffset {
 			progressTime = time.Now()
 		}
 		if callError == nil || time.Since(progressTime) > unavailableTimeout {
@@ -126,22 +145,52 @@ func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, reg
 	return backup.StreamEnd{Offset: fetch.endOffset, HasStagedNetChange: fetch.hasStagedNetChange}, err
 }
 
+func newDiscardedRecordsError(archive *backup.Archive, cause error) error {
+	return errors.Join(fmt.Errorf("%s is damaged, or holds records that a restore discarded; use a new directory", archive.Directory), cause)
+}
+
+func (o *Operator) newBackfillError(shard, origin int) error {
+	return fmt.Errorf("shard %d is still fetching the history of %s after a partition; repeat the backup later", shard, o.Cluster.Regions[origin].Name)
+}
+
+// checkRestoredStreams returns an error unless region has every byte of those streams of archive whose origins were restored since its last backup.
+func (o *Operator) checkRestoredStreams(ctx context.Context, archive *backup.Archive, region int) error {
+	return archive.ForEachStream(func(shard, origin int) error {
+		length := archive.Shards[shard].Streams[origin].End.Offset
+		if length == 0 || archive.Restores[origin] == backup.GetRestoreIdentity(o.Cluster, origin) {
+			return nil
+		}
+		var offset uint64
+		fetch := o.newStreamFetch(backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, true)
+		end, err := o.runFetch(ctx, fetch, &offset, func(source backup.Source) error { return archive.CompareStream(shard, origin, &offset, source) })
+		switch {
+		case errors.Is(err, stream.ErrFork) || err == nil && end.Offset < length:
+			return newDiscardedRecordsError(archive, err)
+		case err == nil && offset < length:
+			return o.newBackfillError(shard, origin)
+		}
+		return err
+	})
+}
+
 // Backup extends archive until it contains a cut with every write that the region confirmed before the call.
 func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region int) error {
+	if err := o.checkRestoredStreams(ctx, archive, region); err != nil {
+		return err
+	}
+	archive.RecordRestores(o.Cluster)
 	var required uint64
 	for pass := 0; ; pass++ {
 		// A shard's own stream comes first, so that the others contain what its markers refer to.
 		err := archive.ForEachStream(func(shard, step int) error {
 			origin := (region + step) % len(o.Cluster.Regions)
 			summary := &archive.Shards[shard].Streams[origin]
-			end, err := o.fetchStream(ctx, archive, region, shard, origin)
+			end, err := o.extendStream(ctx, archive, o.newStreamFetch(backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, true))
 			switch {
 			case errors.Is(err, stream.ErrFork) || err == nil && step == 0 && end.Offset < summary.End.Offset:
-				return errors.Join(fmt.Errorf("%s is damaged, or holds records that a restore discarded; use a new directory",
-					archive.Directory), err)
+				return newDiscardedRecordsError(archive, err)
 			case err == nil && summary.End.Offset < end.Offset:
-				return fmt.Errorf("shard %d is still fetching the history of %s after a partition; repeat the backup later", shard,
-					o.Cluster.Regions[origin].Name)
+				return o.newBackfillError(shard, origin)
 			case pass == 0 && step == 0:
 				required = max(required, summary.Latest)
 			}
@@ -154,7 +203,7 @@ func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region i
 			return errors.Join(err, archive.Save())
 		}
 		if marker := archive.GetOldestMarker(region); marker.Vector[region] >= required {
-			archive.Cut = &marker
+			archive.AdvanceCut(marker)
 			return archive.Save()
 		}
 	}

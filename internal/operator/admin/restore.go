@@ -14,7 +14,6 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
@@ -140,35 +139,25 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 	if err := r.Peers.Apply(ctx, next); err != nil {
 		return nil, err
 	}
-	rebuiltEnds := listStreamEnds(planner)
-	if err := r.Peers.waitUntil(ctx, planner.GatherStreams); err != nil || slices.Equal(rebuiltEnds, listStreamEnds(planner)) {
+	rebuiltBounds := planner.ListStreamBounds()
+	if err := r.Peers.waitUntil(ctx, planner.GatherStreams); err != nil || slices.Equal(rebuiltBounds, planner.ListStreamBounds()) {
 		return report, err
 	}
 	r.Logger.Printf("The other regions received more records before the fence")
 	return r.rebuildRegions(planner)
 }
 
-// listStreamEnds returns the ends of the fenced regions' streams.
-func listStreamEnds(planner *backup.Planner) (ends []stream.Cursor) {
-	for _, shard := range planner.Gathered.Shards {
-		for _, region := range planner.ListFencedRegions() {
-			ends = append(ends, shard.Streams[region].End)
-		}
-	}
-	return ends
-}
-
 // rebuildRegions replaces the disks of an earlier call.
 func (r *Restore) rebuildRegions(planner *backup.Planner) (*RestoreReport, error) {
-	// A nil slice would be encoded as null.
-	report := &RestoreReport{Warnings: append([]string{}, planner.Warnings...)}
-	for _, region := range r.Regions {
+	reports, err := planner.RebuildRegions(r.Cluster, r.Regions, func(region int) time.Time {
 		r.Logger.Printf("Rebuilding %s, with %d bytes of history", r.Cluster.Regions[region].Name, planner.Gathered.GetSize())
-		regionReport, err := planner.Rebuild(r.Cluster, region, time.Now())
-		if err != nil {
-			return nil, err
-		}
-		report.Regions = append(report.Regions, regionReport)
+		return time.Now()
+	})
+	if errors.Is(err, backup.ErrInconsistent) {
+		return nil, fmt.Errorf("%w; repeat the restore without the backup or disk that has those records", err)
+	} else if err != nil {
+		return nil, err
 	}
-	return report, nil
+	// A nil slice would be encoded as null.
+	return &RestoreReport{Regions: reports, Warnings: append([]string{}, planner.Warnings...)}, nil
 }

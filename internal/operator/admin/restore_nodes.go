@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
@@ -67,7 +68,15 @@ func (b *remoteBuilder) ReplayShards(plan backup.RegionPlan) error {
 	return runStep(b, replayShardsMethod, plan)
 }
 
-func (b *remoteBuilder) RunRound(round int) error { return runStep(b, runRoundMethod, round) }
+func (b *remoteBuilder) RunRound(round int) ([]rebuild.ConflictError, error) {
+	conflicts, err := runRoundMethod.callWorkers(b, round)
+	return slices.Concat(conflicts...), err
+}
+
+func (b *remoteBuilder) LimitTails(limits []backup.TailLimit) ([]backup.GatheredShard, error) {
+	shards, err := limitTailsMethod.callWorkers(b, limits)
+	return slices.Concat(shards...), err
+}
 
 func (b *remoteBuilder) FinishShards() ([]backup.BuiltShard, error) {
 	shards, err := finishShardsMethod.callWorkers(b, empty{})
@@ -152,7 +161,7 @@ func (r *Restore) StartWorkers(ctx context.Context, skippedNames []string) error
 		if inventory.Warning != "" {
 			r.Logger.Print(inventory.Warning)
 		}
-		r.Cluster, sources = r.Cluster.MergeCredentials(inventory.Configuration.Cluster), append(sources, inventory.Sources...)
+		r.Cluster, sources = r.Cluster.MergeStoredCredentials(inventory.Configuration.Cluster), append(sources, inventory.Sources...)
 	}
 	r.workers, r.remoteSourceCount = builder, len(sources)
 	return runStep(builder, setSourcesMethod, sources)

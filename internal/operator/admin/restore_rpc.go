@@ -27,17 +27,18 @@ type empty struct{}
 
 // The planner calls these methods, one at a time.
 const (
-	checkMethod             workerMethod[empty, empty]                  = "/restore/check"
-	startMethod             workerMethod[restoreJob, workerInventory]   = "/restore/start"
-	setSourcesMethod        workerMethod[[]remoteSource, empty]         = "/restore/set-sources"
-	loadRestorePointsMethod workerMethod[[]int, int]                    = "/restore/load-restore-points"
-	gatherStreamsMethod     workerMethod[empty, []backup.GatheredShard] = "/restore/gather-streams"
-	setFenceMethod          workerMethod[encodedCluster, empty]         = "/restore/set-fence"
-	replayShardsMethod      workerMethod[backup.RegionPlan, empty]      = "/restore/replay-shards"
-	runRoundMethod          workerMethod[int, empty]                    = "/restore/run-round"
-	finishShardsMethod      workerMethod[empty, []backup.BuiltShard]    = "/restore/finish-shards"
-	writeDisksMethod        workerMethod[[]backup.BuiltShard, empty]    = "/restore/write-disks"
-	installMethod           workerMethod[encodedCluster, empty]         = "/restore/install"
+	checkMethod             workerMethod[empty, empty]                               = "/restore/check"
+	startMethod             workerMethod[restoreJob, workerInventory]                = "/restore/start"
+	setSourcesMethod        workerMethod[[]remoteSource, empty]                      = "/restore/set-sources"
+	loadRestorePointsMethod workerMethod[[]int, int]                                 = "/restore/load-restore-points"
+	gatherStreamsMethod     workerMethod[empty, []backup.GatheredShard]              = "/restore/gather-streams"
+	setFenceMethod          workerMethod[encodedCluster, empty]                      = "/restore/set-fence"
+	replayShardsMethod      workerMethod[backup.RegionPlan, empty]                   = "/restore/replay-shards"
+	runRoundMethod          workerMethod[int, []rebuild.ConflictError]               = "/restore/run-round"
+	limitTailsMethod        workerMethod[[]backup.TailLimit, []backup.GatheredShard] = "/restore/limit-tails"
+	finishShardsMethod      workerMethod[empty, []backup.BuiltShard]                 = "/restore/finish-shards"
+	writeDisksMethod        workerMethod[[]backup.BuiltShard, empty]                 = "/restore/write-disks"
+	installMethod           workerMethod[encodedCluster, empty]                      = "/restore/install"
 )
 
 // The workers call these methods of each other.

@@ -55,8 +55,13 @@ type Manifest struct {
 	// KeySHA256 identifies the key of an encrypted archive.
 	KeySHA256 string `json:"key_sha256,omitempty"`
 	// Cut is set in a backup: a consistent state that the streams contain.
-	Cut    *cut.Cut        `json:"cut,omitempty"`
-	Shards []ShardManifest `json:"shards"`
+	Cut *cut.Cut `json:"cut,omitempty"`
+	// Both are set in a salvaged archive: the disk's region, and the shards on which its stream has the records of the whole Raft log.
+	Region         int   `json:"region,omitempty"`
+	CompleteShards []int `json:"complete_shards,omitempty"`
+	// Restores has, for each origin of which it is known, the last restore of the history that the streams belong to.
+	Restores map[int]RestoreIdentity `json:"restores,omitempty"`
+	Shards   []ShardManifest         `json:"shards"`
 }
 
 // ShardManifest describes the streams of one shard.
@@ -66,6 +71,8 @@ type ShardManifest struct {
 	// Term and Index are set in a salvaged archive: those of the replica's last Raft entry.
 	Term  uint64 `json:"term,omitempty"`
 	Index uint64 `json:"index,omitempty"`
+	// Committed is that of replica.SalvagedShard.
+	Committed *history.StreamSummary `json:"committed,omitempty"`
 	// Fragments is set in a salvaged archive, in ascending order for each origin.
 	Fragments []Fragment `json:"fragments,omitempty"`
 	// ArchivedEnds is set in a salvaged archive that omits deleted history. It has, by origin, the end of that.
@@ -97,6 +104,9 @@ func Open(directory string, cluster *config.Cluster, create bool) (_ *Archive, e
 		err = fmt.Errorf("it is in use by another process: %w", err)
 	} else {
 		err = a.loadManifest(cluster, create)
+	}
+	if err == nil && !create {
+		a.inferRestores()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("archive %s: %w", directory, err), a.Close())

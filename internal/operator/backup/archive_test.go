@@ -78,11 +78,11 @@ func TestVerifyFindsEveryDamagedByte(t *testing.T) {
 
 func TestMergePrefersTheReplicaWithTheHigherTerm(t *testing.T) {
 	merged := newArchive(t, 0, nil)
-	warnings, err := merged.mergeStream([]*Archive{
+	shards, err := (&Gatherer{Archive: merged, Sources: []*Archive{
 		newArchive(t, 1, encodeDeposits(1, 7, 8, 9)), newArchive(t, 2, encodeDeposits(1, 2, 3)), newArchive(t, 0, encodeDeposits(1)),
-	}, 0, 0)
+	}}).GatherStreams()
 	require.NoError(t, err)
-	require.Len(t, warnings, 1)
+	require.Len(t, shards[0].Warnings, 1)
 	require.Equal(t, encodeDeposits(1, 2, 3), readAll(t, merged))
 }
 

@@ -87,6 +87,16 @@ func (b *LocalBuilder) LoadRestorePoints(regions []int) (count int, err error) {
 	return b.StartAtRestorePoints(b.Cluster, regions, b.ReadObject)
 }
 
+// GatherStreams implements Builder.
+func (b *LocalBuilder) GatherStreams() ([]GatheredShard, error) {
+	if b.shards == nil {
+		if err := b.loadLineages(b.Cluster); err != nil {
+			return nil, err
+		}
+	}
+	return b.Gatherer.GatherStreams()
+}
+
 // SetFence implements Builder.
 func (b *LocalBuilder) SetFence(fence *config.Cluster) error {
 	b.Cluster = fence
@@ -147,19 +157,23 @@ func (b *LocalBuilder) getReader(shard int) ShardReader {
 }
 
 // RunRound implements Builder.
-func (b *LocalBuilder) RunRound(round int) error {
-	return b.Archive.forEachShard(func(shard int) (err error) {
+func (b *LocalBuilder) RunRound(round int) ([]rebuild.ConflictError, error) {
+	conflicts, err := mapShards(b.Archive, func(shard int) (_ []rebuild.ConflictError, err error) {
 		replay, inbox := &b.replays[shard], make([]rebuild.Message, len(b.replays))
 		// Every shard has read the messages before those of the previous round.
 		clear(replay.outboxes[:max(0, round-1)])
 		for sender := 0; round > 0 && sender < len(inbox); sender++ {
 			if inbox[sender], err = b.getReader(sender).ReadMessage(MessageKey{Round: round - 1, Sender: sender, Receiver: shard}); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		replay.outboxes[round], err = replay.RunRound(round, inbox)
-		return err
+		if conflict := (*rebuild.ConflictError)(nil); errors.As(err, &conflict) {
+			return []rebuild.ConflictError{*conflict}, nil
+		}
+		return nil, err
 	})
+	return slices.Concat(conflicts...), err
 }
 
 // ReadMessage implements ShardReader.

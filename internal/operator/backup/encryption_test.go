@@ -58,7 +58,7 @@ func TestEncryptionKeepsStreamsAndFragments(t *testing.T) {
 	require.ErrorContains(t, reopened.Encrypt(make([]byte, 32)), "another key")
 	require.NoError(t, reopened.SetKey(testKey))
 	merged := newArchive(t, 0, encodeLongStream(int(fragment.Start)))
-	_, err = merged.mergeStream([]*Archive{reopened}, 0, 0)
+	_, err = (&Gatherer{Archive: merged, Sources: []*Archive{reopened}}).GatherStreams()
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(records, readAll(t, merged)))
 }

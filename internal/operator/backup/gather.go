@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
@@ -48,6 +49,8 @@ type Gatherer struct {
 	Sources []*Archive
 
 	shards []shardGathering
+	// lineages is indexed by origin. Without it, all sources belong to the present history.
+	lineages []lineage
 }
 
 // GatheredShard is the result of a pass over the streams of one shard.
@@ -55,18 +58,50 @@ type GatheredShard struct {
 	Shard int
 	// Streams is indexed by origin.
 	Streams []history.StreamSummary
+	// Committed has the prefixes of Streams that are known to be committed.
+	Committed []history.StreamSummary
 	// UnmetCondition says why a peer may have more, if it may.
 	UnmetCondition string
 	// Warnings names each copy in Sources that differs from the one used.
 	Warnings []string
-	// HasReplacement means that the pass has replaced lost records with summaries.
-	HasReplacement bool
+	// ReplacementStarts has the offsets from which the pass has replaced lost records with summaries.
+	ReplacementStarts []uint64
+	// RestorePointTimestamps has, by region, that of the last record in its restore point. It is empty if the streams are trimmed.
+	RestorePointTimestamps []cut.Timestamp
+}
+
+func (s *GatheredShard) addWarning(warning string) {
+	if !slices.Contains(s.Warnings, warning) {
+		s.Warnings = append(s.Warnings, warning)
+	}
 }
 
 type shardGathering struct {
 	GatheredShard
 	// fetched is, by origin, the prefix of the stream that a peer or a restore point has too. The rest is rewritten in each pass.
 	fetched []history.StreamSummary
+	// Both are indexed by origin.
+	uncommitted map[int]uncommittedTail
+	tailLimits  map[int]TailLimit
+}
+
+// loadLineages must precede the first pass. cluster must not record the restore yet.
+func (g *Gatherer) loadLineages(cluster *config.Cluster) error {
+	for origin := 0; origin < len(cluster.Regions) && !g.isTrimming(); origin++ {
+		restores, err := newLineage(cluster, origin, g.Sources, len(g.PeerRegions) > 0)
+		if err != nil {
+			return err
+		}
+		g.lineages = append(g.lineages, restores)
+	}
+	return nil
+}
+
+func (g *Gatherer) getLineage(origin int) *lineage {
+	if g.lineages == nil {
+		return &lineage{origin: -1}
+	}
+	return &g.lineages[origin]
 }
 
 // isTrimming reports whether all regions return to the cut of one backup.
@@ -78,37 +113,62 @@ func (g *Gatherer) isTrimming() bool {
 func (g *Gatherer) GatherStreams() ([]GatheredShard, error) {
 	if g.shards == nil {
 		for _, shard := range g.Archive.Shards {
-			g.shards = append(g.shards, shardGathering{fetched: slices.Clone(shard.Streams)})
+			g.shards = append(g.shards, shardGathering{fetched: slices.Clone(shard.Streams), tailLimits: map[int]TailLimit{}})
 		}
 	}
 	return mapShards(g.Archive, func(shard int) (_ GatheredShard, err error) {
-		gathered := &g.shards[shard].GatheredShard
-		if *gathered = (GatheredShard{Shard: shard}); g.isTrimming() {
+		gathered := &g.shards[shard]
+		if gathered.GatheredShard, gathered.uncommitted = (GatheredShard{Shard: shard}), map[int]uncommittedTail{}; g.isTrimming() {
 			err = g.Archive.trimFrom(g.Sources[0], shard)
 		} else {
-			err = g.gatherShard(shard)
+			gathered.RestorePointTimestamps, err = g.Archive.listRestorePointTimestamps(shard), g.gatherShard(shard)
 		}
-		gathered.Streams = slices.Clone(g.Archive.Shards[shard].Streams)
-		return *gathered, err
+		return g.describeShard(shard), err
 	})
+}
+
+func (g *Gatherer) describeShard(shard int) GatheredShard {
+	described := g.shards[shard].GatheredShard
+	for origin, summary := range g.Archive.Shards[shard].Streams {
+		described.Streams, described.Committed = append(described.Streams, summary), append(described.Committed, g.shards[shard].getCommitted(origin, summary))
+	}
+	return described
 }
 
 func (g *Gatherer) gatherShard(shard int) error {
 	gathered := &g.shards[shard]
-	// A replacement needs the openings of the peers, so their streams come first.
-	for _, isPeer := range []bool{true, false} {
-		for origin := range gathered.fetched {
-			if slices.Contains(g.PeerRegions, origin) != isPeer {
-				continue
-			}
-			unmetCondition, err := g.gatherStream(shard, origin)
-			if err != nil {
+	// A replacement needs the openings of all origins, so every stream is first gathered up to its first gap.
+	origins := make([]int, len(gathered.fetched))
+	for origin := range origins {
+		origins[origin] = origin
+	}
+	for _, fillsGaps := range []bool{false, true} {
+		var incomplete []int
+		for _, origin := range origins {
+			unmetCondition, err := g.gatherStream(shard, origin, fillsGaps)
+			if errors.Is(err, errGap) {
+				incomplete = append(incomplete, origin)
+			} else if err != nil {
 				return err
 			}
 			gathered.UnmetCondition = cmp.Or(gathered.UnmetCondition, unmetCondition)
 		}
+		origins = incomplete
 	}
 	return nil
+}
+
+var errGap = errors.New("a peer has a later part of the stream, but not its next record")
+
+// listRestorePointTimestamps returns GatheredShard.RestorePointTimestamps.
+func (a *Archive) listRestorePointTimestamps(shard int) []cut.Timestamp {
+	timestamps := make([]cut.Timestamp, len(a.Shards[shard].Streams))
+	for region := range timestamps {
+		for origin, point := 0, a.getRestorePoint(shard, region); point != nil && origin < len(timestamps); origin++ {
+			timestamps[region] = max(timestamps[region], point.GetStreamSummary(origin).GetLastTimestamp(origin))
+		}
+	}
+	return timestamps
 }
 
 // checkArchivedHistory returns an error if a gathered stream ends before a salvaged disk's copy starts.
@@ -123,7 +183,8 @@ func (g *Gatherer) checkArchivedHistory(shard, origin int) error {
 	return nil
 }
 
-func (g *Gatherer) gatherStream(shard, origin int) (unmetCondition string, err error) {
+// gatherStream stops at a gap with errGap, unless fillsGaps is set.
+func (g *Gatherer) gatherStream(shard, origin int, fillsGaps bool) (unmetCondition string, err error) {
 	summary, fetched := &g.Archive.Shards[shard].Streams[origin], &g.shards[shard].fetched[origin]
 	*summary = *fetched
 	// Each peer may have adopted a different part of a lost stream, so all are asked, and they come before the archives.
@@ -159,6 +220,9 @@ func (g *Gatherer) gatherStream(shard, origin int) (unmetCondition string, err e
 		if summary.End.Offset > startOffset {
 			continue
 		}
+		if !fillsGaps {
+			return "", errGap
+		}
 		if err := g.fillGap(longer); err != nil {
 			return "", fmt.Errorf("shard %d: replace the lost history of region %d at offset %d: %w", shard, origin, startOffset, err)
 		}
@@ -167,16 +231,6 @@ func (g *Gatherer) gatherStream(shard, origin int) (unmetCondition string, err e
 				fmt.Sprintf("shard %d of region %d has uncommitted records of region %d", shard, longer[0].Region, origin)), nil
 		}
 	}
-}
-
-func (g *Gatherer) mergeSources(shard, origin int) error {
-	warnings, err := g.Archive.mergeStream(g.Sources, shard, origin)
-	for _, warning := range warnings {
-		if gathered := &g.shards[shard]; !slices.Contains(gathered.Warnings, warning) {
-			gathered.Warnings = append(gathered.Warnings, warning)
-		}
-	}
-	return err
 }
 
 // fillGap extends a stream with a replacement, up to the nearest end of a net change of the copies, if they have any.
@@ -200,15 +254,54 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	if err != nil {
 		return err
 	}
-	replacement, err := g.Archive.buildReplacement(nearest.Shard, nearest.Origin, netChange, &nextCut)
+	openings, err := g.collectOpenings(nearest)
 	if err != nil {
 		return err
 	}
-	g.shards[nearest.Shard].HasReplacement = true
+	replacement, err := g.Archive.buildReplacement(nearest.Shard, nearest.Origin, netChange, openings, &nextCut)
+	if err != nil {
+		return err
+	}
+	gathered := &g.shards[nearest.Shard]
+	gathered.ReplacementStarts = append(gathered.ReplacementStarts, streams[nearest.Origin].End.Offset)
 	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
 		data, replacement = replacement, nil
 		return data, nil
 	})
+}
+
+// collectOpenings returns the openings that the net change of from may refer to: those in the gathered streams of its shard, and those that
+// its region has beyond a gap of another lost region.
+func (g *Gatherer) collectOpenings(from StreamCopy) (rebuild.OpeningTable, error) {
+	openings := rebuild.OpeningTable{}
+	for origin, summary := range g.Archive.Shards[from.Shard].Streams {
+		err := g.Archive.VisitRecords(from.Shard, origin, openings.AddRecords)
+		if err == nil && origin != from.Origin && !slices.Contains(g.PeerRegions, origin) {
+			err = g.fetchOpenings(StreamCopy{from.Region, from.Shard, origin}, summary.End, openings)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return openings, nil
+}
+
+// fetchOpenings adds those that a copy has from start on, in records or in net changes.
+func (g *Gatherer) fetchOpenings(from StreamCopy, start stream.Cursor, openings rebuild.OpeningTable) error {
+	source := func(offset uint64) ([]byte, error) { return g.Peers.ReadChunk(from.Region, from.NewRequest(offset)) }
+	for summary := (history.StreamSummary{End: start}); ; {
+		if err := readRecords(source, &summary, len(g.Archive.Shards[from.Shard].Streams), openings.AddRecords); err != nil {
+			return err
+		}
+		netChange, err := g.fetchNetChange(from, summary.End.Offset)
+		if err != nil || !netChange.IsComplete {
+			return err
+		}
+		if err := openings.AddNetChange(netChange); err != nil {
+			return err
+		}
+		summary.End = netChange.RangeEnd
+	}
 }
 
 // fetchNetChange returns the net change that stands for the missing history at offset. It is incomplete if there is none.
@@ -241,12 +334,9 @@ func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) 
 }
 
 // buildReplacement returns the records from the end of a stream to that of netChange, which starts within the stream.
-func (a *Archive) buildReplacement(shard, origin int, netChange *netchange.NetChange, nextCut *cut.Cut) ([]byte, error) {
-	regionCount, openings := len(a.Shards[shard].Streams), rebuild.OpeningTable{}
+func (a *Archive) buildReplacement(shard, origin int, netChange *netchange.NetChange, openings rebuild.OpeningTable, nextCut *cut.Cut) ([]byte, error) {
+	regionCount := len(a.Shards[shard].Streams)
 	gap, err := rebuild.NewGap(origin, regionCount, netChange)
-	for other := 0; err == nil && other < regionCount; other++ {
-		err = a.VisitRecords(shard, other, openings.AddRecords)
-	}
 	overlap := history.StreamSummary{End: netChange.RangeStart}
 	if err == nil {
 		err = readRecords(a.GetSource(shard, origin), &overlap, regionCount, gap.RemoveRecords)

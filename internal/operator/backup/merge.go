@@ -7,29 +7,110 @@ import (
 	"math"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
-// mergeStream extends a stream with what sources have beyond it, and returns a warning for each copy that differs.
-// Backups hold committed records only, so they come first. Salvaged replicas follow in the order in which they would
-// win an election, since a stale one may end with entries that were overwritten.
-func (a *Archive) mergeStream(sources []*Archive, shard, origin int) (warnings []string, err error) {
+// sortSources returns the sources of a stream, the most reliable first. A later history precedes an earlier one. Within a history, backups
+// hold committed records only, so they come first. Salvaged replicas follow in the order in which they would win an election, since a stale
+// one may end with entries that were overwritten.
+func (g *Gatherer) sortSources(shard int, origin *lineage) []*Archive {
 	getRank := func(source *Archive) uint64 { return cmp.Or(source.Shards[shard].Term, math.MaxUint64) }
-	sources = slices.SortedStableFunc(slices.Values(sources), func(x, y *Archive) int {
-		return cmp.Or(cmp.Compare(getRank(y), getRank(x)), cmp.Compare(y.Shards[shard].Index, x.Shards[shard].Index))
+	return slices.SortedStableFunc(slices.Values(g.Sources), func(x, y *Archive) int {
+		return cmp.Or(cmp.Compare(origin.countRestores(y), origin.countRestores(x)), cmp.Compare(getRank(y), getRank(x)),
+			cmp.Compare(y.Shards[shard].Index, x.Shards[shard].Index))
 	})
+}
+
+// mergeSources extends a stream with what the sources have beyond it. It adds a warning for each copy whose rest has no confirmed write of
+// the present history, and fails if it would have to ignore one that may.
+func (g *Gatherer) mergeSources(shard, origin int) error {
+	gathered, summary, restores := &g.shards[shard], &g.Archive.Shards[shard].Streams[origin], g.getLineage(origin)
+	sources := g.sortSources(shard, restores)
+	// hasNewestLog means that the stream has a replica's whole Raft log, and so all that those after it in sources have committed.
+	hasNewestLog := false
 	for _, source := range sources {
-		if source.getCopiedEnd(shard, origin) <= a.Shards[shard].Streams[origin].End.Offset {
-			continue
+		end := source.getCopiedEnd(shard, origin)
+		hasWholeLog, isCurrent := source.Region == origin && slices.Contains(source.CompleteShards, shard), restores.countRestores(source) == restores.restore.Count
+		var cause error
+		switch {
+		case end <= summary.End.Offset:
+		case hasNewestLog && hasWholeLog:
+			cause = errors.New("a replica with a later Raft entry lacks it")
+		default:
+			var err error
+			if cause, err = g.extendFromSource(source, sources, shard, origin); err != nil {
+				return err
+			}
 		}
-		if err := a.Extend(shard, origin, source.getPatchedSource(sources, shard, origin)); errors.Is(err, stream.ErrFork) {
-			warnings = append(warnings, fmt.Sprintf("the rest of %s is ignored: %v", source.getPath(shard, origin), err))
-		} else if err != nil {
-			return nil, err
+		if errors.Is(cause, stream.ErrFork) && isCurrent && source.Cut != nil {
+			return fmt.Errorf("the backup %s contradicts another copy of that stream: %w; omit the one of the wrong history", source.getPath(shard, origin), cause)
+		} else if cause != nil {
+			gathered.addWarning(fmt.Sprintf("the rest of %s is ignored: %v", source.getPath(shard, origin), cause))
+		}
+		hasNewestLog = hasNewestLog || hasWholeLog && end <= summary.End.Offset
+	}
+	return nil
+}
+
+// extendFromSource extends a stream from source, whose gaps it reads from others. cause says why it has left the rest, if it has.
+func (g *Gatherer) extendFromSource(source *Archive, others []*Archive, shard, origin int) (cause, _ error) {
+	gathered, summary := &g.shards[shard], &g.Archive.Shards[shard].Streams[origin]
+	committed, ownCommitted := gathered.getCommitted(origin, *summary), source.Shards[shard].Committed
+	if source.Region != origin {
+		ownCommitted = nil
+	}
+	if ownCommitted != nil && ownCommitted.End.Offset > committed.End.Offset {
+		committed = *ownCommitted
+	}
+	keptTimestamp := g.getLineage(origin).getKeptTimestamp(source)
+	// Several markers can have the kept timestamp, and only the first is sure to be kept.
+	isAtKeptMarker := summary.Marker.Vector[origin] >= keptTimestamp
+	limit, hasLimit := gathered.tailLimits[origin]
+	err := g.Archive.Extend(shard, origin, limitSource(source.getPatchedSource(others, shard, origin), func(offset uint64, payload []byte) bool {
+		switch {
+		case cause != nil:
+		case isAtKeptMarker || postings.GetTimestamp(payload) > keptTimestamp:
+			cause = errors.New("it predates a restore, which may have discarded it")
+		case hasLimit && ownCommitted != nil && offset >= committed.End.Offset && limit.isReachedBy(payload):
+			gathered.addWarning(limit.formatWarning())
+			return false
+		default:
+			isAtKeptMarker = postings.IsMarker(payload) && postings.GetTimestamp(payload) == keptTimestamp
+		}
+		return cause == nil
+	}))
+	if ownCommitted != nil && summary.End.Offset > committed.End.Offset {
+		gathered.uncommitted[origin] = uncommittedTail{committed: committed, end: summary.End}
+	}
+	if errors.Is(err, stream.ErrFork) {
+		return err, nil
+	}
+	return cause, err
+}
+
+// limitSource ends source before the first record for which isKept is false. It must first be read at the start of a record.
+func limitSource(source Source, isKept func(offset uint64, payload []byte) bool) Source {
+	return func(offset uint64) (data []byte, _ error) {
+		for {
+			chunk, err := source(offset + uint64(len(data)))
+			if err != nil || len(chunk) == 0 {
+				return data, err
+			}
+			data = append(data, chunk...)
+			keptSize := 0
+			for payload, size := stream.SplitRecord(data); size > 0; payload, size = stream.SplitRecord(data[keptSize:]) {
+				if len(payload) >= postings.HeaderSize && !isKept(offset+uint64(keptSize), payload) {
+					return data[:keptSize], nil
+				}
+				keptSize += size
+			}
+			if keptSize > 0 {
+				return data[:keptSize], nil
+			}
 		}
 	}
-	return warnings, nil
 }
 
 // trimFrom fills a shard, which has at most restore points, with exactly the state at the cut of backup. It changes offsets, so it is only for a

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
+	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
 // Builder does the steps of a restore that handle the data of shards. A step returns once all of its shards have finished it.
@@ -18,12 +20,14 @@ type Builder interface {
 	LoadRestorePoints(regions []int) (count int, err error)
 	// GatherStreams extends every stream to its longest copy.
 	GatherStreams() ([]GatheredShard, error)
+	// LimitTails drops uncommitted records from the streams, also in later passes.
+	LimitTails(limits []TailLimit) ([]GatheredShard, error)
 	// SetFence passes the configuration that records the restore. A later GatherStreams needs peers that run it.
 	SetFence(fence *config.Cluster) error
 	// ReplayShards discards the shards of an earlier call.
 	ReplayShards(plan RegionPlan) error
-	// RunRound is rebuild.Rebuilder.RunRound.
-	RunRound(round int) error
+	// RunRound is rebuild.Rebuilder.RunRound. No round follows one that returns a conflict.
+	RunRound(round int) ([]rebuild.ConflictError, error)
 	// FinishShards completes the files of the shards.
 	FinishShards() ([]BuiltShard, error)
 	// WriteDisks copies those files to new disks. shards has all shards of the region, in order.
@@ -41,6 +45,12 @@ type Planner struct {
 	Warnings []string
 
 	hasRestorePoints, hasReplacement bool
+	// committed has the prefixes of the streams that are known to be committed.
+	committed Summaries
+	// replacementStarts is indexed by shard.
+	replacementStarts [][]uint64
+	// restorePointTimestamps has, by region, the timestamp of the last record in the restore points that are kept whole.
+	restorePointTimestamps cut.Vector
 	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
 	// continue from there, so the peers must reach it first.
 	requiredTimestamp cut.Timestamp
@@ -62,15 +72,40 @@ func (p *Planner) GatherStreams() (unmetCondition string, err error) {
 	if err != nil {
 		return "", err
 	}
-	p.Gathered.Shards, p.Warnings = make([]ShardManifest, len(shards)), nil
-	for _, shard := range shards {
-		p.Gathered.Shards[shard.Shard].Streams, p.hasReplacement = shard.Streams, p.hasReplacement || shard.HasReplacement
-		unmetCondition, p.Warnings = cmp.Or(unmetCondition, shard.UnmetCondition), append(p.Warnings, shard.Warnings...)
-	}
+	unmetCondition = p.storeGatheredShards(shards)
 	if unmetCondition == "" && p.getPeerTimestamp() < p.requiredTimestamp {
 		unmetCondition = fmt.Sprintf("the timestamps of the other regions have not reached %v", convertTimestamp(p.requiredTimestamp))
 	}
 	return unmetCondition, nil
+}
+
+func (p *Planner) storeGatheredShards(shards []GatheredShard) (unmetCondition string) {
+	p.Gathered.Shards, p.Warnings = make([]ShardManifest, len(shards)), nil
+	p.committed, p.replacementStarts = Summaries{}, make([][]uint64, len(shards))
+	for _, shard := range shards {
+		p.Gathered.Shards[shard.Shard].Streams, p.hasReplacement = shard.Streams, p.hasReplacement || len(shard.ReplacementStarts) > 0
+		p.replacementStarts[shard.Shard] = shard.ReplacementStarts
+		p.restorePointTimestamps.Merge(new(cut.NewVector(shard.RestorePointTimestamps)))
+		for origin, committed := range shard.Committed {
+			p.committed[[2]int{shard.Shard, origin}] = committed
+		}
+		unmetCondition, p.Warnings = cmp.Or(unmetCondition, shard.UnmetCondition), append(p.Warnings, shard.Warnings...)
+	}
+	return unmetCondition
+}
+
+// ListStreamBounds returns values that are equal after two passes only if these have gathered the same records of the fenced regions. A
+// replacement has the size and the running hash of the records that it stands for, so the ends alone do not tell.
+func (p *Planner) ListStreamBounds() (cursors []stream.Cursor) {
+	for shard, manifest := range p.Gathered.Shards {
+		for _, region := range p.ListFencedRegions() {
+			cursors = append(cursors, manifest.Streams[region].End)
+		}
+		for _, start := range p.replacementStarts[shard] {
+			cursors = append(cursors, stream.Cursor{Offset: start})
+		}
+	}
+	return cursors
 }
 
 // getPeerTimestamp returns the newest timestamp that a surviving region has closed, or 0.
@@ -111,7 +146,7 @@ func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config
 // getLostPeriod returns the period in which region, whose nodes were stopped at stopTime, may have lost writes. It trusts
 // stopTime, which must precede the fetches, only as far as the peers' timestamps agree.
 func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPeriod {
-	period := config.LostPeriod{After: p.getCompleteTimestamp(region), Until: uint64(stopTime.UnixNano())}
+	period := config.LostPeriod{After: p.getFloor(region).Vector[region], Until: uint64(stopTime.UnixNano())}
 	if peerTimestamp := p.getPeerTimestamp(); peerTimestamp > 0 {
 		period.Until = min(max(period.Until, peerTimestamp), peerTimestamp+uint64(maxMarkerAge))
 	}
@@ -124,6 +159,10 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 		for _, fenced := range p.ListFencedRegions() {
 			period.RestorePointLimit = min(period.RestorePointLimit, p.getCompleteTimestamp(fenced))
 		}
+	}
+	// The streams continue the restore points in use, which a repetition of this restore needs again.
+	if timestamp := p.restorePointTimestamps[region]; timestamp > 0 {
+		period.RestorePointLimit = max(period.RestorePointLimit, timestamp+1)
 	}
 	return period
 }
@@ -146,12 +185,30 @@ func (p *Planner) checkDownRegions(cluster *config.Cluster) error {
 	return nil
 }
 
+// ErrInconsistent means that the sources of a restore do not form one history.
+var ErrInconsistent = errors.New("the sources contradict each other")
+
+// RebuildRegions calls Rebuild for each of regions, and starts again whenever one has dropped uncommitted records.
+func (p *Planner) RebuildRegions(fence *config.Cluster, regions []int, startRegion func(region int) (restoreTime time.Time)) ([]*RegionReport, error) {
+	var reports []*RegionReport
+	for len(reports) < len(regions) {
+		region := regions[len(reports)]
+		report, err := p.Rebuild(fence, region, startRegion(region))
+		if reports = append(reports, report); errors.Is(err, errTailsLimited) {
+			reports = nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return reports, nil
+}
+
 // Rebuild has the builder write the disks of a region. fence is the result of NewFence, and restoreTime is the present.
 func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Time) (*RegionReport, error) {
 	if err := p.checkDownRegions(fence); err != nil {
 		return nil, err
 	}
-	settings, plan := fence.Regions[region], RegionPlan{Region: region, Floor: p.Gathered.GetOldestMarker(region), RestoreTime: restoreTime}
+	settings, plan := fence.Regions[region], RegionPlan{Region: region, Floor: p.getFloor(region), RestoreTime: restoreTime}
 	if periods := settings.Restore.LostPeriods; p.requiredTimestamp > 0 {
 		plan.ResumeTimestamp = periods[len(periods)-1].Until
 	}
@@ -161,10 +218,18 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 	}
 	// A nil slice would be encoded as null.
 	report := &RegionReport{
-		Region: settings.Name, CompleteUntil: convertTimestamp(plan.Floor.Vector[region]), Repairs: []rebuild.Repair{}, SummarizedPeriods: []SummarizedPeriod{},
+		Region: settings.Name, CompleteUntil: convertTimestamp(plan.Floor.Vector[region]), HistoryUntil: convertTimestamp(plan.Floor.Vector[region]),
+		EarlierLostPeriods: []LostPeriod{}, Repairs: []rebuild.Repair{}, SummarizedPeriods: []SummarizedPeriod{},
+	}
+	// Nothing that survives shows whether the replay of an earlier restore does.
+	for _, period := range settings.Restore.LostPeriods[:max(0, len(settings.Restore.LostPeriods)-1)] {
+		if period.After < plan.Floor.Vector[region] {
+			report.EarlierLostPeriods = append(report.EarlierLostPeriods, LostPeriod{convertTimestamp(period.After), convertTimestamp(period.Until)})
+			report.CompleteUntil = convertTimestamp(min(period.After, uint64(report.CompleteUntil.UnixNano())))
+		}
 	}
 	for index, shard := range shards {
-		report.ShardsCompleteUntil = append(report.ShardsCompleteUntil, convertTimestamp(p.Gathered.Shards[index].Streams[region].GetLastTimestamp(region)))
+		report.ShardsCompleteUntil = append(report.ShardsCompleteUntil, convertTimestamp(p.getCommitted(index, region).GetLastTimestamp(region)))
 		report.Repairs = append(report.Repairs, shard.Repairs...)
 		for _, period := range shard.SummarizedPeriods {
 			report.SummarizedPeriods = append(report.SummarizedPeriods,
@@ -177,7 +242,10 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 func (p *Planner) buildRegion(plan RegionPlan) ([]BuiltShard, error) {
 	err := p.Builder.ReplayShards(plan)
 	for round := 0; err == nil && round < rebuild.RoundCount; round++ {
-		err = p.Builder.RunRound(round)
+		var conflicts []rebuild.ConflictError
+		if conflicts, err = p.Builder.RunRound(round); len(conflicts) > 0 {
+			err = p.resolveConflicts(plan.Region, conflicts)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -197,12 +265,22 @@ type RegionReport struct {
 	Region string `json:"region"`
 	// CompleteUntil is the time up to which every write of the region survives.
 	CompleteUntil time.Time `json:"complete_until"`
+	// HistoryUntil is the time up to which the history survives. That lacks the writes of EarlierLostPeriods, unless their replay
+	// preceded it. Without such periods, it is CompleteUntil.
+	HistoryUntil       time.Time    `json:"history_until"`
+	EarlierLostPeriods []LostPeriod `json:"earlier_lost_periods"`
 	// ShardsCompleteUntil is, by shard, the time up to which the writes that it decided survive. Later ones are lost,
 	// unless Repairs lists them.
 	ShardsCompleteUntil []time.Time      `json:"shards_complete_until"`
 	Repairs             []rebuild.Repair `json:"repairs"`
-	// SummarizedPeriods precede CompleteUntil.
+	// SummarizedPeriods precede HistoryUntil.
 	SummarizedPeriods []SummarizedPeriod `json:"summarized_periods"`
+}
+
+// LostPeriod is a config.LostPeriod in a report.
+type LostPeriod struct {
+	After time.Time `json:"after"`
+	Until time.Time `json:"until"`
 }
 
 // SummarizedPeriod is a period whose writes on one shard are in effect, but have no IDs until they are replayed.

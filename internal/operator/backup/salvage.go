@@ -23,13 +23,16 @@ type Fragment struct {
 // Salvage fills an empty archive with all that is intact of the streams on the disk of a stopped node. The error names the
 // rest, and the archive is usable with it.
 //
-// It reads deleted history through read, which may be nil. Unless copiesAll is set, it omits the part that a restore point has.
-func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster, read ObjectReader, copiesAll bool) error {
+// It reads deleted history through read, which may be nil. Unless copiesAll is set, it omits the part that a restore point has. nodeName is that
+// of replica.SalvageShards.
+func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster, nodeName string, read ObjectReader, copiesAll bool) error {
 	if a.GetSize() > 0 {
 		return fmt.Errorf("archive %s is not empty", a.Directory)
 	}
-	err := replica.SalvageShards(disk, cluster, read.NewCache, func(shard replica.SalvagedShard) (err error) {
-		a.Shards[shard.Shard].Term, a.Shards[shard.Shard].Index = shard.Term, shard.Index
+	err := replica.SalvageShards(disk, cluster, nodeName, read.NewCache, func(shard replica.SalvagedShard) (err error) {
+		manifest := &a.Shards[shard.Shard]
+		a.Region, manifest.Term, manifest.Index, manifest.Committed = shard.Region, shard.Term, shard.Index, shard.Committed
+		a.recordDiskRestores(cluster, shard)
 		var point *restorepoint.Point
 		if read != nil && !copiesAll && shard.MayLackHistory() {
 			point, err = read.findRestorePoint(cluster, shard.Region, shard.Shard, func(*restorepoint.Point) bool { return true })
@@ -48,7 +51,9 @@ func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster, read ObjectR
 				streamErr = errors.Join(fmt.Errorf("the deleted history of %s needs another copy: %w", region.Name, streamErr),
 					a.salvageStream(shard, origin, region.Name, max(localStart, a.getCopiedEnd(shard.Shard, origin))))
 			}
-			err = errors.Join(err, streamErr)
+			if err = errors.Join(err, streamErr); origin == shard.Region && shard.IsComplete && streamErr == nil {
+				a.CompleteShards = append(a.CompleteShards, shard.Shard)
+			}
 		}
 		return err
 	})

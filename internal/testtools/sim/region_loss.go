@@ -156,7 +156,7 @@ func (l *regionLoss) restartRegion() {
 func (l *regionLoss) salvageShard(archive *backup.Archive, shard int) {
 	home := l.s.regions[l.region]
 	source := home.nodes[home.placement[shard][0].Index()]
-	err := replica.SalvageShards(source.disk.Clone(), l.s.cluster, l.s.getObjectReader().NewCache, func(salvaged replica.SalvagedShard) error {
+	err := replica.SalvageShards(source.disk.Clone(), l.s.cluster, source.name, l.s.getObjectReader().NewCache, func(salvaged replica.SalvagedShard) error {
 		if salvaged.Shard != shard {
 			return nil
 		}

@@ -144,7 +144,7 @@ func (s *simulation) gatherAndFence(planner *backup.Planner) {
 }
 
 func (s *simulation) rebuildRegion(planner *backup.Planner, region int) *backup.RegionReport {
-	report, err := planner.Rebuild(s.cluster, region, epoch.Add(s.now))
+	reports, err := planner.RebuildRegions(s.cluster, []int{region}, func(int) time.Time { return epoch.Add(s.now) })
 	requireRestoreStep(err)
-	return report
+	return reports[0]
 }

@@ -186,7 +186,7 @@ func TestSalvageOfDeletedHistory(t *testing.T) {
 		home := r.regions[0]
 		salvage := func(read backup.ObjectReader, copiesAll bool) (*backup.Archive, error) {
 			archive := r.newArchive()
-			return archive, archive.Salvage(home.nodes[home.placement[0][0].Index()].disk.Clone(), r.cluster, read, copiesAll)
+			return archive, archive.Salvage(home.nodes[home.placement[0][0].Index()].disk.Clone(), r.cluster, "", read, copiesAll)
 		}
 		// No peer takes part, as in a cluster of one region.
 		gatherShard := func(usesRestorePoints bool, source *backup.Archive) (backup.ShardManifest, error) {

@@ -92,7 +92,7 @@ func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 	var sources []*backup.Archive
 	for _, survivor := range survivors {
 		sources = append(sources, r.newArchive())
-		require.NoError(r.t, sources[len(sources)-1].Salvage(survivor.disk, r.cluster, r.getObjectReader(), false))
+		require.NoError(r.t, sources[len(sources)-1].Salvage(survivor.disk, r.cluster, survivor.name, r.getObjectReader(), false))
 	}
 	report, warnings := r.simulation.restoreRegion(0, sources)
 	require.Empty(r.t, warnings)

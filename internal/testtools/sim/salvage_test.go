@@ -42,7 +42,7 @@ func (r salvageRun) openArchive() *backup.Archive {
 
 func (r salvageRun) salvageDisk(disk *memfs.FS) (*backup.Archive, error) {
 	archive := r.openArchive()
-	err := archive.Salvage(disk, r.cluster, r.getObjectReader(), false)
+	err := archive.Salvage(disk, r.cluster, r.servers[0].name, r.getObjectReader(), false)
 	require.NoError(r.t, archive.Verify())
 	return archive, err
 }

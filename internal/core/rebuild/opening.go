@@ -1,0 +1,43 @@
+package rebuild
+
+import (
+	"bytes"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// lastOpening is an opening, or the completion of one, after which the region's stream has at most its freeze. A copy of a stream can
+// end between the records of one write.
+type lastOpening struct {
+	// payload is empty if the stream ends with any other record.
+	payload   []byte
+	hasFreeze bool
+}
+
+func (o *lastOpening) observePosting(posting *postings.Posting, payload []byte) {
+	switch {
+	case !posting.IsRefused() && (posting.Kind == postings.KindOpening || posting.CompletesOpening()):
+		o.payload, o.hasFreeze = append(o.payload[:0], payload...), false
+	case len(o.payload) > 0 && posting.Kind == postings.KindFreeze && posting.Timestamp == postings.GetTimestamp(o.payload):
+		o.hasFreeze = true
+	default:
+		o.payload = o.payload[:0]
+	}
+}
+
+// finishLastOpening posts the freeze and the rights regions of an opening at the end of the stream, if they are lost.
+func (r *Rebuilder) finishLastOpening() error {
+	if len(r.lastOpening.payload) == 0 {
+		return nil
+	}
+	var opening postings.Posting
+	if err := opening.Decode(bytes.Clone(r.lastOpening.payload)); err != nil {
+		return err
+	}
+	if opening.OpensFrozen && !r.lastOpening.hasFreeze {
+		if _, err := r.reportRepair(RepairFreeze, postings.Name{}, string(r.Ledger.Accounts.GetAccountID(opening.Account)), 0); err != nil {
+			return err
+		}
+	}
+	return r.Ledger.FinishOpening(&opening, r.lastOpening.hasFreeze)
+}

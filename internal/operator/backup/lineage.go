@@ -1,0 +1,142 @@
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/replica"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// RestoreIdentity has the fields of a config.Restore that name it. It is zero before a region's first restore.
+type RestoreIdentity struct {
+	Count   uint64 `json:"count"`
+	Version uint64 `json:"version"`
+}
+
+// GetRestoreIdentity returns the identity of the last restore of region.
+func GetRestoreIdentity(cluster *config.Cluster, region int) RestoreIdentity {
+	return RestoreIdentity{cluster.Regions[region].Restore.Count, cluster.Regions[region].Restore.Version}
+}
+
+// RecordRestores declares that the streams belong to the history of cluster.
+func (m *Manifest) RecordRestores(cluster *config.Cluster) {
+	m.Restores = map[int]RestoreIdentity{}
+	for region := range cluster.Regions {
+		m.Restores[region] = GetRestoreIdentity(cluster, region)
+	}
+}
+
+// inferRestores completes the manifest of a backup of an earlier release from its configuration.
+func (a *Archive) inferRestores() {
+	if a.Restores != nil || a.Cut == nil {
+		return
+	}
+	if stored, err := config.Load(a.GetConfigPath()); err == nil {
+		a.RecordRestores(stored)
+	}
+}
+
+// recordDiskRestores records the history of a disk. The disk names only the last restore of its own region, which also tells whether it
+// predates the restore of the regions that were restored together with that one.
+func (m *Manifest) recordDiskRestores(cluster *config.Cluster, shard replica.SalvagedShard) {
+	if !shard.HasNodeRecord {
+		return
+	}
+	own := GetRestoreIdentity(cluster, shard.Region)
+	if shard.RestoreVersion == own.Version {
+		m.Restores = map[int]RestoreIdentity{shard.Region: own}
+		return
+	}
+	stored := RestoreIdentity{max(m.Restores[shard.Region].Count, replica.GetRestoreCount(shard.Term)), shard.RestoreVersion}
+	m.Restores = map[int]RestoreIdentity{}
+	for region := range cluster.Regions {
+		if other := GetRestoreIdentity(cluster, region); other.Version == own.Version && shard.RestoreVersion < own.Version {
+			m.Restores[region] = RestoreIdentity{Count: other.Count - 1, Version: shard.RestoreVersion}
+		}
+	}
+	m.Restores[shard.Region] = stored
+}
+
+// lineage relates the sources of a restore to the earlier restores of one origin.
+type lineage struct {
+	origin  int
+	restore config.Restore
+	// resumedCount is the Count of the last restore after which the origin is known to have continued its streams. A later one may have
+	// been interrupted, and has then discarded nothing.
+	resumedCount uint64
+}
+
+// newLineage returns an error if a source belongs to a restore that cluster lacks.
+func newLineage(cluster *config.Cluster, origin int, sources []*Archive, hasPeers bool) (lineage, error) {
+	l := lineage{origin: origin, restore: cluster.Regions[origin].Restore}
+	if hasPeers && !cluster.IsClosed(origin) {
+		l.resumedCount = l.restore.Count
+	}
+	for _, source := range sources {
+		identity, isKnown := source.Restores[origin]
+		if identity.Version > l.restore.Version {
+			return l, fmt.Errorf("archive %s follows the restore of %s at configuration version %d, which the configuration lacks; "+
+				"pass the newest cluster.json as --config, or omit the archive", source.Directory, cluster.Regions[origin].Name, identity.Version)
+		}
+		if isKnown {
+			l.resumedCount = max(l.resumedCount, l.countRestores(source))
+		}
+	}
+	return l, nil
+}
+
+// countRestores returns the number of the origin's restores that precede source. One that does not tell counts as current.
+func (l *lineage) countRestores(source *Archive) uint64 {
+	identity, isKnown := source.Restores[l.origin]
+	if !isKnown || identity.Version == l.restore.Version {
+		return l.restore.Count
+	}
+	return min(identity.Count, l.restore.Count-1)
+}
+
+// getKeptTimestamp returns the timestamp up to which the restores after source have kept its records.
+func (l *lineage) getKeptTimestamp(source *Archive) cut.Timestamp {
+	timestamp, periods := uint64(math.MaxUint64), l.restore.LostPeriods
+	for count := l.countRestores(source); count < l.resumedCount; count++ {
+		// A restore of the first release has left no period.
+		if laterCount := int(l.restore.Count - count); laterCount <= len(periods) {
+			timestamp = min(timestamp, periods[len(periods)-laterCount].After)
+		}
+	}
+	return timestamp
+}
+
+// CompareStream advances offset over the bytes of a stream that source has too. It returns stream.ErrFork at any that differ, even where
+// the running hashes agree, as they do after a replacement.
+func (a *Archive) CompareStream(shard, origin int, offset *uint64, source Source) error {
+	var stored, fetched []byte
+	for err := error(nil); ; {
+		if len(stored) == 0 {
+			if stored, err = a.GetSource(shard, origin)(*offset); len(stored) == 0 {
+				return err
+			}
+		}
+		if len(fetched) == 0 {
+			if fetched, err = source(*offset); len(fetched) == 0 {
+				return err
+			}
+		}
+		size := min(len(stored), len(fetched))
+		if !bytes.Equal(stored[:size], fetched[:size]) {
+			return fmt.Errorf("%s, after offset %d: %w", a.getPath(shard, origin), *offset, stream.ErrFork)
+		}
+		stored, fetched, *offset = stored[size:], fetched[size:], *offset+uint64(size)
+	}
+}
+
+// AdvanceCut makes the archive's cut cover next. The cut of a region that lags may lack writes that the present one has.
+func (m *Manifest) AdvanceCut(next cut.Cut) {
+	if m.Cut != nil {
+		next.Vector.Merge(&m.Cut.Vector)
+	}
+	m.Cut = &next
+}

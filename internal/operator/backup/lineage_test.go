@@ -1,0 +1,115 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+)
+
+// newRestoredCluster returns testCluster after a restore that has kept the records up to each of timestamps.
+func newRestoredCluster(timestamps ...uint64) *config.Cluster {
+	cluster := testCluster
+	for _, timestamp := range timestamps {
+		cluster = cluster.NewSuccessor()
+		cluster.MarkRestored(0)
+		cluster.AddLostPeriod(0, config.LostPeriod{After: timestamp, Until: timestamp + 5}, time.Unix(0, 0))
+	}
+	return cluster
+}
+
+// newSourceOfHistory returns a salvaged disk, or a backup if term is 0.
+func newSourceOfHistory(t *testing.T, cluster *config.Cluster, term uint64, amounts ...int64) *Archive {
+	source := newArchive(t, term, encodeDeposits(amounts...))
+	if source.RecordRestores(cluster); term == 0 {
+		source.Cut = new(cut.Cut)
+	}
+	return source
+}
+
+func gatherSources(t *testing.T, cluster *config.Cluster, sources ...*Archive) (records []byte, warnings []string, _ error) {
+	builder := &LocalBuilder{Gatherer: Gatherer{Archive: newArchive(t, 0, nil), Sources: sources}, Cluster: cluster}
+	shards, err := builder.GatherStreams()
+	if err != nil {
+		return nil, nil, err
+	}
+	return readAll(t, builder.Archive), shards[0].Warnings, nil
+}
+
+func TestSourceFromBeforeARestoreAddsOnlyWhatThatKept(t *testing.T) {
+	restored := newRestoredCluster(2)
+	for name, testCase := range map[string]struct{ disk, expected []int64 }{
+		"the disk continues after the fork": {[]int64{1, 2, 20, 21}, []int64{1, 2, 20, 21}},
+		"the disk ends at the fork":         {[]int64{1, 2}, []int64{1, 2}},
+		"the disk ends before the fork":     {[]int64{1}, []int64{1, 2}},
+	} {
+		records, warnings, err := gatherSources(t, restored, newSourceOfHistory(t, testCluster, 0, 1, 2, 3, 4, 5), newSourceOfHistory(t, restored, 7, testCase.disk...))
+		require.NoError(t, err, name)
+		require.Equal(t, encodeDeposits(testCase.expected...), records, name)
+		require.Len(t, warnings, 1, name)
+	}
+}
+
+func TestRepeatedRestoreKeepsAllOfTheOldDisks(t *testing.T) {
+	records, warnings, err := gatherSources(t, newRestoredCluster(2, 2), newSourceOfHistory(t, testCluster, 7, 1, 2, 3, 4))
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1, 2, 3, 4), records)
+	require.Empty(t, warnings)
+}
+
+func TestSourceFromAfterTheConfigurationIsAnError(t *testing.T) {
+	_, _, err := gatherSources(t, testCluster, newSourceOfHistory(t, newRestoredCluster(2), 7, 1, 2))
+	require.ErrorContains(t, err, "pass the newest cluster.json")
+}
+
+func TestBackupThatContradictsItsHistoryIsAnError(t *testing.T) {
+	_, _, err := gatherSources(t, testCluster, newSourceOfHistory(t, testCluster, 0, 1, 2), newSourceOfHistory(t, testCluster, 0, 1, 3, 4))
+	require.ErrorIs(t, err, stream.ErrFork)
+}
+
+func TestReplicaWithALaterEntryEndsTheStreamOfADeposedLeader(t *testing.T) {
+	deposed, successor := newSourceOfHistory(t, testCluster, 1, 1, 2, 3), newSourceOfHistory(t, testCluster, 2, 1, 2)
+	deposed.CompleteShards, successor.CompleteShards = []int{0}, []int{0}
+	records, _, err := gatherSources(t, testCluster, deposed, successor)
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1, 2), records)
+
+	successor.CompleteShards = nil
+	records, _, err = gatherSources(t, testCluster, deposed, successor)
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1, 2, 3), records, "a damaged disk may lack committed entries")
+}
+
+func TestCompareStreamFindsADifferenceUnderEqualHashes(t *testing.T) {
+	records := encodeDeposits(1, 2, 3)
+	archive, offset := newArchive(t, 0, records), uint64(0)
+	require.NoError(t, archive.CompareStream(0, 0, &offset, newSource(encodeDeposits(1, 2, 3, 4))))
+	require.EqualValues(t, len(records), offset)
+
+	records[len(encodeDeposits(1))+2]++
+	require.ErrorIs(t, archive.CompareStream(0, 0, new(uint64), newSource(records)), stream.ErrFork)
+}
+
+func TestReportReachesBackToEarlierLostPeriods(t *testing.T) {
+	cluster := newRestoredCluster(100)
+	builder := &LocalBuilder{
+		Gatherer: Gatherer{Archive: newArchive(t, 0, nil)}, Cluster: cluster, OpenScratch: func() (storage.FS, error) { return memfs.New(), nil },
+		OpenDisk: func(config.NodeID) (storage.FS, error) { return memfs.New(), nil },
+	}
+	streams := []history.StreamSummary{{Marker: cut.Cut{Vector: cut.Vector{300}}}}
+	planner := &Planner{Builder: builder, Regions: []int{0}, Gathered: Manifest{Shards: []ShardManifest{{Streams: streams}}}}
+	fence, err := planner.NewFence(cluster, time.Now())
+	require.NoError(t, err)
+	report, err := planner.Rebuild(fence, 0, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, convertTimestamp(100), report.CompleteUntil)
+	require.Equal(t, convertTimestamp(300), report.HistoryUntil)
+	require.Equal(t, []LostPeriod{{convertTimestamp(100), convertTimestamp(105)}}, report.EarlierLostPeriods)
+}
