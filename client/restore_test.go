@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/token"
 )
 
@@ -67,5 +69,23 @@ func TestIterateEntriesRestartsAfterARestore(t *testing.T) {
 		}
 		require.Equal(t, "abcd", yieldedIDs)
 		require.ErrorIs(t, lastErr, expectedErr)
+	}
+}
+
+func TestWriteThatARestoreMayHaveKeptHasAnUnknownOutcome(t *testing.T) {
+	lostTokenFailure := clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", []uint64{9, 7}))
+	for name, results := range map[string][]*result{
+		"this release":        {clienttest.NewErrorResult(codes.Unavailable, ids.UnknownOutcomePrefix+"summarized")},
+		"an earlier release":  {clienttest.NewErrorResult(codes.FailedPrecondition, "summarized")},
+		"retry of lost token": {clienttest.NewErrorResult(codes.DeadlineExceeded, "timeout"), lostTokenFailure},
+	} {
+		var attemptCount atomic.Int64
+		ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
+			return results[min(int(attemptCount.Add(1)), len(results))-1]
+		}})
+		_, err := ledger.Withdraw(t.Context(), "us.a", 100)
+		require.ErrorIs(t, err, client.ErrUnknownOutcome, name)
+		require.NotErrorIs(t, err, client.ErrRestored, name)
+		require.EqualValues(t, len(results), attemptCount.Load(), name)
 	}
 }

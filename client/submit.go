@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/token"
 )
 
 // SubmitOptions applies to all operations of one [Client.Submit].
@@ -201,7 +203,7 @@ func (c *Client) dispatchOperations(operations []*operation, now time.Time) {
 // handleResult completes an operation with a node's answer, or schedules its retry.
 func (c *Client) handleResult(pending *operation, source *node, result *pb.Result) {
 	if failure := source.getFailure(result); failure != nil {
-		if failure.isRetryable() {
+		if failure.isRetryable() && !strings.HasPrefix(failure.message, ids.UnknownOutcomePrefix) {
 			c.retryOperations([]*operation{pending}, source, failure)
 		} else {
 			c.rejectOperation(pending, failure)
@@ -225,12 +227,14 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 
 // rejectOperation completes an operation with a final error.
 func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
-	if pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized) {
-		// An earlier attempt may have been executed, so the error must not match ErrUnauthorized.
+	c.token.replaceLostToken(failure)
+	// A node of an earlier release has no other code for a write that a restore may have kept.
+	isRestoredWrite := pending.writeID != "" && errors.Is(failure, ErrRestored) && (pending.failureCount > 0 || token.FindReplacement(failure.message) == "")
+	if failure.isRetryable() || isRestoredWrite || (pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized)) {
+		// An earlier attempt may have been executed, so the error must not match one that rules that out.
 		c.abandonOperation(pending, errors.New(failure.Error()))
 		return
 	}
-	c.token.replaceLostToken(failure)
 	c.completeOperation(pending, nil, failure)
 }
 

@@ -162,7 +162,7 @@ func (r *resultRenderer) renderResult(c *completion, slot *resultSlot) {
 	slot.result.Tag = c.tag
 	err := c.err
 	if err == nil {
-		err = ConvertError(c.response)
+		err = convertRequestError(c.request, c.response)
 	}
 	switch {
 	case err != nil:

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -64,6 +66,15 @@ func ConvertError(response *wire.Response) error {
 		return status.Error(code, response.Code.String())
 	}
 	return status.Error(code, response.Message)
+}
+
+// convertRequestError is ConvertError for the response to request. FAILED_PRECONDITION means that a request was not executed, but a
+// write may have been so before the restore, unless only its consistency token is rejected.
+func convertRequestError(request *wire.Request, response *wire.Response) error {
+	if response.Code == wire.Code_RESTORED && request.IsWrite() && token.FindReplacement(response.Message) == "" {
+		return status.Error(codes.Unavailable, ids.UnknownOutcomePrefix+response.Message)
+	}
+	return ConvertError(response)
 }
 
 func newOperationError(err error, retryDelay time.Duration) *pb.OperationError {

@@ -89,13 +89,15 @@ func (m *jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
 // removeEmptyReasons deletes the reason that Marshal writes as "" from each answer in the body of ReplayWrites. It returns a
 // malformed body unchanged.
 func removeEmptyReasons(data []byte) []byte {
-	var body map[string][]map[string]map[string]json.RawMessage
+	var body map[string][]map[string]json.RawMessage
 	if json.Unmarshal(data, &body) != nil {
 		return data
 	}
 	for _, write := range body["writes"] {
-		if answer := write["answer"]; string(answer["reason"]) == `""` {
+		var answer map[string]json.RawMessage
+		if json.Unmarshal(write["answer"], &answer) == nil && string(answer["reason"]) == `""` {
 			delete(answer, "reason")
+			write["answer"], _ = json.Marshal(answer)
 		}
 	}
 	// Encoding what Unmarshal has accepted cannot fail.

@@ -132,7 +132,7 @@ func (s *service) executeRequest(
 	s.backend.Submit([]*wire.Request{request}, receiveTime, func(_ int, response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:
-		return response, ConvertError(response)
+		return response, convertRequestError(request, response)
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
