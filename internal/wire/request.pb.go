@@ -525,9 +525,13 @@ type Replay struct {
 	HoldDeadline    uint64           `protobuf:"fixed64,5,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
 	HoldRemaining   *int64           `protobuf:"varint,6,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
 	AdjustedHold    *v1.AdjustedHold `protobuf:"bytes,11,opt,name=adjusted_hold,json=adjustedHold,proto3" json:"adjusted_hold,omitempty"`
-	TokenName       string           `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These two need cluster version 5.
+	HoldSettlement *v1.HoldSettlement `protobuf:"bytes,12,opt,name=hold_settlement,json=holdSettlement,proto3" json:"hold_settlement,omitempty"`
+	// The write has no answer, and is only looked up.
+	IsUnanswered  bool   `protobuf:"varint,13,opt,name=is_unanswered,json=isUnanswered,proto3" json:"is_unanswered,omitempty"`
+	TokenName     string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replay) Reset() {
@@ -607,6 +611,20 @@ func (x *Replay) GetAdjustedHold() *v1.AdjustedHold {
 		return x.AdjustedHold
 	}
 	return nil
+}
+
+func (x *Replay) GetHoldSettlement() *v1.HoldSettlement {
+	if x != nil {
+		return x.HoldSettlement
+	}
+	return nil
+}
+
+func (x *Replay) GetIsUnanswered() bool {
+	if x != nil {
+		return x.IsUnanswered
+	}
+	return false
 }
 
 func (x *Replay) GetTokenName() string {
@@ -2076,7 +2094,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x124\n" +
 	"\tkey_query\x18P \x01(\v2\x17.escrowdb.wire.KeyQueryR\bkeyQuery\x12.\n" +
 	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
-	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xe8\x02\n" +
+	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xd3\x03\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -2084,7 +2102,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x11lifted_freeze_ids\x18\x04 \x03(\tR\x0fliftedFreezeIds\x12#\n" +
 	"\rhold_deadline\x18\x05 \x01(\x06R\fholdDeadline\x12*\n" +
 	"\x0ehold_remaining\x18\x06 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01\x12>\n" +
-	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHold\x12\x1d\n" +
+	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHold\x12D\n" +
+	"\x0fhold_settlement\x18\f \x01(\v2\x1b.escrowdb.v1.HoldSettlementR\x0eholdSettlement\x12#\n" +
+	"\ris_unanswered\x18\r \x01(\bR\fisUnanswered\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenNameB\x11\n" +
 	"\x0f_hold_remaining\"g\n" +
@@ -2315,18 +2335,19 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.ReadStreamRequest)(nil),  // 21: escrowdb.v1.ReadStreamRequest
 	(v1.Reason)(0),                // 22: escrowdb.v1.Reason
 	(*v1.AdjustedHold)(nil),       // 23: escrowdb.v1.AdjustedHold
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 25: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 26: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 27: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 28: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 29: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 30: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 31: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 32: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 33: escrowdb.v1.ReplayOutcome
-	(*v1.Freeze)(nil),             // 34: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 35: escrowdb.v1.PlacementHint
+	(*v1.HoldSettlement)(nil),     // 24: escrowdb.v1.HoldSettlement
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 26: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 27: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 28: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 29: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 30: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 31: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 32: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 33: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 34: escrowdb.v1.ReplayOutcome
+	(*v1.Freeze)(nil),             // 35: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 36: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -2342,41 +2363,42 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	9,  // 10: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
 	22, // 11: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
 	23, // 12: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	24, // 13: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	24, // 14: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	25, // 15: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	6,  // 16: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	24, // 17: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	26, // 18: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	27, // 19: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	9,  // 20: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	27, // 21: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 22: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	22, // 23: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	13, // 24: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	27, // 25: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	28, // 26: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	29, // 27: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	30, // 28: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	14, // 29: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	15, // 30: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	17, // 31: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	26, // 32: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	31, // 33: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	7,  // 34: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	11, // 35: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	32, // 36: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	33, // 37: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	19, // 38: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	10, // 39: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	34, // 40: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	35, // 41: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	16, // 42: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	24, // 13: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	25, // 14: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	25, // 15: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	26, // 16: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	6,  // 17: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	25, // 18: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	27, // 19: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	28, // 20: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	9,  // 21: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	28, // 22: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 23: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	22, // 24: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	13, // 25: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	28, // 26: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	29, // 27: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	30, // 28: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	31, // 29: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	14, // 30: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	15, // 31: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	17, // 32: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	27, // 33: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	32, // 34: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	7,  // 35: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	11, // 36: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	33, // 37: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	34, // 38: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	19, // 39: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	10, // 40: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	35, // 41: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	36, // 42: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	16, // 43: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -342,6 +342,8 @@ const (
 	ReplayOutcome_ambiguous ReplayOutcome = 6
 	// The request or the answer is malformed.
 	ReplayOutcome_invalid ReplayOutcome = 7
+	// The write came without an answer, and was only looked up.
+	ReplayOutcome_unanswered ReplayOutcome = 8
 )
 
 // Enum value maps for ReplayOutcome.
@@ -355,6 +357,7 @@ var (
 		5: "conflict",
 		6: "ambiguous",
 		7: "invalid",
+		8: "unanswered",
 	}
 	ReplayOutcome_value = map[string]int32{
 		"outcome_unspecified": 0,
@@ -365,6 +368,7 @@ var (
 		"conflict":            5,
 		"ambiguous":           6,
 		"invalid":             7,
+		"unanswered":          8,
 	}
 )
 
@@ -1158,7 +1162,7 @@ type VoidHoldRequest struct {
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Confirm the void although the account has no confirmed hold with hold_id. A later hold with that ID is refused with hold_closed.
-	// It also voids a hold that has expired or has nothing left, so that no capture with allow_excess can follow.
+	// Below cluster version 5, only such a void ends a hold that has expired or has nothing left, so that no capture with allow_excess can follow.
 	AllowMissing  bool `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4426,14 +4430,17 @@ type AnsweredWrite struct {
 	// Its tag is ignored.
 	Request *Operation `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// Needs status, and reason or timestamp. An answer of a release without timestamp needs consistency_token.
+	// From cluster version 5, a write without an answer is only looked up, and gets the outcome unanswered.
 	Answer *WriteResponse `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
-	// For a last replay of each hold that no write has closed, after all other writes: what its adjustments and captures have
-	// left. The hold then expires if it is overdue, or reserves this amount again if only the restore has closed it.
+	// For a last replay of each confirmed hold, after all other writes: what its adjustments and captures have left, or 0 if it is
+	// closed. The hold then expires if it is overdue, or reserves this amount again if only the restore has closed it.
 	HoldRemaining *int64 `protobuf:"varint,3,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
 	// With hold_remaining, if the hold has a confirmed adjustment.
-	AdjustedHold  *AdjustedHold `protobuf:"bytes,4,opt,name=adjusted_hold,json=adjustedHold,proto3,oneof" json:"adjusted_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AdjustedHold *AdjustedHold `protobuf:"bytes,4,opt,name=adjusted_hold,json=adjustedHold,proto3,oneof" json:"adjusted_hold,omitempty"`
+	// With hold_remaining, from cluster version 5. The hold then also gets back its totals, and the state in which it had closed.
+	HoldSettlement *HoldSettlement `protobuf:"bytes,5,opt,name=hold_settlement,json=holdSettlement,proto3,oneof" json:"hold_settlement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AnsweredWrite) Reset() {
@@ -4494,6 +4501,77 @@ func (x *AnsweredWrite) GetAdjustedHold() *AdjustedHold {
 	return nil
 }
 
+func (x *AnsweredWrite) GetHoldSettlement() *HoldSettlement {
+	if x != nil {
+		return x.HoldSettlement
+	}
+	return nil
+}
+
+// What the confirmed captures and the void of a hold have done. The ledger keeps any further ones that it has.
+type HoldSettlement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sum of the captures.
+	Captured int64 `protobuf:"varint,1,opt,name=captured,proto3" json:"captured,omitempty"`
+	// The part of captured that followed the hold's expiry.
+	CapturedAfterExpiry int64 `protobuf:"varint,2,opt,name=captured_after_expiry,json=capturedAfterExpiry,proto3" json:"captured_after_expiry,omitempty"`
+	// voided after a void, captured after a capture without keep_open, expired if an expiry is known, and otherwise open.
+	State         HoldState `protobuf:"varint,3,opt,name=state,proto3,enum=escrowdb.v1.HoldState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldSettlement) Reset() {
+	*x = HoldSettlement{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldSettlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldSettlement) ProtoMessage() {}
+
+func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
+func (*HoldSettlement) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *HoldSettlement) GetCaptured() int64 {
+	if x != nil {
+		return x.Captured
+	}
+	return 0
+}
+
+func (x *HoldSettlement) GetCapturedAfterExpiry() int64 {
+	if x != nil {
+		return x.CapturedAfterExpiry
+	}
+	return 0
+}
+
+func (x *HoldSettlement) GetState() HoldState {
+	if x != nil {
+		return x.State
+	}
+	return HoldState_state_unspecified
+}
+
 // What the adjustments of a hold have changed. The hold_deadline of its answer is that of the last one with a timeout.
 type AdjustedHold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4502,14 +4580,16 @@ type AdjustedHold struct {
 	// The timeout of the last adjustment that has one.
 	Timeout *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// The timestamp of the answer to that one.
-	Timestamp     uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The timestamp of the answer to the last adjustment. Only hold_settlement needs it.
+	AmountTimestamp uint64 `protobuf:"fixed64,4,opt,name=amount_timestamp,json=amountTimestamp,proto3" json:"amount_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4601,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4614,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -4558,6 +4638,13 @@ func (x *AdjustedHold) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *AdjustedHold) GetAmountTimestamp() uint64 {
+	if x != nil {
+		return x.AmountTimestamp
+	}
+	return 0
+}
+
 type ReplayWritesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1000, in their original order. Writes that name the same account are replayed in that order, unless both credit it.
@@ -4568,7 +4655,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4667,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4680,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -4607,14 +4694,16 @@ type ReplayResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome ReplayOutcome          `protobuf:"varint,1,opt,name=outcome,proto3,enum=escrowdb.v1.ReplayOutcome" json:"outcome,omitempty"`
 	// The cause of unfunded, conflict, ambiguous and invalid.
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// With unanswered, if all or a part of the write survived: the answer to replay it with.
+	Answer        *WriteResponse `protobuf:"bytes,3,opt,name=answer,proto3,oneof" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4715,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4728,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -4656,6 +4745,13 @@ func (x *ReplayResult) GetMessage() string {
 	return ""
 }
 
+func (x *ReplayResult) GetAnswer() *WriteResponse {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 type ReplayWritesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the request's writes.
@@ -4666,7 +4762,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4774,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4787,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -4715,7 +4811,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +4823,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4740,7 +4836,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -4789,7 +4885,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4801,7 +4897,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4814,7 +4910,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -4862,7 +4958,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4874,7 +4970,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4887,7 +4983,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -4921,7 +5017,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +5029,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4946,7 +5042,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -5019,7 +5115,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5031,7 +5127,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5044,7 +5140,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5193,7 +5289,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5205,7 +5301,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5218,7 +5314,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -5462,7 +5558,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5474,7 +5570,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5487,7 +5583,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -5524,7 +5620,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5536,7 +5632,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5549,7 +5645,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -5589,7 +5685,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5697,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5614,7 +5710,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -5710,7 +5806,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5722,7 +5818,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5735,7 +5831,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -6210,23 +6306,32 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"token_name\x18\x03 \x01(\tR\ttokenName\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"^\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
-	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\x95\x02\n" +
+	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xef\x02\n" +
 	"\rAnsweredWrite\x125\n" +
-	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x127\n" +
-	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseB\x03\xe0A\x02R\x06answer\x12*\n" +
+	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
+	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +
 	"\x0ehold_remaining\x18\x03 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01\x12C\n" +
-	"\radjusted_hold\x18\x04 \x01(\v2\x19.escrowdb.v1.AdjustedHoldH\x01R\fadjustedHold\x88\x01\x01B\x11\n" +
+	"\radjusted_hold\x18\x04 \x01(\v2\x19.escrowdb.v1.AdjustedHoldH\x01R\fadjustedHold\x88\x01\x01\x12I\n" +
+	"\x0fhold_settlement\x18\x05 \x01(\v2\x1b.escrowdb.v1.HoldSettlementH\x02R\x0eholdSettlement\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
-	"\x0e_adjusted_hold\"y\n" +
+	"\x0e_adjusted_holdB\x12\n" +
+	"\x10_hold_settlement\"\x8e\x01\n" +
+	"\x0eHoldSettlement\x12\x1a\n" +
+	"\bcaptured\x18\x01 \x01(\x03R\bcaptured\x122\n" +
+	"\x15captured_after_expiry\x18\x02 \x01(\x03R\x13capturedAfterExpiry\x12,\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x16.escrowdb.v1.HoldStateR\x05state\"\xa4\x01\n" +
 	"\fAdjustedHold\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"N\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
+	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"^\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xa2\x01\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"K\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
+	"\x06answer\x18\x03 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x06answer\x88\x01\x01B\t\n" +
+	"\a_answer\"K\n" +
 	"\x14ReplayWritesResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.escrowdb.v1.ReplayResultR\aresults\"\xa6\x01\n" +
 	"\x11ReadStreamRequest\x12\x14\n" +
@@ -6377,7 +6482,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x06voided\x10\x03\x12\v\n" +
 	"\aexpired\x10\x04\x12\v\n" +
-	"\aunknown\x10\x05*\x88\x01\n" +
+	"\aunknown\x10\x05*\x98\x01\n" +
 	"\rReplayOutcome\x12\x17\n" +
 	"\x13outcome_unspecified\x10\x00\x12\v\n" +
 	"\askipped\x10\x01\x12\f\n" +
@@ -6386,7 +6491,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bunfunded\x10\x04\x12\f\n" +
 	"\bconflict\x10\x05\x12\r\n" +
 	"\tambiguous\x10\x06\x12\v\n" +
-	"\ainvalid\x10\a2\xb1\x1c\n" +
+	"\ainvalid\x10\a\x12\x0e\n" +
+	"\n" +
+	"unanswered\x10\b2\xb1\x1c\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -6440,7 +6547,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -6499,201 +6606,205 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*ConfigurationChange)(nil),              // 54: escrowdb.v1.ConfigurationChange
 	(*ListConfigurationChangesResponse)(nil), // 55: escrowdb.v1.ListConfigurationChangesResponse
 	(*AnsweredWrite)(nil),                    // 56: escrowdb.v1.AnsweredWrite
-	(*AdjustedHold)(nil),                     // 57: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 58: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 59: escrowdb.v1.ReplayResult
-	(*ReplayWritesResponse)(nil),             // 60: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 61: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 62: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 63: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 64: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 65: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 66: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 67: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),                   // 68: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 69: escrowdb.v1.Result
-	(*ResultBatch)(nil),                      // 70: escrowdb.v1.ResultBatch
-	nil,                                      // 71: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 72: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 73: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 74: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 75: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 76: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 77: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 78: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 79: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 80: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 81: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 82: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 84: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 85: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 86: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 87: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 88: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 89: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 90: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 91: google.protobuf.Timestamp
+	(*HoldSettlement)(nil),                   // 57: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 58: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 59: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 60: escrowdb.v1.ReplayResult
+	(*ReplayWritesResponse)(nil),             // 61: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 62: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 63: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 64: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 65: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 66: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 67: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 68: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),                   // 69: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 70: escrowdb.v1.Result
+	(*ResultBatch)(nil),                      // 71: escrowdb.v1.ResultBatch
+	nil,                                      // 72: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 73: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 74: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 75: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 76: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 77: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 78: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 79: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 80: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 81: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 82: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 84: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 85: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 86: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 87: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 89: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 90: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 91: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 92: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	71,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	72,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	73,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	72,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	73,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	74,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	74,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	90,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	75,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	90,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	76,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	77,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	75,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	91,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	76,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	91,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	77,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	78,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	8,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	78,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	79,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	80,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	81,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	82,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	79,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	80,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	81,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	82,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	83,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	18,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	83,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	84,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	84,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	85,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	22,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	42,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	91,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	92,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	21,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 25: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 26: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 27: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	91,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	85,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	91,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	92,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	86,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	92,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	26,  // 32: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	32,  // 33: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	3,   // 34: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	91,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	91,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	86,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	91,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	91,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	91,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	91,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	92,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	92,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	87,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	92,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	92,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	92,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	92,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	40,  // 42: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	91,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	91,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	91,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	92,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	92,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	92,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	26,  // 46: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	91,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	92,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 48: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 49: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	87,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	88,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	40,  // 51: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	91,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	92,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	44,  // 53: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	91,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	91,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	92,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	92,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
 	54,  // 56: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	66,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	67,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
 	19,  // 58: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	57,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	90,  // 60: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	56,  // 61: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	4,   // 62: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	59,  // 63: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	88,  // 64: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	48,  // 65: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	49,  // 66: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	89,  // 67: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	63,  // 68: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	47,  // 69: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	64,  // 70: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	5,   // 71: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	6,   // 72: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	7,   // 73: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	9,   // 74: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	20,  // 75: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	25,  // 76: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	10,  // 77: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	12,  // 78: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	13,  // 79: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	14,  // 80: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	15,  // 81: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	16,  // 82: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	11,  // 83: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	17,  // 84: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	66,  // 85: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	19,  // 86: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	21,  // 87: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	26,  // 88: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	68,  // 89: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	69,  // 90: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,   // 91: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	20,  // 92: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	23,  // 93: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,   // 94: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,   // 95: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,   // 96: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10,  // 97: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11,  // 98: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	12,  // 99: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	13,  // 100: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	31,  // 101: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	29,  // 102: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	14,  // 103: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	15,  // 104: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	16,  // 105: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	33,  // 106: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	35,  // 107: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	37,  // 108: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	25,  // 109: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	27,  // 110: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	39,  // 111: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	17,  // 112: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	42,  // 113: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	43,  // 114: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	46,  // 115: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	50,  // 116: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	51,  // 117: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	53,  // 118: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	58,  // 119: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	61,  // 120: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	67,  // 121: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	19,  // 122: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	21,  // 123: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	24,  // 124: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	19,  // 125: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	19,  // 126: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	19,  // 127: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	19,  // 128: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 129: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 130: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 131: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	32,  // 132: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	30,  // 133: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	19,  // 134: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	19,  // 135: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	19,  // 136: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	34,  // 137: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	36,  // 138: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	38,  // 139: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	26,  // 140: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	28,  // 141: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	41,  // 142: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	19,  // 143: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	42,  // 144: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	45,  // 145: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	65,  // 146: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	51,  // 147: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	52,  // 148: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	55,  // 149: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	60,  // 150: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	62,  // 151: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	70,  // 152: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	122, // [122:153] is the sub-list for method output_type
-	91,  // [91:122] is the sub-list for method input_type
-	91,  // [91:91] is the sub-list for extension type_name
-	91,  // [91:91] is the sub-list for extension extendee
-	0,   // [0:91] is the sub-list for field type_name
+	58,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	57,  // 60: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	3,   // 61: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	91,  // 62: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	56,  // 63: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	4,   // 64: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	19,  // 65: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	60,  // 66: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	89,  // 67: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	48,  // 68: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	49,  // 69: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	90,  // 70: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	64,  // 71: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	47,  // 72: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	65,  // 73: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	5,   // 74: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	6,   // 75: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	7,   // 76: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	9,   // 77: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	20,  // 78: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	25,  // 79: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	10,  // 80: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	12,  // 81: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	13,  // 82: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	14,  // 83: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	15,  // 84: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	16,  // 85: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	11,  // 86: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	17,  // 87: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	67,  // 88: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	19,  // 89: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	21,  // 90: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	26,  // 91: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	69,  // 92: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	70,  // 93: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,   // 94: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	20,  // 95: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	23,  // 96: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,   // 97: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,   // 98: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,   // 99: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10,  // 100: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11,  // 101: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	12,  // 102: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	13,  // 103: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	31,  // 104: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	29,  // 105: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	14,  // 106: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	15,  // 107: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	16,  // 108: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	33,  // 109: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	35,  // 110: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	37,  // 111: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	25,  // 112: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	27,  // 113: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	39,  // 114: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	17,  // 115: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	42,  // 116: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	43,  // 117: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	46,  // 118: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	50,  // 119: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	51,  // 120: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	53,  // 121: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	59,  // 122: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	62,  // 123: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	68,  // 124: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	19,  // 125: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	21,  // 126: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	24,  // 127: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	19,  // 128: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	19,  // 129: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	19,  // 130: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	19,  // 131: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 132: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 133: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 134: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	32,  // 135: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	30,  // 136: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	19,  // 137: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	19,  // 138: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	19,  // 139: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	34,  // 140: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	36,  // 141: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	38,  // 142: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	26,  // 143: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	28,  // 144: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	41,  // 145: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	19,  // 146: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	42,  // 147: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	45,  // 148: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	66,  // 149: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	51,  // 150: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	52,  // 151: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	55,  // 152: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	61,  // 153: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	63,  // 154: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	71,  // 155: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	125, // [125:156] is the sub-list for method output_type
+	94,  // [94:125] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -6709,8 +6820,9 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -6726,8 +6838,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_AdjustHold)(nil),
 		(*Operation_SetRightsRegions)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -6739,7 +6851,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
