@@ -39,7 +39,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"replica",
 		"shard coordinator",
 		"shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
-		"link router shard/call proposal",
+		"link relay router shard/call proposal",
 		"outbox turn",
 		"storage/diskrepair raftgroup recreation restorepoint rights witness",
 		"background ledger",

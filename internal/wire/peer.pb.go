@@ -78,8 +78,10 @@ type Envelope struct {
 	// Absent unless the sender or the receiver has used a proxy.
 	RouteStatus      *RouteStatus       `protobuf:"bytes,28,opt,name=route_status,json=routeStatus,proto3" json:"route_status,omitempty"`
 	ProxiedEnvelopes []*ProxiedEnvelope `protobuf:"bytes,27,rep,name=proxied_envelopes,json=proxiedEnvelopes,proto3" json:"proxied_envelopes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the envelope has no other field. Cluster version 5.
+	RelayFrame    *RelayFrame `protobuf:"bytes,120,opt,name=relay_frame,json=relayFrame,proto3" json:"relay_frame,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -399,6 +401,93 @@ func (x *Envelope) GetProxiedEnvelopes() []*ProxiedEnvelope {
 	return nil
 }
 
+func (x *Envelope) GetRelayFrame() *RelayFrame {
+	if x != nil {
+		return x.RelayFrame
+	}
+	return nil
+}
+
+// RelayFrame carries an envelope around a failed link between two nodes, or tests a path between them.
+type RelayFrame struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The source, up to two relays, and the target.
+	Path []uint32 `protobuf:"varint,1,rep,packed,name=path,proto3" json:"path,omitempty"`
+	// An encoded Envelope. It is empty in a probe and in its answer.
+	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	IsBulk  bool   `protobuf:"varint,3,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// The monotonic time at which a probe was sent, in nanoseconds. The answer repeats it, on the reversed path.
+	ProbeTime     int64 `protobuf:"varint,4,opt,name=probe_time,json=probeTime,proto3" json:"probe_time,omitempty"`
+	IsAnswer      bool  `protobuf:"varint,5,opt,name=is_answer,json=isAnswer,proto3" json:"is_answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayFrame) Reset() {
+	*x = RelayFrame{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayFrame) ProtoMessage() {}
+
+func (x *RelayFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayFrame.ProtoReflect.Descriptor instead.
+func (*RelayFrame) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayFrame) GetPath() []uint32 {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *RelayFrame) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *RelayFrame) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
+}
+
+func (x *RelayFrame) GetProbeTime() int64 {
+	if x != nil {
+		return x.ProbeTime
+	}
+	return 0
+}
+
+func (x *RelayFrame) GetIsAnswer() bool {
+	if x != nil {
+		return x.IsAnswer
+	}
+	return false
+}
+
 // ProxiedEnvelope is an encoded Envelope on its path from source through source_proxy and target_proxy to target.
 // An end without a proxy repeats its own ID.
 type ProxiedEnvelope struct {
@@ -418,7 +507,7 @@ type ProxiedEnvelope struct {
 
 func (x *ProxiedEnvelope) Reset() {
 	*x = ProxiedEnvelope{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +519,7 @@ func (x *ProxiedEnvelope) String() string {
 func (*ProxiedEnvelope) ProtoMessage() {}
 
 func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +532,7 @@ func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxiedEnvelope.ProtoReflect.Descriptor instead.
 func (*ProxiedEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProxiedEnvelope) GetSource() uint32 {
@@ -513,7 +602,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +614,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +627,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RouteStatus) GetSequence() uint64 {
@@ -598,7 +687,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +699,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +712,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClockExchange) GetSendTime() uint64 {
@@ -660,7 +749,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +761,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +774,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fragment) GetFieldHash() uint64 {
@@ -732,7 +821,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +833,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +846,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -821,7 +910,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +922,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +935,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -969,7 +1058,7 @@ type SpeedReport struct {
 
 func (x *SpeedReport) Reset() {
 	*x = SpeedReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1070,7 @@ func (x *SpeedReport) String() string {
 func (*SpeedReport) ProtoMessage() {}
 
 func (x *SpeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1083,7 @@ func (x *SpeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpeedReport.ProtoReflect.Descriptor instead.
 func (*SpeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpeedReport) GetApplyCost() uint32 {
@@ -1039,7 +1128,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1140,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1153,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -1141,7 +1230,7 @@ type SegmentUpload struct {
 
 func (x *SegmentUpload) Reset() {
 	*x = SegmentUpload{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1242,7 @@ func (x *SegmentUpload) String() string {
 func (*SegmentUpload) ProtoMessage() {}
 
 func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1255,7 @@ func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentUpload.ProtoReflect.Descriptor instead.
 func (*SegmentUpload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SegmentUpload) GetShard() uint32 {
@@ -1224,7 +1313,7 @@ type StreamChunk struct {
 
 func (x *StreamChunk) Reset() {
 	*x = StreamChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1325,7 @@ func (x *StreamChunk) String() string {
 func (*StreamChunk) ProtoMessage() {}
 
 func (x *StreamChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1338,7 @@ func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
 func (*StreamChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamChunk) GetOrigin() uint32 {
@@ -1294,7 +1383,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1395,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1408,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1370,7 +1459,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1471,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1484,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1436,7 +1525,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1537,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1550,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1489,7 +1578,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1590,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1603,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -1546,7 +1635,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1647,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1660,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -1630,7 +1719,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1731,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1744,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -1704,7 +1793,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1805,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1818,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -1788,7 +1877,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1889,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1902,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -1874,7 +1963,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1975,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1988,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1984,7 +2073,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2085,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2098,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -2043,7 +2132,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2144,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2157,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -2112,7 +2201,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2213,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2226,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2259,13 +2348,15 @@ type LinkStatus struct {
 	QueueDelayMs *uint32 `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3,oneof" json:"queue_delay_ms,omitempty"`
 	// The net changes that the sender is sending to the receiver.
 	OutgoingNetChangeIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_change_ids,json=outgoingNetChangeIds,proto3" json:"outgoing_net_change_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Regions in which a node other than the shard's leader has recently answered the sender. Cluster version 5.
+	AnsweringMask uint32 `protobuf:"varint,13,opt,name=answering_mask,json=answeringMask,proto3" json:"answering_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2368,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2381,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -2391,6 +2482,13 @@ func (x *LinkStatus) GetOutgoingNetChangeIds() []uint64 {
 	return nil
 }
 
+func (x *LinkStatus) GetAnsweringMask() uint32 {
+	if x != nil {
+		return x.AnsweringMask
+	}
+	return 0
+}
+
 type CatchUpStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Origin uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -2413,7 +2511,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2523,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2536,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -2523,7 +2621,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2633,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2646,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -2610,7 +2708,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2720,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2733,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -2698,7 +2796,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2808,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2821,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -2752,7 +2850,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2862,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2875,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -2813,7 +2911,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2923,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2936,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -2866,7 +2964,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2976,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2989,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -2912,7 +3010,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xdb\x12\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x97\x13\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -2961,7 +3059,17 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"payeePages\x12'\n" +
 	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\x12=\n" +
 	"\froute_status\x18\x1c \x01(\v2\x1a.escrowdb.wire.RouteStatusR\vrouteStatus\x12K\n" +
-	"\x11proxied_envelopes\x18\x1b \x03(\v2\x1e.escrowdb.wire.ProxiedEnvelopeR\x10proxiedEnvelopes\"\xd7\x01\n" +
+	"\x11proxied_envelopes\x18\x1b \x03(\v2\x1e.escrowdb.wire.ProxiedEnvelopeR\x10proxiedEnvelopes\x12:\n" +
+	"\vrelay_frame\x18x \x01(\v2\x19.escrowdb.wire.RelayFrameR\n" +
+	"relayFrame\"\x8f\x01\n" +
+	"\n" +
+	"RelayFrame\x12\x12\n" +
+	"\x04path\x18\x01 \x03(\rR\x04path\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12\x17\n" +
+	"\ais_bulk\x18\x03 \x01(\bR\x06isBulk\x12\x1d\n" +
+	"\n" +
+	"probe_time\x18\x04 \x01(\x03R\tprobeTime\x12\x1b\n" +
+	"\tis_answer\x18\x05 \x01(\bR\bisAnswer\"\xd7\x01\n" +
 	"\x0fProxiedEnvelope\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12!\n" +
 	"\fsource_proxy\x18\x02 \x01(\rR\vsourceProxy\x12!\n" +
@@ -3121,7 +3229,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12&\n" +
 	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12'\n" +
-	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersionJ\x04\b\x0f\x10\x10\"\xdf\x04\n" +
+	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersionJ\x04\b\x0f\x10\x10\"\x86\x05\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -3140,7 +3248,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"sendTimeMs\x12)\n" +
 	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x125\n" +
-	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIdsB\x11\n" +
+	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIds\x12%\n" +
+	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMaskB\x11\n" +
 	"\x0f_queue_delay_ms\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
@@ -3197,120 +3306,122 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),              // 0: escrowdb.wire.Envelope
-	(*ProxiedEnvelope)(nil),       // 1: escrowdb.wire.ProxiedEnvelope
-	(*RouteStatus)(nil),           // 2: escrowdb.wire.RouteStatus
-	(*ClockExchange)(nil),         // 3: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),              // 4: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),           // 5: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),           // 6: escrowdb.wire.RaftMessage
-	(*SpeedReport)(nil),           // 7: escrowdb.wire.SpeedReport
-	(*LogChunk)(nil),              // 8: escrowdb.wire.LogChunk
-	(*SegmentUpload)(nil),         // 9: escrowdb.wire.SegmentUpload
-	(*StreamChunk)(nil),           // 10: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),            // 11: escrowdb.wire.BlockRange
-	(*Call)(nil),                  // 12: escrowdb.wire.Call
-	(*Reply)(nil),                 // 13: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 14: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 15: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 16: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 17: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 18: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 19: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 20: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 21: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 22: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),            // 23: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 24: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 25: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 26: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 27: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 28: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 29: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 30: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),          // 31: escrowdb.wire.DiskPosition
-	(*PlacementSummary)(nil),      // 32: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 33: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 34: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 35: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 36: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 37: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 38: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 39: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 40: escrowdb.wire.Request
-	(*Response)(nil),              // 41: escrowdb.wire.Response
-	(*Cursor)(nil),                // 42: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 43: escrowdb.wire.Cut
+	(*RelayFrame)(nil),            // 1: escrowdb.wire.RelayFrame
+	(*ProxiedEnvelope)(nil),       // 2: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),           // 3: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),         // 4: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),              // 5: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),           // 6: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),           // 7: escrowdb.wire.RaftMessage
+	(*SpeedReport)(nil),           // 8: escrowdb.wire.SpeedReport
+	(*LogChunk)(nil),              // 9: escrowdb.wire.LogChunk
+	(*SegmentUpload)(nil),         // 10: escrowdb.wire.SegmentUpload
+	(*StreamChunk)(nil),           // 11: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 12: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 13: escrowdb.wire.Call
+	(*Reply)(nil),                 // 14: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 15: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 16: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 17: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 18: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 19: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 20: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 21: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 22: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 23: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),            // 24: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 25: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 26: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 27: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 28: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 29: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 30: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 31: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),          // 32: escrowdb.wire.DiskPosition
+	(*PlacementSummary)(nil),      // 33: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 34: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 35: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 36: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 37: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 38: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 39: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 40: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 41: escrowdb.wire.Request
+	(*Response)(nil),              // 42: escrowdb.wire.Response
+	(*Cursor)(nil),                // 43: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 44: escrowdb.wire.Cut
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	31, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	3,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	6,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	12, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	13, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	14, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	15, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	16, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	17, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	18, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	19, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	21, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	22, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	8,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	8,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	29, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	30, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	5,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	32, // 18: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	32, // 19: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	33, // 20: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	34, // 21: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	4,  // 22: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	11, // 23: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	11, // 24: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	9,  // 25: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	25, // 26: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	35, // 27: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	36, // 28: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	2,  // 29: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	1,  // 30: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	37, // 31: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	38, // 32: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	7,  // 33: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	39, // 34: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	10, // 35: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	39, // 36: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	40, // 37: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	41, // 38: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	42, // 39: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	42, // 40: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	43, // 41: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	20, // 42: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	43, // 43: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	43, // 44: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	23, // 45: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	26, // 46: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	27, // 47: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	28, // 48: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	12, // 49: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	13, // 50: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	26, // 51: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	42, // 52: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	24, // 53: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	42, // 54: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	42, // 55: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	42, // 56: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	42, // 57: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	24, // 58: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	42, // 59: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	31, // 60: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	32, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	4,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	7,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	13, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	14, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	15, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	16, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	17, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	18, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	19, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	20, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	22, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	23, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	9,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	9,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	30, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	31, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	6,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	33, // 18: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	33, // 19: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	34, // 20: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	35, // 21: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	5,  // 22: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	12, // 23: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	12, // 24: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	10, // 25: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	26, // 26: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	36, // 27: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	37, // 28: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	3,  // 29: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	2,  // 30: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	1,  // 31: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	38, // 32: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	39, // 33: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	8,  // 34: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	40, // 35: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	11, // 36: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	40, // 37: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	41, // 38: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	42, // 39: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	43, // 40: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	43, // 41: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	44, // 42: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	21, // 43: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	44, // 44: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	44, // 45: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	24, // 46: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	27, // 47: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	28, // 48: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	29, // 49: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	13, // 50: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	14, // 51: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	27, // 52: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	43, // 53: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	25, // 54: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	43, // 55: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	43, // 56: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	43, // 57: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	43, // 58: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	25, // 59: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	43, // 60: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	32, // 61: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -3322,14 +3433,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-// Activity summarises an applied posting for the placement policy.
+// Activity summarises an applied posting for the placement policy and for waiting debits.
 type Activity struct {
 	Account  postings.AccountKey
 	Currency money.Currency
@@ -14,7 +14,9 @@ type Activity struct {
 	IsRefused bool
 	// HasPlacement is as in Account.
 	HasPlacement bool
-	Origin       int
+	// IsTransferCredit marks a credit that may follow later postings in its stream, since its transfer was confirmed earlier.
+	IsTransferCredit bool
+	Origin           int
 	// Change is the addition to the origin's share: negative for a debit, and positive for a credit.
 	Change int64
 	// Share is the origin's share before the posting. It may lack a net change that was applied seconds ago.
@@ -57,7 +59,7 @@ func (l *Ledger) notifyObserver(record *postings.Record) {
 	if activity.Change != 0 {
 		account := l.Accounts.GetRow(activity.Account)
 		activity.Currency, activity.Share = account.GetCurrency(), max(0, l.Accounts.GetStoredShare(activity.Account, account, record.Origin).Clamp())
-		activity.HasPlacement = account.HasPlacement()
+		activity.HasPlacement, activity.IsTransferCredit = account.HasPlacement(), record.Kind == postings.KindCredit
 		l.observer.ObserveActivity(activity)
 	}
 }

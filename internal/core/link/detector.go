@@ -27,20 +27,24 @@ const (
 	peerSilent
 )
 
-// failureDetector decides whether one peer is unreachable, and so whether a debit that needs it is refused. A peer that only lags
-// must cause a timeout, which can be retried, since a refusal is final. The peer is silent from silenceDeadline on, and otherwise
-// stalled from stallDeadline on. Each event postpones one of them:
+// failureDetector decides whether one peer is unreachable, and so whether a debit that needs it is refused. A peer that answers
+// must cause a retryable error instead, since a refusal is final. The peer's leader is silent from silenceDeadline on, and otherwise
+// stalled from stallDeadline on. Its other nodes are silent from answerDeadline on. All times are those of Table.getRunningTime.
+// Each event postpones a deadline:
 //
 //	a route exists             silenceDeadline  UnreachableTimeout after the last status
 //	a first status arrives     silenceDeadline  UnreachableTimeout
 //	a follower answers         silenceDeadline  the same, up to progressTimeout after the last status
+//	any node answers           answerDeadline   UnreachableTimeout; also if it answers a relay
 //	the peer's cut advances    stallDeadline    progressTimeout
 //	a catch-up is under way    stallDeadline    catchUpTimeout
 type failureDetector struct {
-	silenceDeadline, stallDeadline time.Duration
+	silenceDeadline, stallDeadline, answerDeadline time.Duration
 	// lastStatusTime is directTimeout before there last was a route.
 	lastStatusTime time.Duration
-	cutTimestamp   cut.Timestamp
+	// firstAnswerTime is that of the first answer after answerDeadline had passed.
+	firstAnswerTime time.Duration
+	cutTimestamp    cut.Timestamp
 }
 
 // newFailureDetector assumes a route and a catch-up, since the previous leader may have seen a heal.
@@ -62,7 +66,20 @@ func (d *failureDetector) observeFirstStatus(now time.Duration) {
 	d.silenceDeadline = now + UnreachableTimeout
 }
 
+func (d *failureDetector) observeAnswer(answerTime time.Duration) {
+	if answerTime >= d.answerDeadline {
+		d.firstAnswerTime = answerTime
+	}
+	d.answerDeadline = max(d.answerDeadline, answerTime+UnreachableTimeout)
+}
+
+// hasAnsweredForLong distinguishes a peer without a leader from a heal, in which followers may answer before the first status.
+func (d *failureDetector) hasAnsweredForLong() bool {
+	return d.answerDeadline-d.firstAnswerTime >= 2*UnreachableTimeout
+}
+
 func (d *failureDetector) observeFollowerAck(now time.Duration) {
+	d.observeAnswer(now)
 	d.silenceDeadline = max(d.silenceDeadline, min(now+UnreachableTimeout, d.lastStatusTime+progressTimeout))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -16,6 +17,10 @@ const (
 	StatusInterval = 100 * time.Millisecond
 	// searchTimeout is the silence after which statuses go to every replica of the peer's shard, not just its leader.
 	searchTimeout = 250 * time.Millisecond
+	// maxSearchNodeCount bounds the other nodes of a silent peer that get a status in turn, since each takes a connection.
+	maxSearchNodeCount = 6
+	// maxTickStep is the longest time between two ticks that counts as the peers' silence. A longer one is this node's own stall.
+	maxTickStep = directTimeout / 2
 )
 
 // State is how a peer can be reached.
@@ -48,6 +53,8 @@ type Table struct {
 	term     uint64
 	peers    []peerLink
 	sequence uint64
+	// runningTime is the result of getRunningTime at tickTime. resumeTime is that of the last tick that ended a stall.
+	tickTime, runningTime, resumeTime time.Duration
 }
 
 type peerLink struct {
@@ -58,6 +65,8 @@ type peerLink struct {
 	lastReceiveTime time.Duration
 	detector        failureDetector
 	nextStatusTime  time.Duration
+	// ackExpiryTime is directTimeout after the last answer of a node that does not lead the shard.
+	ackExpiryTime time.Duration
 	// message gathers this turn's requests and answers for the peer.
 	message *wire.RegionMessage
 }
@@ -66,8 +75,16 @@ type peerLink struct {
 func NewTable(environment Environment, messages *outbox.Outbox, shard int, term uint64) *Table {
 	initial := peerLink{lastReceiveTime: environment.Now, detector: newFailureDetector(environment.Now)}
 	peers := slices.Repeat([]peerLink{initial}, environment.RegionCount)
-	return &Table{turn: environment, outbox: messages, shard: shard, term: term, peers: peers}
+	return &Table{turn: environment, outbox: messages, shard: shard, term: term, peers: peers, tickTime: environment.Now, runningTime: environment.Now}
 }
+
+// getRunningTime returns the monotonic time less this node's stalls, in which it could not receive.
+func (t *Table) getRunningTime() time.Duration {
+	return t.runningTime + min(t.turn.Now-t.tickTime, maxTickStep)
+}
+
+// isResuming reports whether the node has stalled since the last tick.
+func (t *Table) isResuming() bool { return t.turn.Now-t.tickTime > maxTickStep }
 
 // GetStatus returns the newest status from region, or nil.
 func (t *Table) GetStatus(region int) *wire.LinkStatus { return t.peers[region].status }
@@ -99,25 +116,38 @@ func (t *Table) FindRoute(region int) (int, bool) {
 	return region, false
 }
 
-// IsUnreachable reports whether a request that has waited for region's postings since startTime may be refused. The
-// silence before startTime does not suffice, since the link may have healed just before the request.
+// IsUnreachable reports whether a request that has waited for region's postings since startTime may be refused, because no
+// node of region answers.
 func (t *Table) IsUnreachable(region int, startTime time.Duration) bool {
-	if t.turn.Now-startTime < UnreachableTimeout {
-		return false
+	return t.getHealthSince(region, startTime) == peerSilent && t.getRunningTime() >= t.peers[region].detector.answerDeadline
+}
+
+// IsStalled reports whether a request that has waited for region's postings since startTime should get a retryable error,
+// because region answers, but has no leader or its cuts have stopped.
+func (t *Table) IsStalled(region int, startTime time.Duration) bool {
+	health := t.getHealthSince(region, startTime)
+	return health == peerStalled || health == peerSilent && t.peers[region].detector.hasAnsweredForLong() && !t.IsUnreachable(region, startTime)
+}
+
+// getHealthSince returns peerAlive until UnreachableTimeout after startTime, and after a stall of this node. The silence before
+// those does not suffice, since the link may have healed meanwhile.
+func (t *Table) getHealthSince(region int, startTime time.Duration) peerHealth {
+	if t.turn.Now-max(startTime, t.resumeTime) < UnreachableTimeout || t.isResuming() {
+		return peerAlive
 	}
 	_, found := t.FindRoute(region)
-	return t.peers[region].detector.getHealth(t.turn.Now, found) != peerAlive
+	return t.peers[region].detector.getHealth(t.getRunningTime(), found)
 }
 
 // ObserveCut takes region's component of the applied cut.
 func (t *Table) ObserveCut(region int, timestamp cut.Timestamp) {
-	t.peers[region].detector.observeCut(t.turn.Now, timestamp)
+	t.peers[region].detector.observeCut(t.getRunningTime(), timestamp)
 }
 
 // ObserveCatchUp applies to all peers, since their cuts depend on the one that was cut off.
 func (t *Table) ObserveCatchUp() {
 	for region := range t.peers {
-		t.peers[region].detector.observeCatchUp(t.turn.Now)
+		t.peers[region].detector.observeCatchUp(t.getRunningTime())
 	}
 }
 
@@ -125,7 +155,7 @@ func (t *Table) ObserveCatchUp() {
 func (t *Table) GetState(region int) State {
 	hop, found := t.FindRoute(region)
 	switch {
-	case t.peers[region].detector.getHealth(t.turn.Now, found) == peerSilent:
+	case t.peers[region].detector.getHealth(t.getRunningTime(), found) == peerSilent:
 		return Unreachable
 	case hop != region:
 		return Relayed
@@ -177,8 +207,12 @@ func (t *Table) Flush() {
 
 // Tick sends the statuses that are due, which fillStatus completes. It reports whether an expired route has returned.
 func (t *Table) Tick(fillStatus func(region int, status *wire.LinkStatus)) (isHealed bool) {
+	if t.isResuming() {
+		t.resumeTime = t.turn.Now
+	}
+	t.runningTime, t.tickTime = t.getRunningTime(), t.turn.Now
 	for region := range t.peers {
-		if _, found := t.FindRoute(region); found && t.peers[region].detector.observeRoute(t.turn.Now) {
+		if _, found := t.FindRoute(region); found && t.peers[region].detector.observeRoute(t.runningTime) {
 			isHealed = true
 			t.ObserveCatchUp()
 		}
@@ -202,20 +236,40 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 		if t.IsDirect(other) && t.peers[other].status != nil {
 			message.Status.DirectMask |= 1 << other
 		}
+		if t.turn.Now < t.peers[other].ackExpiryTime && t.turn.ClusterVersion >= version.V5 {
+			message.Status.AnsweringMask |= 1 << other
+		}
 	}
 	fillStatus(region, message.Status)
-	if peer.status != nil && t.turn.Now-peer.lastReceiveTime < searchTimeout {
+	isSearching := t.turn.Now-peer.lastReceiveTime >= searchTimeout || !t.IsDirect(region)
+	if peer.status != nil && !isSearching {
 		t.SendDirect(region, message, false)
 		return
 	}
 	for _, node := range t.turn.Placement[region][t.shard] {
 		t.sendToNode(node, message, false)
 	}
+	if nodes := t.listSearchNodes(region); len(nodes) > 0 && isSearching {
+		t.sendToNode(nodes[int(t.turn.Now/StatusInterval)%len(nodes)], message, false)
+	}
+}
+
+// listSearchNodes returns nodes of region without a replica of the shard. Their answers prove the link while all replicas are down.
+func (t *Table) listSearchNodes(region int) (found []config.NodeID) {
+	nodes := t.turn.Cluster.Regions[region].Nodes
+	for index := 0; index < len(nodes) && len(found) < maxSearchNodeCount; index++ {
+		node := config.NewNodeID(region, (index+t.shard*config.ReplicaCount)%len(nodes))
+		if nodes[node.Index()].IsServing() && !slices.Contains(t.turn.Placement[region][t.shard], node) {
+			found = append(found, node)
+		}
+	}
+	return found
 }
 
 // ReceiveFollowerAck notes that the link works although the peer has no leader.
 func (t *Table) ReceiveFollowerAck(region int) {
-	t.peers[region].detector.observeFollowerAck(t.turn.Now)
+	t.peers[region].ackExpiryTime = t.turn.Now + directTimeout
+	t.peers[region].detector.observeFollowerAck(t.getRunningTime())
 }
 
 // Update describes the replacement of a peer's status.
@@ -235,9 +289,14 @@ func (t *Table) ReceiveStatus(region int, status *wire.LinkStatus) (Update, bool
 	}
 	wasReceiving, wasDirect := t.IsReceiving(region), t.IsDirect(region)
 	if !wasReceiving || status.Term != previous.GetTerm() {
-		peer.detector.observeFirstStatus(t.turn.Now)
+		peer.detector.observeFirstStatus(t.getRunningTime())
 	}
 	peer.status, peer.lastReceiveTime = status, t.turn.Now
+	for other := range t.peers {
+		if HasRegion(status.AnsweringMask, other) && t.IsDirect(region) {
+			t.peers[other].detector.observeAnswer(t.getRunningTime() - directTimeout)
+		}
+	}
 	isNewLink := status.Term != previous.GetTerm() || wasDirect != t.IsDirect(region)
 	if isNewLink || !wasReceiving {
 		peer.nextStatusTime = 0

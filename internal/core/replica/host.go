@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
+	"woodhaven.example/escrowdb/internal/core/relay"
 	"woodhaven.example/escrowdb/internal/core/router"
 	"woodhaven.example/escrowdb/internal/core/shard"
 	"woodhaven.example/escrowdb/internal/core/shard/payeetable"
@@ -40,6 +41,7 @@ type Host struct {
 	header     turnHeader
 	load       pace.LoadMeter
 	outbox     *outbox.Outbox
+	network    *relay.Network
 	fragments  outbox.Assembler
 	router     *router.Router
 	directory  *shard.Directory
@@ -81,7 +83,8 @@ func NewHost(options Options) (*Host, error) {
 		options: options, shards: make([]*shard.Replica, options.Cluster.ShardCount), fragments: outbox.Assembler{},
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
 	}
-	h.Now, h.outbox = options.Clock.Elapsed(), outbox.New(outbox.NewEnvironment(h.Context), options.Network)
+	h.network = relay.New(relay.NewEnvironment(h.Context), options.Network)
+	h.Now, h.outbox = options.Clock.Elapsed(), outbox.New(outbox.NewEnvironment(h.Context), h.network)
 	h.directory = shard.NewDirectory(payeetable.NewEnvironment(h.Context), h.shards)
 	h.Recovery = background.Budget{ReadClock: options.Clock.Elapsed, IsUrgent: true}
 	h.HistoryReads.ReadClock, h.Backfill.ReadClock = options.Clock.Elapsed, options.Clock.Elapsed
@@ -123,6 +126,14 @@ func (h *Host) findShardLeader(shard uint32) *shard.Leader {
 
 // Receive processes a message from another node.
 func (h *Host) Receive(from config.NodeID, payload []byte) {
+	if h.Err != nil || h.disk.stalled || h.Cluster.GetNode(from) == nil {
+		return
+	}
+	h.Now = h.options.Clock.Elapsed()
+	from, payload, found := h.network.Receive(from, payload)
+	if !found {
+		return
+	}
 	for _, proxied := range h.receiveEnvelope(from, payload).GetProxiedEnvelopes() {
 		if h.outbox.ReceiveProxied(from, proxied) {
 			h.receiveEnvelope(config.NodeID(proxied.Source), proxied.Payload)
@@ -177,6 +188,7 @@ func (h *Host) Tick() {
 		return
 	}
 	h.raiseClusterVersion(h.Cluster.GetClusterVersion())
+	h.network.Tick()
 	h.tickStartup()
 	if !h.startup.running {
 		return

@@ -15,9 +15,11 @@ import (
 // snapshotRead reads several accounts, or audits all, at one cut. It takes three rounds, and shards keep no state
 // between them:
 //
-//  1. Each shard involved reports its position, linearizably.
+//  1. Each shard involved reports its position, linearizably. Each other shard reports its cut, which an earlier read may have shown.
 //  2. One of them waits for a cut that covers all those positions and the client's token.
 //  3. Each shard waits for that cut, and answers with its state there. An audit is offered to a follower first.
+//
+// A shard cannot rewind to the cut across a net change, or a change of an account's freezes or placement. The read then starts over.
 type snapshotRead struct {
 	router   *Router
 	request  *wire.Request
@@ -29,7 +31,11 @@ type snapshotRead struct {
 	accountIDs [][]string
 	// cut is the chosen one, by region.
 	cut []cut.Timestamp
+	// restartCount is the number of cuts at which a shard could not answer.
+	restartCount int
 }
+
+const maxSnapshotRestarts = 4
 
 func (r *snapshotRead) start() {
 	byShard := map[int][]string{}
@@ -37,21 +43,38 @@ func (r *snapshotRead) start() {
 		shard := r.router.turn.GetShard(accountID)
 		byShard[shard] = append(byShard[shard], accountID)
 	}
-	var requests []*wire.Request
+	var requests, otherRequests []*wire.Request
+	var otherShards []int
+	r.shards, r.accountIDs = nil, nil
 	for shard := range r.router.turn.ShardCount {
 		if accountIDs := byShard[shard]; accountIDs != nil || r.request.Operation == wire.Operation_AUDIT {
 			r.shards, r.accountIDs = append(r.shards, shard), append(r.accountIDs, accountIDs)
 			requests = append(requests, &wire.Request{Operation: wire.Operation_GET_POSITION, Accounts: accountIDs, Token: r.request.Token})
+		} else {
+			otherShards = append(otherShards, shard)
+			otherRequests = append(otherRequests, &wire.Request{Operation: wire.Operation_GET_POSITION, AllowPendingCredits: true})
 		}
 	}
-	r.router.CallAll(r.shards, requests, r.deadline, r.chooseCut, r.done)
+	r.router.CallAll(slices.Concat(r.shards, otherShards), slices.Concat(requests, otherRequests), r.deadline, r.chooseCut, r.done)
+}
+
+// handleReadFailure takes the first failure of the third round.
+func (r *snapshotRead) handleReadFailure(failure *wire.Response) {
+	if failure.Code != wire.Code_UNAVAILABLE || r.request.Operation == wire.Operation_AUDIT || r.restartCount == maxSnapshotRestarts {
+		r.done(failure)
+		return
+	}
+	r.restartCount++
+	r.start()
 }
 
 func (r *snapshotRead) chooseCut(positions []*wire.Response) {
 	var required cut.Vector
 	wait := &wire.Request{Operation: wire.Operation_WAIT_FOR_CUT, Token: required[:r.router.turn.RegionCount], Position: new(wire.Position)}
-	for _, response := range positions {
-		required[r.router.turn.Region] = max(required[r.router.turn.Region], response.Position.GetLatestTimestamp())
+	for index, response := range positions {
+		if index < len(r.shards) {
+			required[r.router.turn.Region] = max(required[r.router.turn.Region], response.Position.GetLatestTimestamp())
+		}
 		wait.Position.CutNumber = max(wait.Position.CutNumber, response.Position.GetCutNumber())
 	}
 	r.router.CallAll(r.shards[:1], []*wire.Request{wait}, r.deadline, func(responses []*wire.Response) {
@@ -71,7 +94,7 @@ func (r *snapshotRead) readAtCut(positions []*wire.Response, chosen *wire.Positi
 			CutNumber: chosen.GetCutNumber(), Cut: chosen.GetCut(), ArrivalCount: positions[index].Position.GetArrivalCount(),
 		}}
 	}
-	collect := newCollector(len(requests), merge, r.done)
+	collect := newCollector(len(requests), merge, r.handleReadFailure)
 	for index, shard := range r.shards {
 		follower, found := r.router.findAuditFollower(shard, positions[index].Position)
 		if found && operation == wire.Operation_AUDIT_AT_CUT && !r.request.RequireLeader {

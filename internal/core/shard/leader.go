@@ -65,6 +65,7 @@ type Leader struct {
 	archiving     *archiving.Planner
 	expiry        holdExpiry
 	freezes       freezeTracker
+	clockLag      clockLag
 
 	// proposed lists the writes that are not applied yet.
 	proposed   []*call.Operation
@@ -160,6 +161,7 @@ func (l *Leader) handleTick() {
 	l.lender.Tick()
 	l.placer.Tick()
 	l.archiving.Tick(l.replication.GetReplicatedOffset())
+	l.updateClockLag()
 	l.expiry.handleTick(l.archiving.GetHorizon())
 	l.freezes.handleTick()
 	l.reader.Tick()

@@ -49,9 +49,14 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	case wire.Operation_READ_ARRIVALS:
 		l.serveShardRead(operation, l.reader.ReplyWithArrivals)
 	case wire.Operation_GET_POSITION:
-		l.serveShardRead(operation, l.reader.ReplyWithPosition)
+		if operation.AllowPendingCredits {
+			l.serveRead(operation, l.reader.ReplyWithPosition)
+		} else {
+			l.serveShardRead(operation, l.reader.ReplyWithPosition)
+		}
 	case wire.Operation_SET_HINT:
-		l.serveRead(operation, l.serveWrite)
+		// A hint is a write, so it waits for its account but not for the token.
+		l.group.Read(func() { l.requireAccounts(operation, []string{operation.Account}, l.serveWrite) })
 	case wire.Operation_READ_STREAM:
 		l.serveStreamRead(operation)
 	case wire.Operation_FIND_POSTINGS:

@@ -33,6 +33,7 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 		l.serveForeignID(operation)
 	case operation.Replay != nil:
 		l.serveReplay(operation)
+	case l.rejectIfOverdue(operation):
 	case operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0:
 		l.proposeCapture(operation)
 	case operation.Operation == wire.Operation_REFUND:

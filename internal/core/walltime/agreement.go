@@ -140,6 +140,11 @@ func (a *Agreement) getRegionClock() epoch { return a.regions[a.self.Region()].l
 // GetNodeTime returns this node's own wall clock at the monotonic time now, which no other node has checked.
 func (a *Agreement) GetNodeTime(now time.Duration) time.Duration { return a.own + now }
 
+// GetRegionTime returns the clock of this node's region at the monotonic time now, or the node's own if the zones agree on none.
+func (a *Agreement) GetRegionTime(now time.Duration) time.Duration {
+	return cmp.Or(a.getRegionClock(), a.own) + now
+}
+
 // HasAgreedTime reports whether the node knows the time.
 func (a *Agreement) HasAgreedTime() bool { return a.hasMajority }
 

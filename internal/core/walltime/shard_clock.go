@@ -16,7 +16,7 @@ const maxTimestampLead = 500 * time.Millisecond
 type Reading struct {
 	// Timestamp raises the shard's hybrid logical clock. It is 0 while a new cluster has no time.
 	Timestamp cut.Timestamp
-	// Agreed is the time of a majority of the regions, or 0. It is at most Timestamp.
+	// Agreed is the time of a majority of the regions, or the last such time continued by monotonic time, or 0. It is at most Timestamp.
 	Agreed cut.Timestamp
 	// Elapsed is a lower bound on the monotonic time since the previous entry was proposed.
 	Elapsed time.Duration
@@ -48,7 +48,7 @@ func (c *ShardClock) ObserveProposed(reading Reading, now time.Duration) {
 // which take the earliest time that is known. An entry with writes must not be proposed with Timestamp 0.
 func (c *ShardClock) GetReading(agreement *Agreement, committed cut.Timestamp, hasWrites bool, now time.Duration) Reading {
 	reading := Reading{Timestamp: getTimestamp(agreement.floor, now), Elapsed: now - c.entryTime, MayLag: !agreement.isFloorCurrent}
-	if agreement.HasAgreedTime() {
+	if agreement.isFloorCurrent {
 		reading.Agreed = reading.Timestamp
 	}
 	if max(c.timestamp, committed) < cut.MinWallTimestamp {

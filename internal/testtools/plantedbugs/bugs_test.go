@@ -172,6 +172,19 @@ var plantedBugs = []plantedBug{
 	{"refuse_without_barrier", "", []substitution{
 		{"core/shard/barrier/barrier.go", "b.peers[peer].coveredNonce >= ticket.nonce", "ticket.nonce != 0"},
 	}},
+	{"refuse_for_stalled_peer", "kill,pause", []substitution{
+		{"core/link/link.go", "== peerSilent && t.getRunningTime() >= t.peers[region].detector.answerDeadline", "!= peerAlive"},
+	}},
+	{"count_own_stall_as_silence", "pause,slow_disk", []substitution{
+		{"core/link/link.go", "maxTickStep = directTimeout / 2", "maxTickStep = time.Hour"},
+	}},
+	{"capture_ignores_downtime", "clock_partition", []substitution{
+		{"core/shard/write.go", "	case l.rejectIfOverdue(operation):\n", ""},
+		{"core/walltime/shard_clock.go", "if agreement.isFloorCurrent {", "if agreement.HasAgreedTime() {"},
+	}},
+	{"no_relay_between_nodes", "partition", []substitution{
+		{"core/relay/relay.go", "n.turn.ClusterVersion >= version.V5", "n.turn.ClusterVersion > version.Latest"},
+	}},
 	{"ignore_consistency_token", "", []substitution{
 		{"core/shard/read.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},
 	}},

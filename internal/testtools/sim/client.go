@@ -102,6 +102,12 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 			if sent.Terms != nil || outcome == checker.AccountFrozen || outcome == checker.FreezeIDRequired {
 				s.counters["sim_card_"+outcome.String()]++
 			}
+			if outcome == checker.RightsUnavailable {
+				s.checkRightsUnavailable(sent)
+			}
+			if outcome == checker.Confirmed {
+				s.checkDeadline(sent, result.GetWrite())
+			}
 			if attemptCount++; outcome.IsFinal() {
 				sent.token = result.GetWrite().GetConsistencyToken()
 				sent.isCrossRegion = sent.isCrossRegion || result.GetWrite().GetCrossRegion()

@@ -71,6 +71,8 @@ type timedWrite struct {
 	// extensionIDs lists the adjustments of a hold that have a timeout. date is set in each once a feed has listed it.
 	extensionIDs []string
 	date         time.Time
+	// deadline is the hold_deadline of the answer, or 0.
+	deadline time.Duration
 }
 
 // getEarliestDeadline returns the earliest true time at which hold may expire. A feed may list an adjustment after the expiry.
@@ -136,6 +138,31 @@ func (s *simulation) recordTimedWrite(write checker.Write) {
 		s.clockMonitor.writes[write.Terms.RelatedID] = hold
 	}
 	s.clockMonitor.writes[write.ID] = timed
+}
+
+// checkDeadline takes a confirmation. While all clocks are right, no capture or adjustment may be sent after its hold's
+// hold_deadline, whatever other faults occur. A hold that was made without an agreed time has none.
+func (s *simulation) checkDeadline(confirmed *payment, answer *pb.WriteResponse) {
+	m := &s.clockMonitor
+	if timed := m.writes[confirmed.ID]; timed.timeout > 0 && answer.GetHoldDeadline() != 0 {
+		timed.deadline = time.Unix(0, int64(answer.GetHoldDeadline())).Sub(epoch)
+		m.writes[confirmed.ID] = timed
+	}
+	needsOpenHold := confirmed.Kind == pb.PaymentKind_hold_adjustment || confirmed.Kind == pb.PaymentKind_capture && !confirmed.Terms.AllowExcess
+	if !needsOpenHold || len(m.steppedNodes) > 0 {
+		return
+	}
+	var deadline time.Duration
+	for _, id := range append([]string{confirmed.Terms.RelatedID}, m.writes[confirmed.Terms.RelatedID].extensionIDs...) {
+		if id != confirmed.ID && m.writes[id].deadline == 0 {
+			return
+		} else if id != confirmed.ID {
+			deadline = max(deadline, m.writes[id].deadline)
+		}
+	}
+	if s.counters["sim_deadlines_checked"]++; confirmed.startTime > deadline+maxTimeError {
+		failRun("%s is confirmed, although it was sent %v after the deadline of hold %s", confirmed.ID, confirmed.startTime-deadline, confirmed.Terms.RelatedID)
+	}
 }
 
 // checkTimes takes changes that a feed has just returned.

@@ -73,11 +73,47 @@ func TestSlowElectionAtAPeerCausesNoRefusal(t *testing.T) {
 	run.requireNoRefusal()
 }
 
-func TestPeerThatStaysWithoutALeaderBecomesUnreachable(t *testing.T) {
-	run := startIdleAccounts(t, 1, 1, wholeBalance)
-	run.preventElections(regionUS)
+func TestPeerWithoutALeaderCausesNoRefusal(t *testing.T) {
+	for name, blockLinks := range map[string]func(run *scriptedRun){
+		"direct link":            func(*scriptedRun) {},
+		"through a third region": func(run *scriptedRun) { run.blockLinks(regionAP, regionUS) },
+		"beside a silent peer":   func(run *scriptedRun) { run.isolateRegion(regionAF) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run := startIdleAccounts(t, 1, 1, wholeBalance)
+			blockLinks(run)
+			run.preventElections(regionUS)
+			run.runFor(20 * time.Second)
+			run.sendPayment(pb.PaymentKind_withdrawal, 0, regionAP, wholeBalance)
+			run.runFor(10 * time.Second)
+			require.Equal(t, checker.Unknown, run.checker.GetOutcome(run.samples[0].index))
+			run.unblockLinks()
+			run.runFor(convergenceLimit)
+			run.requireNoRefusal()
+		})
+	}
+}
+
+func TestPeerWithoutAnyReplicaOfTheShardCausesNoRefusal(t *testing.T) {
+	run := startOneShard(t, 1, `{name: idle, accounts: 1, rate: 1, populations: [{name: all, weight: 1, balance: 1000000, homes: {us: 1}}],
+  classes: [{name: unused, kind: deposit, weight: 1, payee: {population: all}, amount: 1}]}`, func(s *scenario) {
+		s.topology.Regions = s.topology.Regions[:2]
+		s.cluster = newCluster(s.topology.Regions, 1, func() int { return 6 })
+	})
+	home := run.regions[regionUS]
+	for _, id := range home.placement[0] {
+		home.nodes[id.Index()].killProcess()
+	}
 	run.runFor(7 * time.Second)
-	run.sendPayment(pb.PaymentKind_withdrawal, 0, regionAP, wholeBalance)
+	run.sendPayment(pb.PaymentKind_withdrawal, 0, regionEU, wholeBalance)
+	run.runFor(10 * time.Second)
+	require.Equal(t, checker.Unknown, run.checker.GetOutcome(run.samples[0].index))
+
+	for _, target := range home.nodes {
+		target.killProcess()
+	}
+	run.runFor(2 * time.Second)
+	run.sendPayment(pb.PaymentKind_withdrawal, 0, regionEU, wholeBalance)
 	run.client.waitForCalls()
-	require.Equal(t, checker.RightsUnavailable, run.checker.GetOutcome(run.samples[0].index))
+	require.Equal(t, checker.RightsUnavailable, run.checker.GetOutcome(run.samples[1].index), "a wholly silent region is a partition")
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -102,7 +103,8 @@ type simulation struct {
 
 	termWinners map[groupTerm]termWinner
 
-	clockMonitor clockMonitor
+	clockMonitor   clockMonitor
+	silenceMonitor silenceMonitor
 	// recreationDelay is 0 unless the nodes re-create replicas.
 	recreationDelay time.Duration
 }
@@ -175,6 +177,7 @@ func (s *simulation) runPhases() {
 	s.waitUntilRecovered()
 
 	healthySince := s.now
+	s.startSilenceMonitor()
 	s.client.openAccounts(traffic.listOpenings())
 	s.client.isLoading = true
 	s.setProcessors(s.options.ChargesCPU)
@@ -210,9 +213,14 @@ func (s *simulation) runPhases() {
 func (s *simulation) runFinalPhases(injector *injector) {
 	s.verifyCluster()
 	injector.verifyRepairs()
-	if injector.losesRegion && !s.options.ChangeMembership {
+	s.silenceMonitor = silenceMonitor{} // A closed region causes refusals too.
+	switch {
+	case s.options.ChangeMembership:
+	case injector.losesRegion:
 		s.undoObjectDamage()
 		s.loseAndRestoreRegion()
+	case s.options.Seed%brokenLinkSeedInterval == 0 && slices.Contains(s.options.Faults, "partition"):
+		s.requireProgressWithBrokenLink()
 	}
 }
 

@@ -28,20 +28,37 @@ func (s *Snapshot) covers(record *postings.Record) bool {
 // the end of the account's chain.
 func (a *Auditor) GetAccountAt(key postings.AccountKey, snapshot *Snapshot) (accounts.Account, bool, error) {
 	account, exists := a.accounts.GetAccount(key), true
+	err := a.visitUncovered(key, snapshot, func(record *postings.Record) {
+		exists = exists && record.Kind != postings.KindOpening
+		record.VisitChanges(record.Origin, func(region int, share, held int64) {
+			account.Shares[region] = account.Shares[region].AddAmount(-share)
+			account.Held = account.Held.AddAmount(-held)
+		})
+	})
+	return account, exists && err == nil, err
+}
+
+// HasLaterAttributeChange reports whether an account's freezes, rights regions or hints have changed after snapshot. GetAccountAt
+// cannot undo that.
+func (a *Auditor) HasLaterAttributeChange(key postings.AccountKey, snapshot *Snapshot) (hasChange bool, _ error) {
+	err := a.visitUncovered(key, snapshot, func(record *postings.Record) {
+		hasChange = hasChange || record.Kind.ChangesFreezes() || record.Kind == postings.KindRightsChange || record.Kind == postings.KindHint
+	})
+	return hasChange, err
+}
+
+// visitUncovered calls visit with the postings of an account that snapshot does not cover, newest first.
+func (a *Auditor) visitUncovered(key postings.AccountKey, snapshot *Snapshot, visit func(record *postings.Record)) error {
 	var record postings.Record
 	for next := a.accounts.GetRow(key).GetNewest(); uint64(next) > snapshot.Floor; next = record.Previous {
 		if err := a.history.ReadRecord(next, &record); err != nil {
-			return accounts.Account{}, false, err
+			return err
 		}
 		if !snapshot.covers(&record) {
-			exists = exists && record.Kind != postings.KindOpening
-			record.VisitChanges(record.Origin, func(region int, share, held int64) {
-				account.Shares[region] = account.Shares[region].AddAmount(-share)
-				account.Held = account.Held.AddAmount(-held)
-			})
+			visit(&record)
 		}
 	}
-	return account, exists, nil
+	return nil
 }
 
 // recordReadCost is the cost of examining one posting, in units of reading one account's row.

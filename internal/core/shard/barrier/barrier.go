@@ -87,6 +87,8 @@ const (
 	peerPending peerState = iota
 	peerCovered
 	peerUnreachable
+	// peerStalled answers, but makes no progress.
+	peerStalled
 )
 
 type ownerWaiter struct {
@@ -112,6 +114,14 @@ func (b *Barrier) IssueTicket() Ticket {
 	b.ticketCount++
 	return Ticket{nonce: b.lastNonce + 1, time: b.turn.Now}
 }
+
+// RenewTicket returns the ticket of the next barrier for a request that has waited since earlier. It does not hasten that barrier.
+func (b *Barrier) RenewTicket(earlier Ticket) Ticket {
+	return Ticket{nonce: b.lastNonce + 1}.ContinueWait(earlier)
+}
+
+// HasStarted reports whether the barrier of ticket has started.
+func (b *Barrier) HasStarted(ticket Ticket) bool { return ticket.nonce <= b.lastNonce }
 
 // RequestBarrier asks for a barrier, unless one that serves ticket started so recently that its messages may be in flight.
 func (b *Barrier) RequestBarrier(ticket Ticket) {
@@ -209,6 +219,8 @@ func (b *Barrier) getPeerState(ticket Ticket, peer int) peerState {
 		return peerCovered
 	case b.links.IsUnreachable(peer, ticket.time):
 		return peerUnreachable
+	case b.links.IsStalled(peer, ticket.time):
+		return peerStalled
 	default:
 		return peerPending
 	}
@@ -217,11 +229,21 @@ func (b *Barrier) getPeerState(ticket Ticket, peer int) peerState {
 // IsPending reports whether a peer that may still answer has not passed the barrier of ticket.
 func (b *Barrier) IsPending(ticket Ticket) bool {
 	for peer := range b.peers {
-		if b.getPeerState(ticket, peer) == peerPending {
+		if state := b.getPeerState(ticket, peer); state == peerPending || state == peerStalled {
 			return true
 		}
 	}
 	return false
+}
+
+// FindStalledPeer returns a peer that answers, but is not expected to pass the barrier of ticket soon.
+func (b *Barrier) FindStalledPeer(ticket Ticket) (peer int, found bool) {
+	for peer := range b.peers {
+		if b.getPeerState(ticket, peer) == peerStalled {
+			return peer, true
+		}
+	}
+	return 0, false
 }
 
 // AwaitOwner calls resume once the shard has every opening that the owner of accountID confirmed before now. If the
@@ -259,7 +281,7 @@ func (b *Barrier) PollAnswers(onCovered func()) {
 		case waiter.operation.IsExpired(b.turn.Now):
 		case state == peerCovered:
 			waiter.resume()
-		case state == peerUnreachable || b.links.GetState(owner) == link.Unreachable: // The failure is retryable, so it need not wait.
+		case state != peerPending || b.links.GetState(owner) == link.Unreachable: // The failure is retryable, so it need not wait.
 			b.reply(waiter.operation, call.NewUnreachableFailure(waiter.accountID))
 		default:
 			b.waiters = append(b.waiters, waiter)

@@ -111,6 +111,8 @@ type debitQueue struct {
 	requests []sentRequest
 	// expired keeps the priorities of debits that timed out, by payment ID.
 	expired map[string]expiredDebit
+	// drawdowns is in the order of their barriers.
+	drawdowns []*drawdown
 }
 
 // sentRequest is the last borrow request to a donor, whose share was donorShare then.
@@ -134,7 +136,10 @@ type waitingDebit struct {
 	// priority is the shard's clock when the debit first had to wait.
 	priority cut.Timestamp
 	ticket   barrier.Ticket
-	state    debitState
+	// drawdown belongs to ticket. It is nil once the shares have covered the debit after its barrier.
+	drawdown             *drawdown
+	isWatchedSinceTicket bool
+	state                debitState
 	// releaseWatch is set once the requested watch on the account is in effect.
 	isWatchRequested bool
 	releaseWatch     func()
@@ -176,9 +181,10 @@ func (b *Borrower) JoinEarlierAttempt(operation *call.Operation) bool {
 	return true
 }
 
-// GetReserve returns the part of the local share that a new debit must leave to the debits that wait.
+// GetReserve returns the part of the local share that a new debit must leave to the debits that wait. A local_only debit
+// cannot wait behind them, so it leaves none.
 func (b *Borrower) GetReserve(operation *call.Operation) int64 {
-	if queue := b.queuesByID[operation.Account]; queue != nil {
+	if queue := b.queuesByID[operation.Account]; queue != nil && !operation.LocalOnly {
 		return queue.getReserve(operation.Amount)
 	}
 	return 0
@@ -223,6 +229,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	if earlier, found := queue.expired[operation.PaymentId]; found {
 		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
 	}
+	b.trackDrawdown(debit)
 	index, _ := slices.BinarySearchFunc(queue.debits, debit.priority+1, func(queued *waitingDebit, priority cut.Timestamp) int {
 		return cmp.Compare(queued.priority, priority)
 	})
@@ -248,7 +255,7 @@ func (b *Borrower) DequeueDebit(operation *call.Operation) {
 	b.markDue(debit.queue)
 	for _, repeat := range debit.repeats {
 		if !repeat.IsExpired(b.turn.Now) {
-			b.proposeWrite(repeat, pb.Reason_none, debit.queue.getReserve(repeat.Amount))
+			b.proposeWrite(repeat, pb.Reason_none, b.GetReserve(repeat))
 		}
 	}
 }
@@ -309,6 +316,7 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 		obtainable = money.AddSaturating(obtainable, share)
 	}
 	var oldestBorrower *waitingDebit
+	reachable := obtainable
 	queue.reserve, queue.largestBorrow = 0, 0
 	for _, debit := range queue.debits {
 		if debit.state == debitRefusing {
@@ -322,18 +330,21 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 			local, obtainable = max(0, local-debit.amount), max(0, obtainable-debit.amount)
 			continue
 		}
-		isPending := b.barrier.IsPending(debit.ticket)
-		if !isPending {
-			if refusal := b.findRefusal(debit, &view); refusal != pb.Reason_none && b.requireWatch(debit) {
-				debit.state = debitRefusing
-				b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.amount))
-				continue
-			}
+		refusal, isPending := b.decideRefusal(debit, reachable)
+		if refusal != pb.Reason_none && b.requireWatch(debit) {
+			debit.state = debitRefusing
+			b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.amount))
+			continue
 		}
 		debit.state = debitUncovered
 		if debit.amount <= obtainable-queue.reserve {
 			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.amount
 			oldestBorrower, queue.largestBorrow = cmp.Or(oldestBorrower, debit), max(queue.largestBorrow, debit.amount)
+		} else if peer, isStalled := b.barrier.FindStalledPeer(debit.ticket); isStalled {
+			b.DequeueDebit(debit.operation)
+			b.reply.SendFailure(debit.operation, wire.Code_UNAVAILABLE, "the debit needs the postings of region %s, which answers, but those do not "+
+				"arrive: a shard or the coordinator, there or in this region, has no leader or lags", b.turn.Cluster.Regions[peer].Name)
+			continue
 		} else {
 			b.requireWatch(debit) // Its round fetches the credit that may fund the debit.
 		}
@@ -371,6 +382,7 @@ func (b *Borrower) dropEnded(queue *debitQueue) {
 		}
 		return debit.state == debitEnded
 	})
+	queue.dropUnusedDrawdowns()
 }
 
 func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
@@ -380,28 +392,56 @@ func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
 	q.expired[strings.Clone(debit.operation.PaymentId)] = expiredDebit{debit.priority, debit.ticket, now}
 }
 
-// findRefusal returns the reason to refuse a debit that has passed its barrier and that the local share does not
-// cover, or none to keep it waiting.
-func (b *Borrower) findRefusal(debit *waitingDebit, view *rights.View) pb.Reason {
+// decideRefusal returns the reason to refuse a debit that the local share does not cover, or none to keep it waiting, and whether
+// its barrier is pending. A refusal is final, so the funds must have been too small at one instant, the start of the barrier.
+// If only the live shares are too small, the debit gets a new ticket. reachable is the sum of the shares in the view.
+func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal pb.Reason, isPending bool) {
+	// The bound only rises, so a barrier that can no longer justify a refusal is not waited for.
+	if reachable < debit.amount && b.barrier.IsPending(debit.ticket) && b.getDrawdown(debit) >= debit.amount-reachable {
+		b.renewTicket(debit)
+	}
+	for !b.barrier.IsPending(debit.ticket) {
+		refusal, shortfall := b.findRefusal(debit)
+		if refusal == pb.Reason_none {
+			debit.drawdown = nil
+		}
+		if refusal == pb.Reason_none || b.getDrawdown(debit) < shortfall {
+			return refusal, false
+		}
+		b.renewTicket(debit)
+	}
+	return pb.Reason_none, true
+}
+
+func (b *Borrower) renewTicket(debit *waitingDebit) {
+	debit.ticket = b.barrier.RenewTicket(debit.ticket)
+	b.trackDrawdown(debit)
+	b.turn.Counters["barrier_repeats"]++
+}
+
+// findRefusal returns the refusal that the live shares suggest for a debit that has passed its barrier, and the positive amount
+// by which they are too small. It returns none if they cover the debit.
+func (b *Borrower) findRefusal(debit *waitingDebit) (refusal pb.Reason, shortfall int64) {
 	var balance, reachable int64
 	allCovered := true
 	for region := range b.turn.RegionCount {
-		balance = money.AddSaturating(balance, b.ledger.Accounts.GetShare(debit.queue.key, region))
-		if b.barrier.IsCovered(debit.ticket, region) {
-			reachable = money.AddSaturating(reachable, view.Shares[region])
-		} else {
+		share := b.ledger.Accounts.GetShare(debit.queue.key, region)
+		balance = money.AddSaturating(balance, share)
+		if !b.barrier.IsCovered(debit.ticket, region) {
 			allCovered = false
+		} else if region == b.turn.Region || !b.links.IsUnreachable(region, debit.ticket.GetTime()) {
+			reachable = money.AddSaturating(reachable, share)
 		}
 		// A closed region may have lost a deposit that is yet to be replayed.
 		allCovered = allCovered && (region == b.turn.Region || !b.turn.Cluster.IsClosed(region))
 	}
 	switch {
 	case allCovered && balance < debit.amount:
-		return pb.Reason_insufficient_funds
+		return pb.Reason_insufficient_funds, debit.amount - balance
 	case reachable < debit.amount:
-		return pb.Reason_rights_unavailable
+		return pb.Reason_rights_unavailable, debit.amount - reachable
 	default:
-		return pb.Reason_none
+		return pb.Reason_none, 0
 	}
 }
 

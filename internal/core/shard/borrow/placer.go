@@ -28,7 +28,7 @@ func newPlacer(borrower *Borrower, lender *Lender) *Placer {
 	name := cmp.Or(p.turn.Tuning.RightsPolicy, p.turn.Cluster.RightsPolicy)
 	p.Policy = rights.New(name, rights.Options{Shard: p, Region: p.turn.Region, RegionCount: p.turn.RegionCount})
 	p.Tick()
-	p.ledger.SetObserver(p.Policy)
+	p.ledger.SetObserver(drawdownObserver{p.Policy, borrower})
 	return p
 }
 

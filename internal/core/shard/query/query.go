@@ -77,6 +77,14 @@ func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
 			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "account %q is not in the snapshot", accountID)
 			return
 		}
+		hasChange, err := r.ledger.Audits.HasLaterAttributeChange(key, &snapshot)
+		if r.HandleError(operation, err, r.ReplyWithSnapshot) {
+			return
+		}
+		if hasChange {
+			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the freezes, rights regions or hints of account %q changed during the snapshot", accountID)
+			return
+		}
 		state, err := r.describeAccount(accountID, &account)
 		if r.HandleError(operation, err, r.ReplyWithSnapshot) {
 			return

@@ -24,6 +24,7 @@ import (
 // events, each with the time since the start. `go test -rewrite` updates it. Every file can use these commands:
 //
 //	run for=DURATION                   ticks; no entry commits
+//	pause for=DURATION                 lets time pass without a tick or a message
 //	commit                             applies the proposed entries
 //	confirm-reads                      passes a quorum round, which serves the waiting linearizable reads
 //	new-term                           replaces the leader, and loses its uncommitted entries
@@ -87,6 +88,8 @@ func (s *Scenario) runCommand(t *testing.T, command *datadriven.TestData) string
 	switch command.Cmd {
 	case "run":
 		s.runTicks(s.GetDuration("for"))
+	case "pause":
+		s.Turn.Now += s.GetDuration("for")
 	case "commit":
 		s.commitEntries()
 	case "confirm-reads":

@@ -1,0 +1,20 @@
+# A capture was confirmed after `expire_time`
+
+Covers `capture-after-expiry` and `k07-capture-after-expiry-after-restart`.
+
+**Found by** models that did not write the code, pausing and restarting nodes. A capture was confirmed 9 s late after a pause of two followers,
+and 8 s late after a cut-off region had restarted.
+
+**Cause.** Without an agreed time, the expiry clock advanced only by the time between a leader's entries. That omits a period without a quorum, and any downtime.
+
+**Fix.** A leader whose process has had an agreed time continues it by monotonic time, and puts that into its entries as the agreed time. Raising
+`Elapsed` instead could expire holds early, since it adds up over the entries in flight.
+
+A leader that has had none cannot know its downtime, and its wall clock may be wrong. So it expires nothing by that clock, but gives a retryable error to an
+adjustment or a plain capture whose hold is overdue by it (`shard/overdue.go`). Holds that this leader has dated itself are compared with the lag of their dates.
+
+**Cost.** In a region that restarted while cut off, a wall clock that is ahead delays valid captures until the heal. So does a change of leader, for a hold
+that was made after the restart with a timeout below the downtime. Such a region still dates payments early, and a hold that it makes has no `hold_deadline`.
+
+**Tests.** `TestHoldExpiresWhileItsShardHasNoQuorum`, `TestRestartedRegionConfirmsNoCaptureThatIsOverdueByItsClock` and
+`TestRestartedRegionWithAClockAheadExpiresNoHold`. The simulator now compares every capture with its `hold_deadline`, also after faults.
