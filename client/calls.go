@@ -66,7 +66,8 @@ func WithMetadata(metadata map[string]string) CallOption {
 	return func(o *callOptions) { o.metadata = metadata }
 }
 
-// WithConsistencyToken sends token instead of the client's token. With "", the call sends none.
+// WithConsistencyToken sends token instead of the client's token. With "", the call sends none. The token of a write's
+// response covers token too, which does not enter the client's.
 func WithConsistencyToken(token string) CallOption {
 	return func(o *callOptions) { o.ConsistencyToken, o.OmitClientToken = token, true }
 }

@@ -29,6 +29,8 @@ type connection struct {
 	pb.LedgerClient
 	channel *grpc.ClientConn
 	socket  atomic.Pointer[net.Conn]
+	// receivedSize counts the bytes from all sockets.
+	receivedSize atomic.Uint64
 	// serialNumber is that of the certificate in the last TLS handshake.
 	serialNumber atomic.Pointer[string]
 }
@@ -62,10 +64,22 @@ func newConnection(address string, endpoints *Endpoints, revoked *revocationSet)
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err == nil {
-		c.socket.Store(&socket)
+	if err != nil {
+		return nil, err
 	}
-	return socket, err
+	c.socket.Store(&socket)
+	return countingSocket{socket, &c.receivedSize}, nil
+}
+
+type countingSocket struct {
+	net.Conn
+	receivedSize *atomic.Uint64
+}
+
+func (s countingSocket) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer)
+	s.receivedSize.Add(uint64(size))
+	return size, err
 }
 
 // resetSocket makes gRPC dial again. After a power loss, TCP would take minutes to time out the old socket, and

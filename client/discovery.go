@@ -31,7 +31,7 @@ func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*no
 	listed := status.GetNodes()
 	isKnown := func(entry *pb.NodeAddress) bool {
 		known := nodesByName[entry.GetName()]
-		return known != nil && known.address == entry.GetGrpcAddress()
+		return known != nil && (known.isDirect || known.address == entry.GetGrpcAddress())
 	}
 	c.discoveryMutex.Lock()
 	defer c.discoveryMutex.Unlock()
@@ -39,19 +39,25 @@ func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*no
 		return
 	}
 	c.configurationVersion = status.GetConfigurationVersion()
-	isListed := map[string]bool{}
+	isListed := map[*node]bool{}
 	for _, entry := range listed {
-		if isListed[entry.GetName()] = true; nodesByName[entry.GetName()] == nil && len(nodesByName) < maxNodeCount {
+		current := nodesByName[entry.GetName()]
+		hasMoved := current != nil && current.isDirect && current.address != entry.GetGrpcAddress()
+		if (current == nil || hasMoved) && len(c.getNodes()) < maxNodeCount {
 			if added, err := c.addNode(entry.GetName(), entry.GetGrpcAddress()); err == nil {
-				nodesByName[added.name] = added
+				current, nodesByName[added.name] = added, added
 				c.goroutines.Go(added.maintainStream)
 			}
 		}
+		if current != nil {
+			isListed[current], current.isDirect = true, current.isDirect || current.address == entry.GetGrpcAddress()
+		}
 	}
+	// A node that has moved keeps serving at its old address until it restarts.
 	for _, known := range c.getNodes() {
-		if !isListed[known.name] && known.wasListed && !known.isResponsive() && !known.isRemoved.Swap(true) {
+		if !isListed[known] && known.wasListed && !known.isResponsive() && !known.isRemoved.Swap(true) {
 			_ = known.connection.close() // It fails only if the channel is closed already.
 		}
-		known.wasListed = known.wasListed || isListed[known.name]
+		known.wasListed = known.wasListed || isListed[known]
 	}
 }

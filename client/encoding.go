@@ -74,9 +74,9 @@ type encodedBatch []byte
 
 // countBatch returns how many leading attempts fit in one message, and the size of their bodies.
 func countBatch(attempts []attempt) (count, bodySize int) {
-	token := attempts[0].operation.call.token
+	token := attempts[0].operation.getToken()
 	for _, next := range attempts[:min(len(attempts), MaxBatchOperations)] {
-		if next.operation.call.token != token || bodySize+len(next.operation.body) > maxBatchBytes {
+		if next.operation.getToken() != token || bodySize+len(next.operation.body) > maxBatchBytes {
 			break
 		}
 		count++

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,10 @@ const (
 	maxRoundTrip = 500 * time.Millisecond
 	// An unsent operation joins the backlog once its call is older than the attempt timeout over backlogDivisor.
 	backlogDivisor = 4
+	// maxSentReads leaves a part of a stream's window to writes, since a read can wait for a cut-off region until its timeout.
+	maxSentReads = maxUnansweredOperations * 3 / 4
+	// minCongestingSize is the size of the abandoned attempts from which a slow link may have been the cause of their delay.
+	minCongestingSize = 128 << 10
 )
 
 // node is the client's state for one server process.
@@ -35,9 +40,9 @@ type node struct {
 	connection *connection
 	// isRemoved means that the node has left the cluster and its connection is closed.
 	isRemoved atomic.Bool
-	// wasListed means that a status has named the node. Only discoverNodes uses it.
-	wasListed bool
-	hasWork   signal
+	// wasListed means that a status has named the node, and isDirect that it had the client's address. Only discoverNodes uses them.
+	wasListed, isDirect bool
+	hasWork             signal
 	// paceMicroseconds is the batch interval that the node asked for in its last message.
 	paceMicroseconds atomic.Uint32
 	// redirect is nil unless the node has recently named another for its operations.
@@ -56,7 +61,11 @@ type node struct {
 	// unansweredCount is the number of operations sent on the stream without a result, abandoned ones included.
 	unansweredCount int
 	window          sendWindow
-	unaryCalls      map[*call]context.CancelFunc
+	// lateCount is the number of results to come for attempts that were abandoned on a congested link.
+	lateCount int
+	// receivedSize is that of the connection at the last tick.
+	receivedSize uint64
+	unaryCalls   map[*call]context.CancelFunc
 	// streamStart is zero while there is no stream.
 	streamStart time.Time
 	// roundTrip is the time until the stream's first message, and zero before that.
@@ -127,9 +136,40 @@ func (n *node) takeUnsent(buffer []attempt, now time.Time) (attempts []attempt, 
 	}
 	n.unsent.moveToBacklog(backlogTime)
 	buffer = n.unsent.takeAttempts(buffer, size-n.unansweredCount, backlogSize-n.unansweredCount)
+	buffer = n.limitReadsLocked(buffer, size-n.unansweredCount)
 	n.unansweredCount += len(buffer)
 	needsProbe, n.isProbeUnsent = n.isProbeUnsent, false
 	return buffer, needsProbe
+}
+
+// limitReadsLocked moves the reads beyond maxSentReads from attempts to unsent.deferredReads, or fills attempts up to limit from there.
+func (n *node) limitReadsLocked(attempts []attempt, limit int) []attempt {
+	readLimit := maxSentReads - n.attempts.sentReadCount
+	attempts, n.unsent.deferredReads = moveFirst(attempts, n.unsent.deferredReads, max(0, min(len(n.unsent.deferredReads), limit-len(attempts), readLimit)))
+	return slices.DeleteFunc(attempts, func(next attempt) (isDeferred bool) {
+		if next.operation.writeID != "" {
+			return false
+		}
+		if isDeferred = n.attempts.sentReadCount == maxSentReads; isDeferred {
+			n.unsent.deferredReads = append(n.unsent.deferredReads, next)
+			n.hasWork.notify()
+		} else {
+			n.attempts.markSentRead(next.operation)
+		}
+		return isDeferred
+	})
+}
+
+// observeAbandonedLocked expects late results for the attempts of operations, if they were large enough to congest a link. Sending them
+// all again would then only add to its queue.
+func (n *node) observeAbandonedLocked(operations []*operation) {
+	size := 0
+	for _, pending := range operations {
+		size += len(pending.body)
+	}
+	if size >= minCongestingSize {
+		n.lateCount = min(n.lateCount+len(operations), n.unansweredCount)
+	}
 }
 
 // takeAnswered records that the node is responsive. It appends to buffer, for each result, its operation or nil.
@@ -151,12 +191,16 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 	rejectedCount := 0
 	for _, result := range results {
 		buffer = append(buffer, n.attempts.remove(result.GetTag()))
-		if codes.Code(result.GetError().GetCode()) == codes.ResourceExhausted {
+		if buffer[len(buffer)-1] == nil && n.lateCount > 0 {
+			n.lateCount--
+			rejectedCount++
+		} else if codes.Code(result.GetError().GetCode()) == codes.ResourceExhausted {
 			rejectedCount++
 		}
 	}
 	n.window.observeResults(time.Now(), n.unansweredCount, len(results)-rejectedCount, rejectedCount)
 	n.unansweredCount -= len(results)
+	n.lateCount = min(n.lateCount, n.unansweredCount)
 	return buffer
 }
 
@@ -178,7 +222,8 @@ func (n *node) getFailure(result *pb.Result) *attemptError {
 func (n *node) handleStreamStart() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.streamStart, n.roundTrip, n.silence, n.unansweredCount = time.Now(), 0, 0, 0
+	n.window.observeResults(time.Now(), n.unansweredCount, 0, n.lateCount)
+	n.streamStart, n.roundTrip, n.silence, n.unansweredCount, n.lateCount = time.Now(), 0, 0, 0, 0
 	n.requestProbeLocked()
 }
 
@@ -198,7 +243,11 @@ func (n *node) requestProbeLocked() {
 // checkSilence runs once per tick.
 func (n *node) checkSilence() {
 	n.mutex.Lock()
-	if n.streamStart.IsZero() || n.attempts.isEmpty() && len(n.unaryCalls) == 0 && !n.isProbeActive {
+	// The answer to a probe can queue behind a large response.
+	previousSize := n.receivedSize
+	n.receivedSize = n.connection.receivedSize.Load()
+	isReceiving := n.receivedSize != previousSize && n.isResponsive()
+	if isReceiving || n.streamStart.IsZero() || n.attempts.isEmpty() && len(n.unaryCalls) == 0 && !n.isProbeActive {
 		n.silence = 0
 		n.mutex.Unlock()
 		return
@@ -229,6 +278,9 @@ func (n *node) abandonWork(failure *attemptError) {
 	}
 	abandoned := n.attempts.removeFunc(func(*operation) bool { return true })
 	n.unsent = sendQueue{}
+	if failure == n.silent {
+		n.observeAbandonedLocked(abandoned)
+	}
 	n.mutex.Unlock()
 	if len(abandoned) > 0 {
 		n.client.retryOperations(abandoned, n, failure)
@@ -253,6 +305,7 @@ func (n *node) removeExpired(now time.Time) (expired []*operation) {
 	if n.expiry.isReached(now) {
 		expired, n.expiry.earliest = n.attempts.removeExpired(now)
 		n.expiry.lastCall = nil
+		n.observeAbandonedLocked(expired)
 	}
 	if n.expiry.mayBeCanceled() {
 		n.expiry = expiryBound{}

@@ -13,11 +13,15 @@ const recentPerBacklogAttempt = 8
 // queue, every operation would wait until just before its deadline, also long after the overload (journal/overload.md).
 type sendQueue struct {
 	recent, backlog []attempt
+	// deferredReads had their turn while the node had maxSentReads.
+	deferredReads []attempt
 	// overtakeCount is the number of recent attempts sent ahead of the backlog since its last turn.
 	overtakeCount int
 }
 
-func (q *sendQueue) isEmpty() bool { return len(q.recent) == 0 && len(q.backlog) == 0 }
+func (q *sendQueue) isEmpty() bool {
+	return len(q.recent) == 0 && len(q.backlog) == 0 && len(q.deferredReads) == 0
+}
 
 func (q *sendQueue) addAttempt(added attempt, backlogTime time.Time) {
 	if added.operation.call.startTime.Before(backlogTime) {
@@ -53,6 +57,7 @@ func (q *sendQueue) takeAttempts(buffer []attempt, limit, backlogLimit int) []at
 
 func (q *sendQueue) removeFunc(matches func(attempt) bool) {
 	q.recent, q.backlog = slices.DeleteFunc(q.recent, matches), slices.DeleteFunc(q.backlog, matches)
+	q.deferredReads = slices.DeleteFunc(q.deferredReads, matches)
 }
 
 func moveFirst(target, source []attempt, count int) (newTarget, newSource []attempt) {

@@ -116,7 +116,7 @@ func (n *node) sendAttempts(stream grpc.ClientStream, attempts []attempt) error 
 			return a.operation.call.deadline.Compare(b.operation.call.deadline)
 		}).operation.call
 		timeout := min(time.Until(latest.deadline), n.client.options.AttemptTimeout, timing.MaxRequestTimeout)
-		if err := stream.SendMsg(encodeBatch(attempts[:count], bodySize, n.client.resolveToken(latest.token), timeout)); err != nil {
+		if err := stream.SendMsg(encodeBatch(attempts[:count], bodySize, n.client.resolveToken(attempts[0].operation.getToken()), timeout)); err != nil {
 			return err
 		}
 		attempts = attempts[count:]
@@ -125,7 +125,7 @@ func (n *node) sendAttempts(stream grpc.ClientStream, attempts []attempt) error 
 }
 
 func compareTokens(a, b attempt) int {
-	first, second := a.operation.call.token, b.operation.call.token
+	first, second := a.operation.getToken(), b.operation.getToken()
 	switch {
 	case first.isFixed == second.isFixed:
 		return cmp.Compare(first.text, second.text)

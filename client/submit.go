@@ -71,6 +71,8 @@ type operation struct {
 	failureCount int
 	lastError    *attemptError
 	lastNode     *node
+	// isSentRead means that the current attempt counts toward maxSentReads.
+	isSentRead bool
 	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
 }
@@ -96,7 +98,7 @@ func (c *Client) Submit(
 	}
 	if err != nil {
 		for index := range operations {
-			done(index, nil, err)
+			c.reportFailure(shared, index, err)
 		}
 		return
 	}
@@ -115,6 +117,10 @@ func (c *Client) Submit(
 		state := &states[index]
 		if state.body, bodies, err = encodeOperation(request, bodies); err != nil {
 			c.completeOperation(state, nil, fmt.Errorf("%w: operations[%d]: %w", ErrInvalid, index, err))
+			continue
+		}
+		if !c.hasVersion4() && needsVersion4(request) {
+			go c.dispatchAtVersion4(state, request.GetUnfreezeAccount() != nil && request.GetUnfreezeAccount().GetFreezeId() == "")
 			continue
 		}
 		accepted = append(accepted, state)
@@ -210,16 +216,10 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 		}
 		return
 	}
-	text := result.GetWrite().GetConsistencyToken()
-	if text == "" {
-		text = result.GetPayment().GetConsistencyToken()
-	}
-	if text != "" && !c.options.DisableConsistencyToken {
-		if err := c.token.merge(text); err != nil {
-			// Confirming the write without its token could give a stale read later.
-			c.abandonOperation(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
-			return
-		}
+	if err := c.recordToken(pending, result); err != nil {
+		// Confirming the write without its token could give a stale read later.
+		c.abandonOperation(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
+		return
 	}
 	result.Tag = pending.callerTag
 	c.completeOperation(pending, result, nil)
@@ -245,5 +245,22 @@ func (c *Client) abandonOperation(pending *operation, cause error) {
 
 func (c *Client) completeOperation(pending *operation, result *pb.Result, err error) {
 	c.pendingCount.Add(-1)
-	pending.call.done(pending.index, result, err)
+	if err != nil {
+		c.reportFailure(pending.call, pending.index, err)
+	} else {
+		pending.call.done(pending.index, result, nil)
+	}
+}
+
+// maxNestedFailures bounds the recursion of a callback that submits the next operation to a client that fails it at once.
+const maxNestedFailures = 256
+
+// reportFailure calls the callback of failed, on a new goroutine if maxNestedFailures others are running.
+func (c *Client) reportFailure(failed *call, index int, err error) {
+	defer c.failureCallbackCount.Add(-1)
+	if c.failureCallbackCount.Add(1) > maxNestedFailures {
+		go failed.done(index, nil, err)
+	} else {
+		failed.done(index, nil, err)
+	}
 }

@@ -18,6 +18,8 @@ type attemptTable struct {
 	// operations would cost two cache misses each.
 	expiryTimes []time.Time
 	freeSlots   []uint32
+	// sentReadCount is the number of operations with isSentRead.
+	sentReadCount int
 }
 
 func (t *attemptTable) isEmpty() bool { return len(t.freeSlots) == len(t.slots) }
@@ -37,6 +39,11 @@ func (t *attemptTable) add(pending *operation) attempt {
 	return *slot
 }
 
+func (t *attemptTable) markSentRead(pending *operation) {
+	pending.isSentRead = true
+	t.sentReadCount++
+}
+
 func (t *attemptTable) contains(tag uint64) bool {
 	index := uint64(uint32(tag))
 	return index < uint64(len(t.slots)) && t.slots[index].tag == tag && t.slots[index].operation != nil
@@ -49,6 +56,10 @@ func (t *attemptTable) remove(tag uint64) *operation {
 	}
 	slot := &t.slots[uint32(tag)]
 	pending := slot.operation
+	if pending.isSentRead {
+		pending.isSentRead = false
+		t.sentReadCount--
+	}
 	*slot = attempt{tag: tag + 1<<slotBits}
 	t.freeSlots = append(t.freeSlots, uint32(tag))
 	return pending

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/token"
 )
 
@@ -72,4 +74,32 @@ func (c *Client) resolveToken(choice tokenChoice) string {
 		return choice.text
 	}
 	return c.GetConsistencyToken()
+}
+
+// getToken returns the token to send. A write does not send a fixed one: the node would only merge it into the write's token, from
+// which it would enter the client's.
+func (o *operation) getToken() tokenChoice {
+	if o.writeID != "" {
+		return tokenChoice{isFixed: o.call.token.isFixed}
+	}
+	return o.call.token
+}
+
+// recordToken merges the token of a confirmed write in result into the client's, and a fixed token of the call into result. The token of
+// a refusal can name a timestamp that this region lacks, although a read has nothing to wait for.
+func (c *Client) recordToken(pending *operation, result *pb.Result) error {
+	write, payment := result.GetWrite(), result.GetPayment()
+	text := cmp.Or(write.GetConsistencyToken(), payment.GetConsistencyToken())
+	if text != "" && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
+		if err := c.token.merge(text); err != nil {
+			return err
+		}
+	}
+	if write == nil || pending.call.token.text == "" {
+		return nil
+	}
+	merged := new(sessionToken)
+	err := errors.Join(merged.merge(text), merged.merge(pending.call.token.text))
+	write.ConsistencyToken = merged.format()
+	return err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -105,6 +106,13 @@ func callUnary[Request proto.Message, Response any](
 	if err := validateEncoding(request); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	if needsVersion4(request) && !c.hasVersion4() {
+		if err := c.waitForVersion4(current, nil); errors.Is(err, ErrUnauthorized) {
+			return nil, err
+		} else if err != nil {
+			return nil, newNoAnswerError("", err)
+		}
+	}
 	ctx, cancel := context.WithDeadline(ctx, current.deadline)
 	defer cancel()
 	if token := c.resolveToken(current.token); token != "" {
@@ -113,10 +121,10 @@ func callUnary[Request proto.Message, Response any](
 	if attemptTimeout == 0 {
 		attemptTimeout = time.Until(current.deadline)
 	}
+	ctx = metadata.AppendToOutgoingContext(ctx, "request-timeout", fmt.Sprint(max(min(attemptTimeout, timing.MaxRequestTimeout).Milliseconds(), 1), "ms"))
 	runAttempt := func(target *node) (*Response, error) {
-		attemptContext, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
-		defer cancelAttempt()
-		defer target.watchUnaryCall(current, cancelAttempt)()
+		attemptContext, endAttempt := c.startUnaryAttempt(ctx, current, target, attemptTimeout+resultGracePeriod)
+		defer endAttempt()
 		return method(target.connection, attemptContext, request)
 	}
 

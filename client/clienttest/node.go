@@ -2,6 +2,7 @@
 package clienttest
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // Token is the bearer token that every [Node] expects.
@@ -30,6 +32,8 @@ type Node struct {
 	HandleUnary func(ctx context.Context, request any) (any, error)
 	// LeaderVersion is sent with all results.
 	LeaderVersion atomic.Uint32
+	// ClusterVersion answers the SDK's check before a request that needs a newer one. 0 means the latest.
+	ClusterVersion atomic.Uint32
 
 	address    string
 	server     *grpc.Server
@@ -99,6 +103,9 @@ func checkAuthorization(ctx context.Context) error {
 func (n *Node) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, fallback grpc.UnaryHandler) (any, error) {
 	if err := checkAuthorization(ctx); err != nil {
 		return nil, err
+	}
+	if len(metadata.ValueFromIncomingContext(ctx, version.CheckHeader)) > 0 {
+		return &pb.NodeStatus{Version: &pb.NodeVersion{ClusterVersion: cmp.Or(n.ClusterVersion.Load(), version.Latest)}}, nil
 	}
 	if n.HandleUnary == nil {
 		return fallback(ctx, request)

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -105,6 +107,8 @@ func (f *paymentFlags) runPayment(command *cobra.Command, accountID string, send
 
 // reportWrite prints the outcome of a write, and returns an error unless it is confirmed.
 func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteResponse, err error, retryAdvice string) error {
+	// Otherwise a closed pipe would end the process before it names the ID.
+	signal.Ignore(syscall.SIGPIPE)
 	table := outputTable{{"ID", "STATUS", "REASON", "CONSISTENCY TOKEN"}}
 	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 		table.addRow(unknown.ID, "unknown", "", "")
@@ -125,5 +129,8 @@ func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteRespons
 	for _, freezeID := range response.GetLiftedFreezeIds() {
 		lifted.addRow(freezeID)
 	}
-	return errors.Join(f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions, lifted), err)
+	if outputErr := f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions, lifted); outputErr != nil {
+		return errors.Join(fmt.Errorf("%s is %s, but printing that failed: %w\nTo print it, %s", response.GetId(), response.GetStatus(), outputErr, retryAdvice), err)
+	}
+	return err
 }

@@ -206,6 +206,10 @@ func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, token
 	}
 	current := r.current.Load()
 	merged := current.Merge(next)
+	// A concurrent call may have revoked the other admin token since CheckRequest.
+	if err := current.CheckAdminRemains(merged); err != nil {
+		return err
+	}
 	merged = merged.RecordChanges(current, merged, tokenName, time.Now())
 	if err := r.storeCluster(merged); err != nil {
 		return err

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -45,11 +46,14 @@ func (c *Cluster) checkOmittedCredentials(next *Cluster) error {
 	return nil
 }
 
-// CheckAdminRemains returns an error if c has an admin token without an expiry, and next has none.
+// ErrLastAdmin reports a change after which no command could change the configuration for good.
+var ErrLastAdmin = errors.New("the last admin token that does not expire; create another first")
+
+// CheckAdminRemains returns ErrLastAdmin if c has an admin token without an expiry, and next has none.
 func (c *Cluster) CheckAdminRemains(next *Cluster) error {
 	isPermanentAdmin := func(token Token) bool { return token.Scope == ScopeAdmin && token.ExpireTime.IsZero() }
 	if index := slices.IndexFunc(c.Tokens, isPermanentAdmin); index >= 0 && !slices.ContainsFunc(next.Tokens, isPermanentAdmin) {
-		return fmt.Errorf("token %q is the last admin token that does not expire; create another first", c.Tokens[index].Name)
+		return fmt.Errorf("token %q is %w", c.Tokens[index].Name, ErrLastAdmin)
 	}
 	return nil
 }

@@ -35,6 +35,10 @@ const (
 	Latest = V5
 )
 
+// CheckHeader is the gRPC metadata key that marks the status request with which the SDK learns the cluster version. A scripted test node
+// answers that one itself.
+const CheckHeader = "version-check"
+
 // Range is the versions from Min to Max.
 type Range struct{ Min, Max Number }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -81,4 +82,12 @@ func TestTimeoutFiresShortlyBeforeTheDeadline(t *testing.T) {
 			require.GreaterOrEqual(t, endTime-startTime, timeout-maxLead)
 		}
 	}
+}
+
+func TestPaymentLookupWithALostTokenFails(t *testing.T) {
+	r := newLeaderlessRouter(version.Latest)
+	r.turn.Cluster.AddLostPeriod(0, config.LostPeriod{After: 100, Until: 200}, time.Unix(0, 300))
+	request := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: "us.a", PaymentId: "us.k", Token: []uint64{150}}
+	response := submitAndAnswer(r, request, map[wire.Operation]*wire.Response{wire.Operation_GET_PAYMENT: {Code: wire.Code_NOT_FOUND}})
+	require.Equal(t, wire.Code_RESTORED, response.Code)
 }

@@ -101,7 +101,7 @@ func encodeToken(cluster *config.Cluster, response *wire.Response) {
 // decodeToken returns a read with timestamps in place of its token, or the failure for the token of a write that a restore
 // may have lost. It does not modify request, from which the response's token is formatted. Writes ignore tokens.
 func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.Request, failure *wire.Response) {
-	if request.Operation == wire.Operation_OPEN || request.PaymentId != "" {
+	if request.IsWrite() {
 		return request, nil
 	}
 	decoded = request

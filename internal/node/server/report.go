@@ -132,7 +132,7 @@ func (s *service) fetchNodeReport(ctx context.Context, node *config.Node) ([]byt
 		return nil, err
 	}
 	request.Header.Set(authorizationHeader, "Bearer "+getCallOptions(ctx).secret)
-	response, err := s.reportClient.Do(request)
+	response, err := s.reportClient.Load().Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,10 @@
 package server
 
 import (
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,4 +53,26 @@ func TestTokenThatExpiresInTheCallQueueExecutesNothing(t *testing.T) {
 		require.Equal(t, codes.Unauthenticated, status.Code(err))
 		require.Nil(t, s.backend.(*fixedBackend).getLastRequest())
 	})
+}
+
+func TestRevokedCertificateEndsTheReuseOfReportConnections(t *testing.T) {
+	var connectionCount atomic.Int64
+	peer := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, http.StatusOK, []byte("{}")) }))
+	peer.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connectionCount.Add(1)
+		}
+	}
+	peer.Start()
+	defer peer.Close()
+	f := startFixture(t, &fixedBackend{response: &wire.Response{Status: new(pb.NodeStatus)}}, nil)
+	f.updateTokens(func(cluster *config.Cluster) {
+		node := &cluster.Regions[1].Nodes[0]
+		node.HTTPAddress, node.GRPCAddress = peer.Listener.Addr().String(), peer.Listener.Addr().String()
+	})
+	for expectedCount := range int64(2) {
+		f.sendHTTP(t, "GET /console/api/cluster", "")
+		require.Equal(t, expectedCount+1, connectionCount.Load())
+		f.updateTokens(func(cluster *config.Cluster) { cluster.RevokedCertificates = []string{"serial"} })
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +55,7 @@ type Server struct {
 	httpServer   *http.Server
 	httpListener *queueingListener
 	grpcServer   *grpc.Server
+	nodeTLS      *tls.Config
 	stopStreams  context.CancelFunc
 	stopOnce     sync.Once
 	serving      sync.WaitGroup
@@ -80,9 +82,9 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		startTime:    time.Now(),
 		metrics:      newRequestMetrics(),
 		pacer:        o.Pacer,
-		reportClient: newReportClient(o.NodeTLS),
 	}
 	service.cluster.Store(o.Cluster)
+	service.reportClient.Store(newReportClient(o.NodeTLS))
 	service.announceReload()
 	httpServer, err := newHTTPServer(service, o.TLS, o.Logger)
 	if err != nil {
@@ -91,7 +93,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	}
 	s := &Server{
 		service: service, httpServer: httpServer, httpListener: newQueueingListener(httpListener),
-		grpcServer: newGRPCServer(service, o.TLS), stopStreams: stopStreams,
+		grpcServer: newGRPCServer(service, o.TLS), nodeTLS: o.NodeTLS, stopStreams: stopStreams,
 	}
 	s.serving.Go(func() {
 		listener := newLimitedListener(s.httpListener, maxConnections)
@@ -116,7 +118,10 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 
 // SetCluster switches to a successor of the running configuration, and ends the streams whose tokens it lacks.
 func (s *Server) SetCluster(cluster *config.Cluster) {
-	s.service.cluster.Store(cluster)
+	if previous := s.service.cluster.Swap(cluster); !slices.Equal(previous.RevokedCertificates, cluster.RevokedCertificates) {
+		// Closing a TLS connection writes to it, and the caller may be the event loop.
+		go s.service.reportClient.Swap(newReportClient(s.nodeTLS)).CloseIdleConnections()
+	}
 	s.service.announceReload()
 }
 
@@ -135,5 +140,5 @@ func (s *Server) Stop(ctx context.Context) {
 		s.httpServer.Close()
 	}
 	s.serving.Wait()
-	s.service.reportClient.CloseIdleConnections()
+	s.service.reportClient.Load().CloseIdleConnections()
 }

@@ -25,12 +25,13 @@ type service struct {
 	// stopping ends when Server.Stop is called.
 	stopping context.Context
 	// reloaded is closed and replaced after each change of cluster.
-	reloaded     atomic.Pointer[chan struct{}]
-	node         config.NodeID
-	startTime    time.Time
-	metrics      *requestMetrics
-	pacer        *pace.Pacer
-	reportClient *http.Client
+	reloaded  atomic.Pointer[chan struct{}]
+	node      config.NodeID
+	startTime time.Time
+	metrics   *requestMetrics
+	pacer     *pace.Pacer
+	// reportClient is replaced after each revocation of a certificate, which only a handshake checks.
+	reportClient atomic.Pointer[http.Client]
 
 	queue                 callQueue
 	delayedRejectionCount atomic.Int64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,11 +25,34 @@ func (o *Operator) ApplyDurably(ctx context.Context, next *config.Cluster) error
 	return o.applyChange(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
 }
 
+// orderAdminRevocation sends next to the first node that answers, if it revokes or limits an admin token. That node then rejects the later
+// of two concurrent changes that together leave no such token, which the merge of two nodes' configurations could not.
+func (o *Operator) orderAdminRevocation(ctx context.Context, next *config.Cluster, buildRequest func(running *config.Cluster) *config.Cluster) error {
+	admins := &config.Cluster{RevokedCertificates: next.RevokedCertificates}
+	admins.Tokens = slices.DeleteFunc(slices.Clone(o.Cluster.Tokens), func(token config.Token) bool { return token.Scope != config.ScopeAdmin })
+	if !admins.IsRestrictedBy(next) {
+		return nil
+	}
+	for _, name := range o.listNodeNames() {
+		err := o.updateConfigurations(ctx, []string{name}, buildRequest)[name].err
+		if err == nil {
+			break
+		}
+		if status.Code(err) == codes.Unauthenticated || strings.Contains(err.Error(), config.ErrLastAdmin.Error()) || strings.Contains(err.Error(), config.ErrConcurrentChange.Error()) {
+			return fmt.Errorf("apply configuration version %d on %s: %w", next.Version, name, err)
+		}
+	}
+	return nil
+}
+
 func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, buildRequest func(running *config.Cluster) *config.Cluster) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
 	if err := o.Cluster.CheckSuccessor(next); err != nil {
+		return err
+	}
+	if err := o.orderAdminRevocation(ctx, next, buildRequest); err != nil {
 		return err
 	}
 	changedRegions := o.Cluster.ListChangedRegions(next)

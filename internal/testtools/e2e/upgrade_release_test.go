@@ -60,7 +60,14 @@ func TestUpgradeFromSecondRelease(t *testing.T) {
 	cluster.installBinary(t, previousPath)
 	require.NoError(t, os.Mkdir(cluster.directory, 0o700))
 	cluster.startProcesses(t, "--shards", "2")
-	cluster.executeWrites(t, writesBeforeBackup)
+	// The current CLI sends no new unfreeze to that release.
+	for _, write := range writesBeforeBackup {
+		command := cluster.newAnswerCommand(t, write.command)
+		command.Path = previousPath
+		output, err := readAnswer(command)
+		require.NoError(t, err)
+		require.Contains(t, string(output), `"`+write.expectedOutcome+`"`, write.command)
+	}
 	backupArguments := []string{"backup", "--region", "us", filepath.Join(directory, releaseBackupName), "--data-dir", cluster.directory}
 	load := startLoad(t, cluster)
 	load.waitForProgress(t)

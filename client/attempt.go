@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
+)
+
+// minTransferSize is the number of bytes per attempt timeout that shows a large response on its way.
+const minTransferSize = 16 << 10
+
+// startUnaryAttempt returns the context of one attempt on target, and the function that ends the attempt. The node works on it for at most
+// timeout, but the transfer of its response may take longer. The attempt also ends if target is silent, or if it is not ready while another
+// node is: a node that is cut off from its region answers probes, and holds each request until its deadline.
+func (c *Client) startUnaryAttempt(ctx context.Context, current *call, target *node, timeout time.Duration) (context.Context, func()) {
+	attemptContext, cancel := context.WithCancel(ctx)
+	stopWatching := target.watchUnaryCall(current, cancel)
+	go func() {
+		defer cancel()
+		for size := target.connection.receivedSize.Load(); timing.WaitFor(attemptContext, timeout); {
+			previousSize := size
+			if size = target.connection.receivedSize.Load(); size-previousSize < minTransferSize {
+				return
+			}
+		}
+	}()
+	go func() {
+		for timing.WaitFor(attemptContext, c.options.SilenceTimeout) {
+			other := c.selectNode("", target, 0)
+			if other != nil && other != target && target.reportsReadiness(attemptContext, false) && other.reportsReadiness(attemptContext, true) {
+				cancel()
+			}
+		}
+	}()
+	return attemptContext, func() {
+		stopWatching()
+		cancel()
+	}
+}
+
+// reportsReadiness reports whether the node answers with a status whose readiness is isReady.
+func (n *node) reportsReadiness(ctx context.Context, isReady bool) bool {
+	status, err := n.connection.GetStatus(ctx, new(pb.GetStatusRequest))
+	return err == nil && status.GetReady() == isReady
+}

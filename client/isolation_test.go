@@ -1,0 +1,185 @@
+package client_test
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/client/clienttest"
+	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+func TestOnlyConfirmedWritesEnterTheClientsToken(t *testing.T) {
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
+		if o.GetWithdraw() != nil {
+			return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Refused, ConsistencyToken: token.Format([]uint64{0, 9})})
+		}
+		requested, _ := token.Parse(b.GetConsistencyToken())
+		return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Confirmed, ConsistencyToken: token.Format(token.Merge(requested, []uint64{5}))})
+	}})
+	response, err := ledger.Deposit(t.Context(), "us.a", 1, client.WithConsistencyToken(token.Format([]uint64{0, 7})))
+	require.NoError(t, err)
+	require.Equal(t, token.Format([]uint64{5, 7}), response.GetConsistencyToken())
+	require.Equal(t, token.Format([]uint64{5}), ledger.GetConsistencyToken())
+	_, err = ledger.Withdraw(t.Context(), "us.a", 1)
+	require.ErrorIs(t, err, client.ErrRefused)
+	require.Equal(t, token.Format([]uint64{5}), ledger.GetConsistencyToken())
+}
+
+func TestBlockedReadsLeaveRoomForWrites(t *testing.T) {
+	const readCount = 40_000
+	var receivedCount atomic.Int64
+	ledger := openClient(t, client.Options{AttemptTimeout: testTimeout}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
+		if o.GetGetAccount() != nil {
+			receivedCount.Add(1)
+			return nil
+		}
+		return clienttest.Confirm(b, o)
+	}})
+	read := &operation{Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: "us.a"}}}
+	ledger.Submit(t.Context(), slices.Repeat([]*operation{read}, readCount), client.SubmitOptions{}, func(int, *result, error) {})
+	waitUntil(t, func() bool { return receivedCount.Load() > readCount/2 })
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout/4)
+	defer cancel()
+	_, err := ledger.Deposit(ctx, "us.a", 1)
+	require.NoError(t, err)
+}
+
+func TestReadsBeyondTheirShareOfTheWindowComplete(t *testing.T) {
+	ledger := openClient(t, client.Options{AttemptTimeout: testTimeout}, &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
+		return &result{Response: &pb.Result_Account{Account: new(pb.Account)}}
+	}})
+	read := &operation{Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: "us.a"}}}
+	_, errs := submitAndWait(t.Context(), ledger, slices.Repeat([]*operation{read}, 100_000), client.SubmitOptions{})
+	require.Equal(t, []error{nil}, slices.Compact(errs))
+}
+
+func TestResubmittingToAClosedClientKeepsTheStackSmall(t *testing.T) {
+	const operationCount, maxFrameCount = 20_000, 10_000
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: clienttest.Confirm})
+	require.NoError(t, ledger.Close())
+	frameCounts, remainingCount := make(chan int, 1), operationCount
+	var submitNext func(int, *result, error)
+	submitNext = func(int, *result, error) {
+		if remainingCount--; remainingCount == 0 {
+			frameCounts <- runtime.Callers(0, make([]uintptr, maxFrameCount))
+		} else {
+			ledger.Submit(t.Context(), newDeposits(1), client.SubmitOptions{}, submitNext)
+		}
+	}
+	submitNext(0, nil, nil)
+	require.Less(t, <-frameCounts, maxFrameCount)
+}
+
+func TestRequestsOfVersion4WaitForThatVersion(t *testing.T) {
+	var executedCount atomic.Int64
+	node := &clienttest.Node{
+		HandleOperation: func(b *batch, o *operation) *result {
+			if lookup := o.GetGetPayment(); lookup.GetPaymentId() == "us.decided" {
+				return &result{Response: &pb.Result_Payment{Payment: new(pb.Payment)}}
+			} else if lookup != nil {
+				return clienttest.NewErrorResult(codes.NotFound, "no such payment")
+			}
+			executedCount.Add(1)
+			return clienttest.Confirm(b, o)
+		},
+		HandleUnary: func(context.Context, any) (any, error) {
+			executedCount.Add(1)
+			return new(pb.Audit), nil
+		},
+	}
+	node.ClusterVersion.Store(version.Negotiated)
+	ledger := openClient(t, client.Options{}, node)
+	newUnfreeze := func(id string, freezeID *string) *operation {
+		return &operation{Request: &pb.Operation_UnfreezeAccount{UnfreezeAccount: &pb.UnfreezeRequest{AccountId: "us.a", Id: id, FreezeId: freezeID}}}
+	}
+	_, errs := submitAndWait(t.Context(), ledger, []*operation{newUnfreeze("us.decided", nil), newDeposits(1)[0]}, client.SubmitOptions{})
+	require.Equal(t, []error{nil, nil}, errs)
+
+	operations := []*operation{
+		newUnfreeze("us.new", nil), newUnfreeze("us.decided", new("us.f")),
+		{Request: &pb.Operation_CreateAccount{CreateAccount: &pb.CreateAccountRequest{Id: "us.a", RightsRegions: []string{"us"}}}},
+		{Request: &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{AllowExcess: true}}},
+		{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AllowMissing: true}}},
+	}
+	const timeout = 200 * time.Millisecond
+	_, errs = submitAndWait(t.Context(), ledger, operations, client.SubmitOptions{Timeout: timeout})
+	for _, err := range errs {
+		require.ErrorContains(t, err, "run escrowdb cluster upgrade")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err := ledger.GetAuditAt(ctx, time.Now())
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.EqualValues(t, 2, executedCount.Load())
+
+	node.ClusterVersion.Store(version.V4)
+	_, errs = submitAndWait(t.Context(), ledger, operations, client.SubmitOptions{})
+	require.Equal(t, []error{nil}, slices.Compact(errs))
+}
+
+func TestAuditLeavesANodeThatIsCutOffFromItsRegion(t *testing.T) {
+	var isAssigned atomic.Bool
+	nodes := []*clienttest.Node{{}, {}}
+	for _, node := range nodes {
+		var isCutOff atomic.Bool
+		node.HandleUnary = func(ctx context.Context, request any) (any, error) {
+			if _, isStatus := request.(*pb.GetStatusRequest); isStatus {
+				return &pb.NodeStatus{Ready: !isCutOff.Load()}, nil
+			}
+			if !isAssigned.Swap(true) || isCutOff.Load() {
+				isCutOff.Store(true)
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return new(pb.Audit), nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout/4)
+	defer cancel()
+	_, err := openClient(t, client.Options{DisableLeaderRouting: true}, nodes...).GetAudit(ctx)
+	require.NoError(t, err)
+}
+
+func TestClientFollowsNewAddressesOfAllNodes(t *testing.T) {
+	var status atomic.Pointer[pb.NodeStatus]
+	var statusCount atomic.Int64
+	startNodes := func(configurationVersion uint64) ([]*clienttest.Node, *client.Endpoints) {
+		nodes, next := []*clienttest.Node{{Name: "us-1"}, {Name: "us-2"}}, &pb.NodeStatus{ConfigurationVersion: configurationVersion}
+		for _, node := range nodes {
+			node.HandleOperation = clienttest.Confirm
+			node.HandleUnary = func(context.Context, any) (any, error) {
+				defer statusCount.Add(1)
+				return status.Load(), nil
+			}
+		}
+		endpoints := clienttest.StartNodes(t, "us", nodes...)
+		for _, node := range endpoints.Regions["us"].Nodes {
+			next.Nodes = append(next.Nodes, &pb.NodeAddress{Name: node.Name, GrpcAddress: node.GRPC})
+		}
+		status.Store(next)
+		return nodes, endpoints
+	}
+	previousNodes, endpoints := startNodes(1)
+	ledger, err := client.New(endpoints, client.Options{})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, ledger.Close()) }()
+	waitUntil(t, func() bool { return statusCount.Load() > 0 })
+	nodes, _ := startNodes(2)
+	waitUntil(t, func() bool { return nodes[0].GetProbeCount() > 0 && nodes[1].GetProbeCount() > 0 })
+	for _, node := range previousNodes {
+		node.Stop()
+	}
+	_, err = ledger.Deposit(t.Context(), "us.a", 1)
+	require.NoError(t, err)
+	waitUntil(t, func() bool { return len(ledger.GetStatus(t.Context())) == 2 })
+}

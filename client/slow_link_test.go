@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// newResponsiveNode returns the only node of a client that has no goroutine or socket.
+func newResponsiveNode() *node {
+	c := &Client{options: Options{SilenceTimeout: DefaultSilenceTimeout, AttemptTimeout: DefaultAttemptTimeout}}
+	n := newNode(c, 0, "us-1", new(connection))
+	c.nodes.Store(&[]*node{n})
+	n.handleStreamStart()
+	n.takeAnswered(nil, nil)
+	n.roundTrip = time.Millisecond
+	return n
+}
+
+func TestNodeThatSendsALargeResponseIsNotSilent(t *testing.T) {
+	n := newResponsiveNode()
+	defer n.watchUnaryCall(new(call), func() {})()
+	for _, bytesPerTick := range []uint64{1500, 0} {
+		for range 2 * DefaultSilenceTimeout / tickInterval {
+			n.connection.receivedSize.Add(bytesPerTick)
+			n.checkSilence()
+		}
+		require.Equal(t, bytesPerTick > 0, n.isResponsive())
+	}
+}
+
+func TestUnaryAttemptOutlastsItsTimeoutOnlyDuringATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newResponsiveNode()
+		ctx, endAttempt := n.client.startUnaryAttempt(t.Context(), new(call), n, time.Second)
+		defer endAttempt()
+		for range 10 {
+			time.Sleep(700 * time.Millisecond)
+			n.connection.receivedSize.Add(minTransferSize)
+		}
+		require.NoError(t, ctx.Err())
+		time.Sleep(3 * time.Second)
+		require.ErrorIs(t, ctx.Err(), context.Canceled)
+	})
+}
+
+func TestLateResultsOfABulkCloseTheWindow(t *testing.T) {
+	const operationCount = 8000
+	for name, finishAttempts := range map[string]func(n *node, sent []attempt){
+		"late results": func(n *node, sent []attempt) {
+			for _, next := range sent {
+				n.takeAnswered([]*pb.Result{{Tag: next.tag}}, nil)
+			}
+		},
+		"new stream": func(n *node, _ []attempt) { n.handleStreamStart() },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n, now := newResponsiveNode(), time.Now()
+			shared := &call{ctx: t.Context(), startTime: now, deadline: now.Add(time.Hour)}
+			operations := make([]*operation, operationCount)
+			for index := range operations {
+				operations[index] = &operation{call: shared, writeID: "us.k", body: make([]byte, 300)}
+			}
+			require.True(t, n.enqueueOperations(operations, now))
+			sent, _ := n.takeUnsent(nil, now)
+			require.Len(t, sent, operationCount)
+			n.abandonWork(n.silent)
+			finishAttempts(n, sent)
+			require.True(t, n.enqueueOperations(operations, now))
+			sent, _ = n.takeUnsent(nil, now)
+			require.Len(t, sent, minWindowSize, name)
+		})
+	}
+}

@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"log"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client/clienttest"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+)
+
+func TestAdminRevocationThatTheFirstNodeRejectsReachesNoOther(t *testing.T) {
+	cluster := configtest.NewCluster(1, 3, 3, "us")
+	cluster.AddToken("first", config.ScopeAdmin)
+	cluster.AddToken("second", config.ScopeAdmin)
+	var applyCount atomic.Int64
+	nodes := []*clienttest.Node{{Name: "us-1"}, {Name: "us-2"}, {Name: "us-3"}}
+	for index, node := range nodes {
+		node.HandleUnary = func(_ context.Context, request any) (any, error) {
+			if _, isRead := request.(*pb.GetConfigurationRequest); isRead {
+				return &pb.Configuration{Content: string(cluster.Encode())}, nil
+			}
+			if index == 0 && applyCount.Load() == 0 {
+				return nil, status.Error(codes.FailedPrecondition, config.ErrLastAdmin.Error())
+			}
+			applyCount.Add(1)
+			return new(pb.ApplyConfigurationResponse), nil
+		}
+	}
+	operator, err := Connect(t.Context(), clienttest.StartNodes(t, "us", nodes...), log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	next := operator.Cluster.NewSuccessor()
+	next.Tokens = next.Tokens[:1]
+	require.ErrorContains(t, operator.ApplyDurably(t.Context(), next), "last admin token")
+	require.Zero(t, applyCount.Load())
+}
