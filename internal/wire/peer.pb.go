@@ -1957,8 +1957,11 @@ type ShardReport struct {
 	RequestsDiscard  bool                     `protobuf:"varint,9,opt,name=requests_discard,json=requestsDiscard,proto3" json:"requests_discard,omitempty"`
 	// By origin: the timestamp of the last summary of lost postings in its stream, or 0.
 	SummaryTimestamps []uint64 `protobuf:"varint,14,rep,packed,name=summary_timestamps,json=summaryTimestamps,proto3" json:"summary_timestamps,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By origin: the highest timestamp that the next cut should cover, if the shard has staged more than one cut should apply, or 0.
+	// Cluster version 5.
+	ApplyLimits   []uint64 `protobuf:"varint,15,rep,packed,name=apply_limits,json=applyLimits,proto3" json:"apply_limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2057,6 +2060,13 @@ func (x *ShardReport) GetRequestsDiscard() bool {
 func (x *ShardReport) GetSummaryTimestamps() []uint64 {
 	if x != nil {
 		return x.SummaryTimestamps
+	}
+	return nil
+}
+
+func (x *ShardReport) GetApplyLimits() []uint64 {
+	if x != nil {
+		return x.ApplyLimits
 	}
 	return nil
 }
@@ -3195,7 +3205,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\x9d\x03\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\xc0\x03\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x06R\x06closed\x12\x14\n" +
@@ -3206,7 +3216,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x10net_change_epoch\x18\a \x01(\x04R\x0enetChangeEpoch\x12R\n" +
 	"\x12staged_net_changes\x18\b \x03(\v2$.escrowdb.wire.StagedNetChangeReportR\x10stagedNetChanges\x12)\n" +
 	"\x10requests_discard\x18\t \x01(\bR\x0frequestsDiscard\x12-\n" +
-	"\x12summary_timestamps\x18\x0e \x03(\x04R\x11summaryTimestamps\"q\n" +
+	"\x12summary_timestamps\x18\x0e \x03(\x04R\x11summaryTimestamps\x12!\n" +
+	"\fapply_limits\x18\x0f \x03(\x04R\vapplyLimits\"q\n" +
 	"\x15StagedNetChangeReport\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12*\n" +

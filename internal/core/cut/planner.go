@@ -32,6 +32,9 @@ type progress struct {
 	netChangeEpoch   uint64
 	stagedNetChanges []*wire.StagedNetChangeReport
 	requestsDiscard  bool
+
+	// applyLimits is that of the last report with appliedCut. It only paces the cuts, so it may be outdated.
+	applyLimits Vector
 }
 
 // Planner computes a region's next cut from its shards' reports. It is the volatile state of the coordinator's leader.
@@ -76,6 +79,9 @@ func (p *Planner) Observe(report *wire.ShardReport) {
 	shard.reported = true
 	shard.closed = max(shard.closed, report.Closed)
 	shard.appliedCut = max(shard.appliedCut, report.AppliedCutNumber)
+	if report.AppliedCutNumber == shard.appliedCut {
+		shard.applyLimits = NewVector(report.ApplyLimits)
+	}
 	p.clock = max(p.clock, report.Clock)
 	latest := NewVector(report.Latest)
 	p.latest.Merge(&latest)
@@ -141,6 +147,9 @@ func (p *Planner) PlanCut(previous Cut, force bool) (Cut, bool) {
 	p.paceTails(&previous.Vector, &next.Vector)
 	if p.PacesBacklog && p.tailCutsLeft == 0 && !p.hasStagedNetChange(&previous.Vector) {
 		p.paceBacklog(&previous.Vector, &next.Vector)
+	}
+	if !p.hasStagedNetChange(&previous.Vector) {
+		p.obeyApplyLimits(&previous.Vector, &next.Vector)
 	}
 	next.Vector[p.region] = max(previous.Vector[p.region], closed)
 
@@ -227,6 +236,20 @@ func (p *Planner) paceBacklog(previous, adopted *Vector) {
 		}
 	}
 	p.limitVector(previous, adopted, limit)
+}
+
+// obeyApplyLimits lowers adopted, so that no shard applies a long backlog in one step. A limit rises only once its shard has
+// applied the previous part, which leaves time for payments in between.
+func (p *Planner) obeyApplyLimits(previous, adopted *Vector) {
+	lowest := Timestamp(math.MaxUint64)
+	for index := range p.shards {
+		for origin := range p.candidates {
+			if limit := p.shards[index].applyLimits[origin]; limit != 0 && limit < adopted[origin] && origin != p.region {
+				lowest = min(lowest, limit)
+			}
+		}
+	}
+	p.limitVector(previous, adopted, lowest)
 }
 
 // limitVector lowers every component of adopted to limit, but not below previous. Timestamps respect causality, so a

@@ -25,11 +25,17 @@ func (l *Ledger) PredictExpiryTime(reading walltime.Reading) cut.Timestamp {
 	return cmp.Or(reading.Agreed, l.Holds.Clock.GetTime(l.clock)+uint64(reading.Elapsed))
 }
 
+// maxExpiryBytes is the size from which an entry takes no further expiry. Each carries the archived postings of its hold.
+const maxExpiryBytes = 64 << 10
+
 // AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at
-// most limit of them. Applying one has no result, and no effect if the hold has been closed meanwhile. horizon is
+// most limit of them and about maxExpiryBytes. Applying one has no result, and no effect if the hold has been closed meanwhile. horizon is
 // that of CollectEvidence. After an archive.Miss, the result has the expiries of the other holds.
 func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horizon int) (_ []byte, err error) {
 	l.Holds.VisitDueHolds(now, l.clock, limit, func(offset uint64) bool {
+		if len(entry) >= maxExpiryBytes {
+			return false
+		}
 		extended, lookupErr := l.Index.AppendEvidence(entry, commandEvidence, horizon, func() error {
 			_, err := l.Index.ReadOwnHold(offset)
 			return err

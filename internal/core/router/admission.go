@@ -11,6 +11,8 @@ const (
 	maxPendingCalls = 1 << 17
 	// minPendingCalls keeps a light load flowing when it is slow for another reason, such as a slow disk or a shared core.
 	minPendingCalls = 1 << 7
+	// maxPriorityCalls is the number of freezes and unfreezes in flight that need no admission. Further ones compete with other requests.
+	maxPriorityCalls = 1 << 9
 	// A period is congested if fewer than one in fastShareDivisor of its local writes took less than targetLatency.
 	admissionPeriod  = 200 * time.Millisecond
 	targetLatency    = 200 * time.Millisecond
@@ -40,6 +42,8 @@ type admission struct {
 	peakCount int
 	// blockedCount is the number of calls in flight that have reached blockedCallAge.
 	blockedCount int
+	// priorityCount is the number of calls in flight that have bypassed the limit. They do not count toward it.
+	priorityCount int
 	// usualLatency is the mean latency of the periods outside an overload.
 	usualLatency, overloadEnd time.Duration
 	usesOverloadLatency       bool
@@ -58,7 +62,7 @@ func (r *Router) UpdateAdmission(queueDelay time.Duration) (limit int, writeLate
 
 // admitRequest reports whether a request may join pendingCount calls in flight.
 func (a *admission) admitRequest(pendingCount int) bool {
-	activeCount := pendingCount - a.blockedCount
+	activeCount := pendingCount - a.blockedCount - a.priorityCount
 	a.peakCount = max(a.peakCount, activeCount)
 	isAdmitted := activeCount < a.limit && pendingCount < maxPendingCalls
 	if !isAdmitted {
@@ -70,6 +74,15 @@ func (a *admission) admitRequest(pendingCount int) bool {
 // hasPriority reports whether request may exceed the limit. A freeze must take effect during an overload too.
 func hasPriority(request *wire.Request, pendingCount int) bool {
 	return request.IsFreezeChange() && pendingCount < maxPendingCalls
+}
+
+// trackPriorityCall counts a call until the result, which calls done, is called.
+func (a *admission) trackPriorityCall(done responseHandler) responseHandler {
+	a.priorityCount++
+	return func(index int, response *wire.Response) {
+		a.priorityCount--
+		done(index, response)
+	}
 }
 
 func (a *admission) getTarget() time.Duration {

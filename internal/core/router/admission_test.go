@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -106,4 +107,23 @@ func TestFreezeHasPriorityUpToTheMemoryBound(t *testing.T) {
 	require.True(t, hasPriority(freeze, maxPendingCalls-1))
 	require.False(t, hasPriority(freeze, maxPendingCalls))
 	require.False(t, hasPriority(&wire.Request{Operation: wire.Operation_DEPOSIT}, 0))
+}
+
+func TestBulkOfFreezesCompetesBeyondItsReserve(t *testing.T) {
+	r := newLeaderlessRouter(version.Latest)
+	r.admission.limit = minPendingCalls
+	submitRequests := func(operation wire.Operation, count int) (admittedCount int) {
+		for range count {
+			if submitAndAnswer(r, &wire.Request{Operation: operation, Account: "us.a", PaymentId: "us.k"}, nil) == nil {
+				admittedCount++
+			}
+		}
+		return admittedCount
+	}
+	for range 2 {
+		require.Equal(t, maxPriorityCalls, submitRequests(wire.Operation_FREEZE, maxPriorityCalls))
+		require.Equal(t, 1, submitRequests(wire.Operation_DEPOSIT, 1), "the reserve does not count toward the limit")
+		require.Equal(t, minPendingCalls-1, submitRequests(wire.Operation_FREEZE, 10_000))
+		r.FailAll("the test ends the calls")
+	}
 }

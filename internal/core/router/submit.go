@@ -20,12 +20,16 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	if r.turn.ClusterVersion < version.V4 {
 		done = requireListedFreezes(done)
 	}
+	isPriority := lostToken == nil && hasPriority(request, r.countPending()) && r.admission.priorityCount < maxPriorityCalls
+	if isPriority {
+		done = r.admission.trackPriorityCall(done)
+	}
 	switch {
 	case lostToken != nil:
 		done(index, lostToken)
 	case r.turn.ClusterVersion < version.V4 && findFeatureOfV4(request) != "":
 		done(index, newVersionFailure(findFeatureOfV4(request)))
-	case !hasPriority(request, r.countPending()) && !r.admission.admitRequest(r.countPending()):
+	case !isPriority && !r.admission.admitRequest(r.countPending()):
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
 	case r.turn.ClusterVersion < version.V4 && request.Operation == wire.Operation_UNFREEZE:

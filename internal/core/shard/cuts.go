@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/outbox"
@@ -21,6 +22,12 @@ const idleReportInterval = 150 * time.Millisecond
 // promptReportCount is the number of reports per cut at the full rate. Further ones slow down, because they would only
 // add to the queue of a coordinator that is behind (journal/overload.md).
 const promptReportCount = 4
+
+// minCutSize keeps a tiny Tuning.NetChangeThreshold from pacing the live stream.
+const minCutSize = 16 << 10
+
+// getCutSize returns the volume of one origin's staged records that one cut should apply at most.
+func getCutSize(tuning *turn.Tuning) uint64 { return max(2*tuning.NetChangeThreshold, minCutSize) }
 
 // cutTracker is a shard's side of the cut protocol: it reports to the coordinator, proposes the coordinator's cuts,
 // and holds the operations that wait for one.
@@ -117,6 +124,9 @@ func (t *cutTracker) sendReport() {
 		report.Latest = append(report.Latest, t.ledger.History.GetLatest(origin))
 		report.SummaryTimestamps = append(report.SummaryTimestamps, t.ledger.History.GetSummaryTimestamp(origin))
 		report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.topology.RegionCount))
+		if limit := t.ledger.History.GetApplyLimit(origin, getCutSize(t.tuning)); limit > 0 && t.topology.ClusterVersion >= version.V5 {
+			report.ApplyLimits = append(append(report.ApplyLimits, make([]uint64, origin-len(report.ApplyLimits))...), limit)
+		}
 	}
 	t.replication.FillReport(report)
 	envelope.ShardReports = append(envelope.ShardReports, report)

@@ -140,6 +140,9 @@ func (s *Replica) Tick() {
 	s.RunUrgentReplay()
 	s.offerCopyStep()
 	s.runLedgerWork()
+	if s.Files.IsCurrent() {
+		s.turn.RecordFailure(archive.IgnoreMiss(s.History.IndexStagedRecords(getCutSize(&s.turn.Tuning))))
+	}
 	s.audits.handleTick()
 	s.backfill.Tick()
 	if !s.group.IsTransferring() {

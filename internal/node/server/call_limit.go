@@ -16,6 +16,9 @@ const (
 	maxConnections          = 2 * maxUnaryCalls
 	// maxAcceptedCalls bounds the calls in flight plus those in the callQueue. It leaves connections for health probes.
 	maxAcceptedCalls = maxConnections * 63 / 64
+	// reservedWriteCalls is the number of writes that need no slot while reads have over half of them. Reads may wait for their whole
+	// timeout, as for the token of an unreachable region.
+	reservedWriteCalls = maxUnaryCalls / 8
 	// rejectionInterval is the delay of a rejection for each one that is being delayed.
 	rejectionInterval = 500 * time.Microsecond
 	// maxRejectionDelayShare leaves the rest of a call's timeout for its waits in the socket and the run queue. A timeout
@@ -39,6 +42,8 @@ func (s *service) submitWithinLimit(
 		hasSlot = s.queue.tryAcquireSlot(maxAcceptedCalls)
 	case request.Operation == wire.Operation_STATUS:
 		hasSlot = s.queue.tryAcquireSlot(maxUnaryCalls)
+	case request.IsWrite() && s.queue.hasWriteReserve():
+		hasSlot = s.queue.tryAcquireSlot(maxAcceptedCalls)
 	default:
 		hasSlot = s.queue.acquireSlot(ctx, receiveTime.Add(timeout*3/4))
 	}
@@ -46,6 +51,10 @@ func (s *service) submitWithinLimit(
 		return callLimitFailure, ConvertError(callLimitFailure)
 	}
 	defer s.queue.releaseSlot()
+	if !request.IsWrite() {
+		s.queue.readCount.Add(1)
+		defer s.queue.readCount.Add(-1)
+	}
 	if err := s.checkToken(getCallOptions(ctx)); err != nil {
 		return nil, err
 	}

@@ -117,3 +117,28 @@ func TestWaitingCallDoesNotRetainItsBody(t *testing.T) {
 	clients.Wait()
 	require.Less(t, growth, int64(callCount*paddingSize/2))
 }
+
+// readBlockingBackend confirms writes, and answers no read.
+type readBlockingBackend struct{}
+
+func (readBlockingBackend) Submit(requests []*wire.Request, _ time.Time, done func(int, *wire.Response)) {
+	if requests[0].IsWrite() {
+		done(0, &wire.Response{Timestamp: 1})
+	}
+}
+
+func TestBlockedReadsLeaveSlotsForWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newFixedService(t.Context(), wire.Code_OK)
+		s.backend = readBlockingBackend{}
+		ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callOptionsKey{}, &callOptions{scope: config.ScopeWrite}))
+		defer cancel()
+		for range maxUnaryCalls + 100 {
+			go func() { _, _ = s.GetAccount(ctx, &pb.GetAccountRequest{Id: "us.a"}) }()
+		}
+		synctest.Wait()
+		require.EqualValues(t, maxUnaryCalls, s.queue.getActiveCount())
+		_, err := s.Deposit(ctx, &pb.DepositRequest{AccountId: "us.a", Id: "us.k", Amount: 1})
+		require.NoError(t, err)
+	})
+}

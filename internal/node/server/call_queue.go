@@ -16,6 +16,8 @@ import (
 type callQueue struct {
 	// limit and writeLatency are set by setAdmission.
 	limit, writeLatency atomic.Int64
+	// readCount is the part of activeCount that is no writes.
+	readCount atomic.Int64
 
 	mutex       sync.Mutex
 	activeCount int64
@@ -71,6 +73,12 @@ func (q *callQueue) getActiveCount() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.activeCount
+}
+
+// hasWriteReserve reports whether reads have over half of maxUnaryCalls, and fewer than reservedWriteCalls writes are in flight.
+func (q *callQueue) hasWriteReserve() bool {
+	readCount := q.readCount.Load()
+	return readCount > maxUnaryCalls/2 && q.getActiveCount()-readCount < reservedWriteCalls
 }
 
 // acquireSlot returns false if maxUnaryCalls are in flight below the admission limit, if the queue is full, or if endTime or the

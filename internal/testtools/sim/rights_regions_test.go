@@ -117,3 +117,21 @@ func TestRightsOfNewlyBusyAccountDoNotBounce(t *testing.T) {
 		}
 	}
 }
+
+func TestHomeChangeInAPartitionMovesTheRightsAfterTheHeal(t *testing.T) {
+	run := startIdleAccounts(t, 1, 1, 20_000)
+	run.isolateRegion(regionEU)
+	run.runFor(3 * time.Second)
+	run.setRightsRegions(regionUS, "eu us")
+	require.EqualValues(t, 20_000, run.getSettledShares(0)[regionUS])
+
+	for _, target := range run.regions[regionUS].nodes {
+		target.killProcess()
+		target.startProcess()
+	}
+	run.runFor(3 * time.Second)
+	require.EqualValues(t, 20_000, run.getSettledShares(0)[regionUS], "a new leader grants nothing to a region that is cut off")
+	run.unblockLinks()
+	run.runFor(time.Second)
+	require.EqualValues(t, 20_000, run.getSettledShares(0)[regionEU])
+}

@@ -49,6 +49,25 @@ func (t *Table) ScanPlacements(scan *PlacementScan, rowCount int, visit func(key
 	return true
 }
 
+// ScanHomeChanges is ScanPlacements for the accounts whose rights regions have been changed, and whose home has a smaller stored
+// share than this region.
+func (t *Table) ScanHomeChanges(scan *PlacementScan, rowCount int, visit func(key postings.AccountKey)) (hasMore bool) {
+	for range rowCount {
+		key, found := scan.iterator.TakeNextKey(t)
+		if !found || len(t.rightsRegisters) == 0 {
+			*scan = PlacementScan{}
+			return false
+		}
+		if account := t.GetRow(key); account[2]&rowHasRightsRegister != 0 {
+			regions := t.getRightsRegions(key, account)
+			if t.GetStoredShare(key, account, regions.GetHome(key.GetOwner())).Clamp() < t.GetStoredShare(key, account, t.region).Clamp() {
+				visit(key)
+			}
+		}
+	}
+	return true
+}
+
 // newValidRegionList omits the regions that the cluster lacks.
 func (t *Table) newValidRegionList(regions []byte) postings.RegionList {
 	list := postings.NewRegionList(regions)

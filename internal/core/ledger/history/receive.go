@@ -124,6 +124,10 @@ func (s *Store) collectCovered(origin int, limit cut.Timestamp, netChange *stage
 			s.collectNetChangePostings(netChange)
 			offset, log.stagedOffset = netChange.RangeEnd.Offset, netChange.RangeEnd.Offset
 		}
+		if next := s.skipStagedBlocks(origin, offset, limit); next > offset {
+			offset = next
+			continue
+		}
 		s.span = log.getSpan(offset)
 		chunk, err := stream.ReadChunk(&s.span, offset, stagedChunkSize)
 		if err != nil {

@@ -33,6 +33,8 @@ type Store struct {
 	covered      []stagedPosting
 	coveredEnds  [config.MaxRegions]int
 	stagedChunks [][]byte
+	// stagedBlocks is indexed by origin. It is a cache, and is not replicated.
+	stagedBlocks [config.MaxRegions][]stagedBlock
 
 	// Buffers that are reused between calls.
 	span                       Span

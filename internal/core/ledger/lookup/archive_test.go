@@ -211,3 +211,25 @@ func TestArchivedStatementTakesFewRoundTrips(t *testing.T) {
 		require.Less(t, c.Stores[US].RoundCount, 25)
 	}
 }
+
+func TestExpiriesOfArchivedHoldsFormSmallEntries(t *testing.T) {
+	const holdCount = 100
+	c := NewArchivingCluster(t)
+	for index := range holdCount {
+		hold := NewHold(Alice, fmt.Sprint("hold-", index), Bob, 1)
+		hold.Annotation = make([]byte, 2000)
+		require.True(t, new(c.RequireResult(hold)).IsConfirmed())
+	}
+	AddDeposits(c, 100)
+	c.ArchiveHistory(US)
+	c.Now += uint64(HoldTimeout)
+	target, entryCount := c.GetShard(US), 0
+	for ; target.Holds.CountOpenHolds() > 0; entryCount++ {
+		entry, err := target.AppendDueExpiries(c.StartEntry(), c.Now, holdCount, target.History.GetArchiveProgress().Horizon)
+		require.NoError(t, err)
+		require.Less(t, len(entry), 70<<10)
+		require.Less(t, entryCount, holdCount)
+		c.ApplyEntry(target, entry)
+	}
+	require.Greater(t, entryCount, 1)
+}

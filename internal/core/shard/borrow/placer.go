@@ -21,6 +21,7 @@ type Placer struct {
 	borrower *Borrower
 	lender   *Lender
 	scan     accounts.PlacementScan
+	homes    homeScan
 }
 
 func newPlacer(borrower *Borrower, lender *Lender) *Placer {
@@ -79,4 +80,7 @@ func (p *Placer) Prefetch(key postings.AccountKey, donor int, amount int64) {
 }
 
 // Tick runs the policy.
-func (p *Placer) Tick() { p.Policy.Rebalance(p.turn.Now) }
+func (p *Placer) Tick() {
+	p.scanHomeChanges()
+	p.Policy.Rebalance(p.turn.Now)
+}

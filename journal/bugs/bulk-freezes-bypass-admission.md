@@ -1,0 +1,11 @@
+# A bulk of freezes stalled other clients' deposits
+
+**Found by** a model that did not write the code, freezing 500,000 accounts with one `Submit`. Another client's deposit took about 3 s.
+
+**Cause.** Every freeze was admitted, up to 131,072 per node, and counted toward the limit. So every other write was rejected until the bulk ended.
+
+**Fix.** 512 freezes in flight bypass the limit, and do not count toward it. Further ones compete like other writes.
+
+**Cost.** During a bulk of freezes that overloads a node, a single freeze can get a retryable error there.
+
+**Test.** `TestBulkOfFreezesCompetesBeyondItsReserve`.
