@@ -26,7 +26,7 @@ Opening cannot be undone. It is refused while payments of a summarized period re
 		return err
 	})
 	command.Flags().BoolVar(&acceptUnreplayed, "accept-unreplayed", false,
-		"open although summarized payments are unreplayed: a retry of one pays again, unless its ID is time-ordered")
+		"open although summarized payments are unreplayed: their shards then accept only new payments with time-ordered IDs")
 	cobra.CheckErr(command.Flags().MarkHidden("region"))
 	return command
 }

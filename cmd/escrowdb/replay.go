@@ -16,6 +16,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/operator/admin"
 	"woodhaven.example/escrowdb/internal/operator/replay"
 )
@@ -47,7 +48,7 @@ exits with 1 if a write needs attention. Afterwards, run "escrowdb open".`,
 			return printReplayReport(command.OutOrStdout(), &flags, report)
 		},
 	}
-	flags.registerConnectionFlags(command, replayBatchTimeout, "`region` whose writes to replay (default: every region that has been restored)")
+	flags.registerConnectionFlags(command, replayBatchTimeout, "`region` whose writes to replay (default: the restored regions that are closed, or else all restored ones)")
 	return command
 }
 
@@ -61,8 +62,18 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 		return nil, err
 	}
 	regions, err := selectReplayRegions(operator, flags.region)
+	if err == nil {
+		err = version.Require(operator.Cluster.GetClusterVersion(), version.V5, "this release's replay")
+	}
 	if err != nil {
 		return nil, err
+	}
+	for index, region := range operator.Cluster.Regions {
+		if flags.region == "" && region.Restore.IsFenced() {
+			logger.Printf("Skipping region %s, which is fenced: restore it, and replay again", region.Name)
+		} else if flags.region == "" && region.Restore.Count > 0 && !slices.Contains(regions, index) {
+			logger.Printf("Skipping region %s, which is open: to replay its writes, pass --region %[1]s", region.Name)
+		}
 	}
 	writes, err := readRecords(operator.Cluster, paths)
 	if err != nil {
@@ -87,12 +98,18 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 		})
 }
 
-// selectReplayRegions returns the restored regions, or only the named one.
+// selectReplayRegions returns the restored regions, or only the named one. If any is closed, it omits the open ones, which may be down.
 func selectReplayRegions(operator *admin.Operator, name string) (regions []int, err error) {
 	for index, region := range operator.Cluster.Regions {
-		if region.Restore.Count > 0 && (name == "" || name == region.Name) {
+		if name == region.Name && region.Restore.IsFenced() {
+			return nil, fmt.Errorf("region %s is fenced, so restore it before its replay", name)
+		}
+		if region.Restore.Count > 0 && !region.Restore.IsFenced() && (name == "" || name == region.Name) {
 			regions = append(regions, index)
 		}
+	}
+	if slices.ContainsFunc(regions, operator.Cluster.IsClosed) {
+		regions = slices.DeleteFunc(regions, func(region int) bool { return !operator.Cluster.IsClosed(region) })
 	}
 	switch {
 	case len(regions) > 0:

@@ -177,7 +177,7 @@ class Client:
 
     def send_void(self, route: str, hold: Hold, body: Json) -> None:
         body["allow_missing"] = self.rng.random() < 0.5
-        if self.send_write(route + "/voids", body, ["" if body["allow_missing"] and not hold.is_ended else hold.get_refusal()]):
+        if self.send_write(route + "/voids", body, ["hold_closed" if hold.is_ended else ""]):
             hold.remaining, hold.is_ended, hold.is_expired = 0, True, False
 
     def change_freezes(self) -> None:

@@ -140,10 +140,11 @@ func TestVoidOfAMissingHoldRefusesIt(t *testing.T) {
 	require.Equal(t, []string{Payer + ": balance 1000, held 0"}, c.DescribeAccounts(Payer))
 }
 
-func TestVoidWithAllowMissingEndsAnExpiredOrExhaustedHold(t *testing.T) {
+func TestOnlyVoidWithAllowMissingEndsAnExpiredOrExhaustedHoldAtVersion4(t *testing.T) {
 	for reason, captured := range map[pb.Reason]int64{pb.Reason_hold_expired: 30, pb.Reason_hold_closed: 100} {
-		c := newHeldCluster(t)
-		c.RequireConfirmed(US, NewCapture(Payer, "first", "hold", captured, true))
+		c := NewClusterAtVersion(t, version.V4)
+		c.RequireConfirmed(US, ListOpenings()...)
+		c.RequireConfirmed(US, NewHold(Payer, "hold", FarPayee, 100), NewCapture(Payer, "first", "hold", captured, true))
 		c.Now += cut.Timestamp(2 * HoldTimeout)
 		c.RequireOutcome(US, NewVoid(Payer, "plain", "hold"), reason)
 		c.RequireConfirmed(US, newEarlyVoid("void"))
@@ -152,6 +153,27 @@ func TestVoidWithAllowMissingEndsAnExpiredOrExhaustedHold(t *testing.T) {
 		require.Equal(t, []string{fmt.Sprintf("%s: balance %d, held 0", Payer, 1000-captured)}, c.DescribeAccounts(Payer))
 		requireHold(c, EU, fmt.Sprintf("voided: amount 100, captured %d, excess 0, remaining 0", captured))
 	}
+}
+
+func TestPlainVoidEndsAnExpiredOrExhaustedHold(t *testing.T) {
+	for _, captured := range []int64{30, 100} {
+		c := newHeldCluster(t)
+		c.RequireConfirmed(US, NewCapture(Payer, "first", "hold", captured, true))
+		c.Now += cut.Timestamp(2 * HoldTimeout)
+		c.RequireConfirmed(US, NewVoid(Payer, "void", "hold"))
+		c.RequireOutcome(US, NewExcessCapture("late", 1, 0), pb.Reason_hold_closed)
+		c.RequireOutcome(US, NewVoid(Payer, "second-void", "hold"), pb.Reason_hold_closed)
+		c.RequireBalance(US, Payer, 1000-captured, 0)
+	}
+}
+
+func TestReplayedCaptureCannotExceedTheLargestTotal(t *testing.T) {
+	c := newHeldCluster(t)
+	c.RequireConfirmed(US, NewWrite(postings.KindDeposit, Payer, "deposit", math.MaxInt64, nil))
+	lost := c.LoseWrites(NewExcessCapture("lost", 200, postings.KeepOpen))
+	c.RequireConfirmed(US, NewExcessCapture("new", math.MaxInt64-1, postings.KeepOpen))
+	c.RequireReplay(pb.ReplayOutcome_unfunded, lost...)
+	c.RequireBalance(US, Payer, 1001, 0)
 }
 
 func TestCapturedTotalCannotExceedTheLargestAmount(t *testing.T) {

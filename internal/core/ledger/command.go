@@ -39,6 +39,7 @@ const (
 	commandCatalog     = 21
 	commandHorizon     = 22
 	commandEvidence    = 23
+	commandSettlement  = 30
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -211,7 +212,9 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandWrite:
 		return l.applyWrites(reader)
 	case commandReplay:
-		return l.applyReplay(reader)
+		return l.applyReplay(reader, nil)
+	case commandSettlement:
+		return l.applyReplay(reader, readSettlement(reader))
 	case commandExpire:
 		if offset := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
 			return l.applyExpire(offset)

@@ -16,7 +16,12 @@ func (l *Ledger) prepareHold(write *Write, exists bool) Result {
 	result := l.checkWrite(write, write.Account, exists)
 	if result.IsConfirmed() {
 		open := l.newOpenHold(write)
-		l.setProgress(&write.Posting, &postings.Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key})
+		progress := postings.Progress{Remaining: write.Amount, Hold: open, PayeeKey: write.Payees[0].Key}
+		if l.version >= version.V5 && l.History.GetSummaryTimestamp(l.options.Region) != 0 {
+			// A summary may hide an earlier hold with this ID. The stream offset is above the sequence numbers of its follow-ups.
+			progress.Sequence = open.Offset
+		}
+		l.setWriteProgress(write, &progress)
 		l.Holds.Clock.ObserveHold(open)
 	}
 	return result
@@ -43,13 +48,13 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	case err != nil:
 		return Result{}, err
 	case options&postings.AllowExcess != 0 && !l.Index.IsEnded(&hold):
-		if write.Amount > math.MaxInt64-hold.GetCaptured() {
+		if overflowsCaptured(write.Amount, &hold) {
 			return Result{Refusal: pb.Reason_amount_exceeds_hold, Remaining: last.Remaining}, nil
 		}
 		return l.prepareCapture(write, &hold, &last), nil
-	case options&postings.AllowMissing != 0 && !l.Index.IsEnded(&hold):
+	case write.Kind == postings.KindVoid && (options&postings.AllowMissing != 0 || l.version >= version.V5) && !l.Index.IsEnded(&hold):
 		// The void may release nothing, but it prevents later captures with AllowExcess.
-	case hold.Last.Role == postings.RoleUnreserved && l.Index.IsEnded(&hold):
+	case l.Index.IsEnded(&hold):
 		return Result{Refusal: pb.Reason_hold_closed}, nil
 	case hold.GetState() == pb.HoldState_expired:
 		return Result{Refusal: pb.Reason_hold_expired}, nil
@@ -64,6 +69,10 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 	}
 	l.setProgress(&write.Posting, new(last.GetNext(0, false)))
 	return Result{}, nil
+}
+
+func overflowsCaptured(amount int64, hold *lookup.Hold) bool {
+	return amount > math.MaxInt64-hold.GetCaptured()
 }
 
 func (l *Ledger) applyExpire(offset uint64) error {
@@ -101,6 +110,14 @@ func (l *Ledger) setProgress(posting *postings.Posting, progress *postings.Progr
 		!l.Holds.Clock.MayLag
 	l.derivedBuffer = progress.AppendTo(l.derivedBuffer[:0])
 	posting.Derived = l.derivedBuffer
+}
+
+// setWriteProgress is setProgress for a write that may be a replay.
+func (l *Ledger) setWriteProgress(write *Write, progress *postings.Progress) {
+	if write.Answer != nil && l.version >= version.V5 {
+		progress.Totals.Accuracy, progress.AnswerDeadline = max(progress.Totals.Accuracy, postings.AccuracyReplayed), write.Answer.HoldDeadline
+	}
+	l.setProgress(&write.Posting, progress)
 }
 
 // prepareAdjustment is checkWrite for an adjustment of hold, which is open unless write is a replay. It also sets the Progress.
@@ -141,7 +158,7 @@ func (l *Ledger) prepareAdjustment(write *Write, hold *lookup.Hold) Result {
 		}
 		l.Holds.Clock.ObserveHold(next.Hold)
 	}
-	l.setProgress(&write.Posting, &next)
+	l.setWriteProgress(write, &next)
 	return result
 }
 

@@ -77,7 +77,7 @@ func TestExpiryRacesWithCaptures(t *testing.T) {
 	c.RequireOutcome(US, NewCapture(Alice, "c", "late", 5, true), pb.Reason_hold_expired)
 	c.RequireBalance(US, Alice, 115, 0)
 	c.ApplyEntry(target, expiries)
-	c.RequireOutcome(US, NewVoid(Alice, "d", "late"), pb.Reason_hold_expired)
+	c.RequireConfirmed(US, NewVoid(Alice, "d", "late"))
 	c.RequireOutcome(US, NewVoid(Alice, "e", "early"), pb.Reason_hold_closed)
 	c.RequireBalance(US, Alice, 115, 0)
 }

@@ -28,12 +28,12 @@ type modelAccount struct {
 
 // modelPayment is a hold, or a transfer or capture. remaining is what can still be captured or refunded.
 type modelPayment struct {
-	region            int
-	name              string
-	payerID, payeeID  string
-	amount, remaining int64
-	deadline          cut.Timestamp
-	isExpired         bool
+	region             int
+	name               string
+	payerID, payeeID   string
+	amount, remaining  int64
+	deadline           cut.Timestamp
+	isExpired, isEnded bool
 }
 
 type modelRetry struct {
@@ -111,6 +111,9 @@ func (m *model) settleHold(hold *modelPayment, name string, amount int64) {
 		write, amount, keepOpen = NewVoid(hold.payerID, name, hold.name), 0, false
 	}
 	switch m.expireIfDue(hold); {
+	case hold.isEnded:
+		expected = pb.Reason_hold_closed
+	case write.Kind == postings.KindVoid:
 	case hold.isExpired:
 		expected = pb.Reason_hold_expired
 	case hold.remaining == 0:
@@ -125,10 +128,10 @@ func (m *model) settleHold(hold *modelPayment, name string, amount int64) {
 	m.addAmounts(hold.region, hold.payeeID, amount, 0)
 	if hold.remaining -= amount; !keepOpen {
 		m.addAmounts(hold.region, hold.payerID, hold.remaining, -hold.remaining)
-		hold.remaining = 0
+		hold.remaining, hold.isEnded = 0, true
 	}
 	if amount > 0 {
-		m.payments = append(m.payments, &modelPayment{hold.region, name, hold.payerID, hold.payeeID, amount, amount, 0, false})
+		m.payments = append(m.payments, &modelPayment{hold.region, name, hold.payerID, hold.payeeID, amount, amount, 0, false, false})
 	}
 }
 
@@ -147,7 +150,7 @@ func (m *model) refundPayment(original *modelPayment, name string, amount int64)
 func (m *model) runWriteStep() {
 	region, name, amount := m.random.IntN(RegionCount), fmt.Sprint("p", m.step), 1+m.random.Int64N(40)
 	order := m.random.Perm(len(m.accountIDs))
-	payment := &modelPayment{region, name, m.accountIDs[order[0]], m.accountIDs[order[1]], amount, amount, 0, false}
+	payment := &modelPayment{region, name, m.accountIDs[order[0]], m.accountIDs[order[1]], amount, amount, 0, false, false}
 	payerID, debitOutcome := payment.payerID, m.predictDebit(region, payment.payerID, amount)
 	switch draw := m.random.IntN(100); {
 	case draw < 10:

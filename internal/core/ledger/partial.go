@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -97,12 +98,18 @@ func (l *Ledger) prepareHoldCompletion(remainder *Write) error {
 	}
 	last := hold.Last.GetProgress()
 	progress := postings.Progress{Sequence: last.Sequence, Remaining: remainder.Amount, PayeeKey: last.PayeeKey, Hold: l.newOpenHold(remainder)}
-	if !hold.Last.KeepsHoldOpen() {
+	isEnded := !hold.Last.KeepsHoldOpen()
+	if l.version >= version.V5 {
+		if isEnded, progress.Totals = l.Index.IsEnded(&hold), last.GetNext(0, true).Totals; isEnded || remainder.Amount == 0 {
+			progress.Closure = hold.GetClosure()
+		}
+	}
+	if isEnded {
 		remainder.Amount, progress.Remaining, progress.Released = 0, 0, remainder.Amount
 	} else if l.Restores.IsEnabled() {
 		l.Holds.Clock.ObserveHold(progress.Hold)
 	}
-	l.setProgress(&remainder.Posting, &progress)
+	l.setWriteProgress(remainder, &progress)
 	return nil
 }
 
@@ -111,12 +118,16 @@ func (l *Ledger) prepareCaptureCompletion(remainder *Write, payeeID []byte) (boo
 	var hold lookup.Hold
 	found, err := l.Index.FindHold(remainder.AccountID, l.options.Region, remainder.GetRelatedName(), &hold)
 	last := hold.Last.GetProgress()
-	if !found || remainder.KeepsHoldOpen() || (last.Remaining == 0 && !hold.Last.KeepsHoldOpen()) {
+	isEnded := last.Remaining == 0 && !hold.Last.KeepsHoldOpen()
+	if l.version >= version.V5 {
+		isEnded = l.Index.IsEnded(&hold)
+	}
+	if !found || remainder.KeepsHoldOpen() || isEnded {
 		return false, err
 	}
 	next := last.GetNext(0, false)
 	next.PayeeID = payeeID
-	l.setProgress(&remainder.Posting, &next)
+	l.setWriteProgress(remainder, &next)
 	return true, err
 }
 
@@ -130,7 +141,7 @@ func (l *Ledger) prepareDetachedCompletion(remainder *Write, partial *postings.P
 	}
 	whole, last := remainder.Posting, hold.Last.GetProgress()
 	whole.Amount = remainder.WholeAmount
-	if last.Remaining > 0 && last.Remaining < whole.Amount && !whole.HasHoldOption(postings.AllowExcess) {
+	if (last.Remaining > 0 && last.Remaining < whole.Amount && !whole.HasHoldOption(postings.AllowExcess)) || l.overflowsReplayedCapture(whole.Amount, &hold) {
 		return Result{Refusal: pb.Reason_amount_exceeds_hold}, nil
 	}
 	next := last.GetNextAfterCapture(&whole)
@@ -145,7 +156,7 @@ func (l *Ledger) prepareDetachedCompletion(remainder *Write, partial *postings.P
 		len(remainder.Payees) == 0 {
 		return Result{Refusal: pb.Reason_account_not_found}, err
 	}
-	l.setProgress(&remainder.Posting, &next)
+	l.setWriteProgress(remainder, &next)
 	result := l.checkDrawnAmount(remainder, next.Drawn)
 	result.PaidAmount += partial.Amount
 	return result, err

@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -30,6 +31,8 @@ type Answer struct {
 	HoldAmount  int64
 	HoldTimeout uint64
 	HoldStart   cut.Timestamp
+	// Settlement may be set with ReconcilesHold. It needs version.V5.
+	Settlement *Settlement
 }
 
 // TimestampBound relates Answer.Timestamp to that of the write's posting. The values are stored.
@@ -46,7 +49,12 @@ const (
 
 // appendTo appends the start of a replay command. The fields of a write command follow.
 func (a *Answer) appendTo(entry []byte) []byte {
-	entry = binary.LittleEndian.AppendUint64(append(entry, commandReplay, byte(a.Bound)), a.Timestamp)
+	if a.Settlement == nil {
+		entry = append(entry, commandReplay)
+	} else {
+		entry = a.Settlement.appendTo(append(entry, commandSettlement))
+	}
+	entry = binary.LittleEndian.AppendUint64(append(entry, byte(a.Bound)), a.Timestamp)
 	entry = codec.AppendBytes(entry, postings.EncodeFreezeList(a.LiftedFreezes))
 	if entry = binary.AppendUvarint(entry, a.HoldDeadline); a.ReconcilesHold {
 		entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, 1), uint64(a.HoldRemaining)), uint64(a.HoldAmount))
@@ -60,10 +68,10 @@ func (a *Answer) appendTo(entry []byte) []byte {
 	return append(entry, 1, byte(postings.ToStoredReason(a.Refusal)))
 }
 
-func (l *Ledger) applyReplay(reader *codec.Reader) error {
+func (l *Ledger) applyReplay(reader *codec.Reader, settlement *Settlement) error {
 	write := Write{Answer: &Answer{
 		Bound: TimestampBound(reader.ReadUvarint(uint64(BoundLower))), Timestamp: reader.ReadUint64(),
-		LiftedFreezes: postings.DecodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64),
+		LiftedFreezes: postings.DecodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64), Settlement: settlement,
 	}}
 	if write.Answer.ReconcilesHold = reader.ReadUint8() != 0; write.Answer.ReconcilesHold {
 		write.Answer.HoldRemaining, write.Answer.HoldAmount = int64(reader.ReadUvarint(math.MaxInt64)), int64(reader.ReadUvarint(math.MaxInt64))
@@ -132,11 +140,16 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	case found && (first.IsRefused() != (answer.Refusal != pb.Reason_none) || (!isPartial && !first.HasSameBody(&write.Posting))):
 		return pb.ReplayOutcome_conflict, l.addResult(Result{Outcome: Conflict})
 	case found && !isPartial && answer.ReconcilesHold && first.Kind == postings.KindHold && !first.IsRefused() && l.Restores.IsEnabled():
+		if answer.Settlement != nil {
+			return l.settleHold(write)
+		}
 		return l.reconcileHold(write)
 	case found && !isPartial:
 		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&first.Posting))
 	case !l.Restores.IsEnabled():
 		return pb.ReplayOutcome_invalid, l.addResult(Result{Outcome: NotReplayed})
+	case answer.ReconcilesHold && l.version >= version.V5:
+		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: pb.Reason_hold_not_found})
 	case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():
 		return l.replayExpiry(write)
 	case answer.Refusal != pb.Reason_none:
@@ -182,7 +195,10 @@ func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
 	if err == nil && (!found || hold.IsPartial()) {
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: pb.Reason_hold_not_found})
 	}
-	if err == nil && hold.Last.GetProgress().Remaining > 0 {
+	// The refusal says nothing about a deadline that a later adjustment has set.
+	last := hold.Last.GetProgress()
+	isExtended := l.version >= version.V5 && write.Answer.Timestamp != 0 && last.Totals.DeadlineTime > write.Answer.Timestamp
+	if err == nil && last.Remaining > 0 && !isExtended {
 		err = l.expireHold(&hold)
 	}
 	if err != nil {
@@ -246,7 +262,11 @@ func (l *Ledger) prepareRecord(write *Write, isPartial bool) (result Result, err
 	case write.Kind != postings.KindRefund && !write.Kind.FollowsHold():
 		return result, nil
 	}
-	l.setProgress(&write.Posting, &progress)
+	if write.Kind == postings.KindRefund {
+		l.setProgress(&write.Posting, &progress)
+	} else {
+		l.setWriteProgress(write, &progress)
+	}
 	return result, err
 }
 
@@ -263,7 +283,7 @@ func (l *Ledger) sumRefunds(refund *Write) (postings.Progress, error) {
 }
 
 // prepareReplayedSettlement is prepareSettlement for a lost write, whose hold may have been released since. A capture then takes
-// its amount from the share. A void or an adjustment is only recorded, unless the hold has merely expired. The leader
+// its amount from the share. A void or an adjustment has no effect, unless the hold has merely expired. The leader
 // resolves the capture's payee, whose key differs from that in the hold if its opening was lost.
 func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecorded bool, err error) {
 	var hold lookup.Hold
@@ -281,13 +301,18 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 	switch {
 	case err != nil:
 		return result, false, err
-	case write.Kind != postings.KindCapture && isEnded:
+	case write.Kind != postings.KindCapture && isEnded && l.version < version.V5:
 		return result, true, nil
+	case write.Kind != postings.KindCapture && isEnded:
+		// No summary stands for the write, so the feed must list it.
+		next = postings.Progress{}
 	case write.Kind == postings.KindAdjustment:
 		return l.prepareAdjustment(write, &hold), false, nil
 	case write.Kind == postings.KindVoid:
 	case len(write.Payees) == 0:
 		return Result{Refusal: pb.Reason_account_not_found}, false, nil
+	case l.overflowsReplayedCapture(write.Amount, &hold):
+		return Result{Refusal: pb.Reason_amount_exceeds_hold}, false, nil
 	case write.HasHoldOption(postings.AllowExcess) && !isEnded:
 		result = l.checkDrawnAmount(write, next.Drawn)
 	case last.Remaining == 0:
@@ -302,16 +327,28 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 	if write.Kind == postings.KindCapture && !write.IsSplitCapture() {
 		next.PayeeID, next.PayeeKey, result.PayeeID = hold.GetPayeeID(), write.Payees[0].Key, hold.GetPayeeID()
 	}
-	l.setProgress(&write.Posting, &next)
+	l.setWriteProgress(write, &next)
 	return result, false, nil
 }
 
-// prepareReplayedFreezeChange makes write lift those of its answer's freezes that are in force, and no other.
+// overflowsReplayedCapture reports whether captures since the opening have left no room for amount in the total of hold.
+func (l *Ledger) overflowsReplayedCapture(amount int64, hold *lookup.Hold) bool {
+	return l.version >= version.V5 && !l.Index.IsHoldStateUnknown(hold) && overflowsCaptured(amount, hold)
+}
+
+// prepareReplayedFreezeChange makes write lift its answer's freezes, and no other. Below version.V5, it omits those that are lifted already.
 func (l *Ledger) prepareReplayedFreezeChange(write *Write) (Result, error) {
+	var recorded []postings.Freeze
 	for _, lifted := range write.Answer.LiftedFreezes {
-		if found, err := l.Index.FindPayment(write.AccountID, lifted.Origin, []byte(lifted.Name), new(postings.Record)); !found {
+		var freeze postings.Record
+		if found, err := l.Index.FindPayment(write.AccountID, lifted.Origin, []byte(lifted.Name), &freeze); !found {
 			return Result{Refusal: pb.Reason_freeze_not_found}, err
 		}
+		recorded = append(recorded, freeze.GetFreeze())
+	}
+	if l.version >= version.V5 {
+		write.Derived = postings.EncodeFreezeList(recorded)
+		return Result{}, nil
 	}
 	freezes, err := l.Freezes.ListFreezes(write.Account)
 	write.Derived = postings.EncodeFreezeList(slices.DeleteFunc(freezes, func(freeze postings.Freeze) bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -31,11 +32,7 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 	}
 	answer, last := write.Answer, hold.Last.GetProgress()
 	isOpen := last.Remaining > 0
-	hasExpired := answer.HoldDeadline != 0 && answer.HoldDeadline <= l.clock+1
-	if isOpen && answer.HoldDeadline == 0 && l.Restores.GetDebt(hold.Account) > 0 {
-		// A confirmed debit after the deadline still lacks its funding.
-		hasExpired = l.Restores.SumReconstructedDebits(hold.Account, answer.HoldStart+answer.HoldTimeout) > 0
-	}
+	hasExpired := l.isOverdue(&hold, answer)
 	isVoidedByRestore, err := l.Index.IsVoidedByRestore(&hold)
 	switch {
 	case err != nil:
@@ -54,8 +51,30 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 		// An unreplayed payment may be a capture of the hold.
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
+	progress := postings.Progress{Remaining: min(answer.HoldAmount, answer.HoldRemaining), Hold: l.newOpenHold(write)}
+	if answer.HoldAmount != write.Amount {
+		progress.Totals.Amount = answer.HoldAmount
+	}
+	return l.postHoldPart(write, &progress)
+}
+
+// isOverdue reports whether the deadline in the reconciliation answer of hold has passed.
+func (l *Ledger) isOverdue(hold *lookup.Hold, answer *Answer) bool {
+	if answer.HoldDeadline != 0 {
+		return answer.HoldDeadline <= l.clock+1
+	}
+	// A confirmed debit after the deadline still lacks its funding.
+	return hold.Last.GetProgress().Remaining > 0 && l.Restores.GetDebt(hold.Account) > 0 &&
+		l.Restores.SumReconstructedDebits(hold.Account, answer.HoldStart+answer.HoldTimeout) > 0
+}
+
+// postHoldPart gives the closed hold of write the state progress, and reserves what remains in that. It adds one Result.
+func (l *Ledger) postHoldPart(write *Write, progress *postings.Progress) (pb.ReplayOutcome, error) {
 	remainder := *write
-	remainder.Role, remainder.WholeAmount, remainder.Amount = postings.RoleCompletion, write.Amount, min(answer.HoldAmount, answer.HoldRemaining)
+	remainder.Role, remainder.WholeAmount, remainder.Amount = postings.RoleCompletion, write.Amount, progress.Remaining
+	if remainder.Amount == 0 {
+		remainder.Reserve = 0
+	}
 	result := l.checkWrite(&remainder, remainder.Account, true)
 	if result.Refusal != pb.Reason_none {
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: result.Refusal})
@@ -65,20 +84,17 @@ func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {
 		return 0, l.postWrite(&remainder, result)
 	}
 	// A summary leaves gaps in the sequence numbers of the earlier follow-ups. The stream offset is above all of those.
-	open := l.newOpenHold(write)
-	progress := postings.Progress{Sequence: open.Offset, Remaining: remainder.Amount, Hold: open, PayeeKey: write.Payees[0].Key}
-	if answer.HoldAmount != write.Amount {
-		progress.Totals.Amount = answer.HoldAmount
+	progress.Sequence, progress.PayeeKey = progress.Hold.Offset, write.Payees[0].Key
+	if l.setProgress(&remainder.Posting, progress); progress.Remaining > 0 {
+		l.Holds.Clock.ObserveHold(progress.Hold)
 	}
-	l.setProgress(&remainder.Posting, &progress)
-	l.Holds.Clock.ObserveHold(open)
 	return pb.ReplayOutcome_applied, l.postWrite(&remainder, result)
 }
 
 // endOutdatedHold gives the state unknown to the hold that the summarized write follows, if any. The restore has done that only for
-// open holds, but a capture with AllowExcess and a void with AllowMissing also change an expired or exhausted one.
+// open holds, but a capture with AllowExcess and a void also change an expired or exhausted one.
 func (l *Ledger) endOutdatedHold(write *Write) error {
-	if !write.HasHoldOption(postings.AllowExcess | postings.AllowMissing) {
+	if !write.HasHoldOption(postings.AllowExcess|postings.AllowMissing) && (write.Kind != postings.KindVoid || l.version < version.V5) {
 		return nil
 	}
 	var hold lookup.Hold
@@ -87,11 +103,21 @@ func (l *Ledger) endOutdatedHold(write *Write) error {
 	if err != nil || !found || last.Remaining > 0 || hold.Last.Timestamp > write.Answer.Timestamp || l.Index.IsEnded(&hold) {
 		return err
 	}
+	return l.releaseHold(&hold)
+}
+
+// releaseHold posts a void of hold like that of a restore.
+func (l *Ledger) releaseHold(hold *lookup.Hold) error {
 	l.clock++
 	void := postings.Posting{
 		Kind: postings.KindVoid, Timestamp: l.clock, Account: hold.Account, PaymentName: postings.NewName(fmt.Appendf(nil, "restore-void-%d", l.clock)),
 		Detail: postings.AppendVoidDetail(nil, hold.PaymentName.String(), 0),
 	}
-	l.setProgress(&void, new(last.GetNext(0, false)))
+	last := hold.Last.GetProgress()
+	next := last.GetNext(0, false)
+	if l.version >= version.V5 {
+		next.Totals.Accuracy = postings.AccuracyReleased
+	}
+	l.setProgress(&void, &next)
 	return l.AppendPosting(&void)
 }

@@ -154,6 +154,22 @@ func TestReplayedUnfreezeLiftsOnlyWhatItLifted(t *testing.T) {
 	c.RequireBalance(US, Payer, 970, 0)
 }
 
+func TestReplayedUnfreezeListsAFreezeThatAnotherRegionHasLifted(t *testing.T) {
+	c := NewOpenedCluster(t)
+	c.RequireConfirmed(US, NewWrite(postings.KindFreeze, Payer, "review", 0, nil))
+	c.Replicate()
+	c.RequireConfirmed(EU, NewWrite(postings.KindUnfreeze, Payer, "concurrent", 0, nil))
+	lost := c.LoseWrites(NewWrite(postings.KindUnfreeze, Payer, "unfreeze", 0, nil))[0]
+	c.Replicate()
+	lost.Answer.LiftedFreezes = []postings.Freeze{{Origin: US, Name: "review"}}
+	c.RequireReplay(pb.ReplayOutcome_applied, lost)
+	var record postings.Record
+	_, err := c.GetReplica(US, Payer).Index.FindPayment([]byte(Payer), US, []byte("unfreeze"), &record)
+	require.NoError(t, err)
+	require.Len(t, record.GetLiftedFreezes(), 1)
+	require.False(t, c.GetAccount(US, Payer).Frozen)
+}
+
 func TestUnfundedReplayLeavesNoRecord(t *testing.T) {
 	c := NewOpenedCluster(t)
 	lost := c.LoseWrites(NewWrite(postings.KindDeposit, Payer, "deposit", 500, nil), NewWrite(postings.KindWithdrawal, Payer, "withdrawal", 1500, nil))

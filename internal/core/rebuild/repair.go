@@ -214,7 +214,12 @@ func (r *Rebuilder) prepareCapture(capture *postings.Posting, credit *TailPostin
 	if found {
 		progress = hold.Last.GetProgress()
 	}
+	next := progress.GetNext(capture.Amount, true)
 	if progress.Remaining < capture.Amount {
+		// A whole hold lacks the amount only if it has released that before an earlier replay of the capture.
+		if next.Remaining = 0; found && !hold.IsPartial() {
+			next.Totals = progress.GetNextAfterCapture(&postings.Posting{Amount: capture.Amount}).Totals
+		}
 		part := postings.Posting{
 			Kind: postings.KindHold, Role: postings.RolePartial, Timestamp: capture.Timestamp, Account: capture.Account,
 			Amount: capture.Amount - progress.Remaining, PaymentName: postings.NewName(holdName), Detail: postings.AppendHoldDetail(nil, 0, payees),
@@ -231,8 +236,7 @@ func (r *Rebuilder) prepareCapture(capture *postings.Posting, credit *TailPostin
 			return err
 		}
 	}
-	next := progress.GetNext(capture.Amount, true)
-	next.PayeeID = []byte(credit.PayeeID)
+	next.Hold, next.PayeeID, next.Totals.Accuracy = progress.Hold, []byte(credit.PayeeID), max(next.Totals.Accuracy, postings.AccuracyReplayed)
 	capture.Detail, capture.Derived = postings.AppendCaptureDetail(nil, string(holdName), postings.KeepOpen, nil), next.AppendTo(nil)
 	return nil
 }
@@ -277,7 +281,9 @@ func (r *Rebuilder) voidOrphanedHold(posting TailPosting) error {
 	if err != nil || l.Index.IsEnded(&hold) || (last.Remaining == 0 && !l.Restores.IsEnabled()) {
 		return err
 	}
-	return r.postVoid(RepairVoid, hold.Account, hold.PaymentName, new(last.GetNext(0, false)))
+	next := last.GetNext(0, false)
+	next.Totals.Accuracy = postings.AccuracyReleased
+	return r.postVoid(RepairVoid, hold.Account, hold.PaymentName, &next)
 }
 
 func (r *Rebuilder) postVoid(kind RepairKind, key postings.AccountKey, holdName postings.Name, progress *postings.Progress) error {

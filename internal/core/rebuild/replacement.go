@@ -96,14 +96,14 @@ func (r *Rebuilder) releaseSummarizedHolds() error {
 		return err
 	}
 	replay.staleHolds = append(replay.staleHolds, adjusted...)
-	unexplained, err := computeUnexplainedHeld(l, replay.staleHolds)
-	if err != nil {
-		return err
-	}
 	for _, open := range replay.staleHolds {
 		if err := r.voidStaleHold(open); err != nil {
 			return err
 		}
+	}
+	unexplained, err := computeUnexplainedHeld(l)
+	if err != nil {
+		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(unexplained)) {
 		for _, amount := range postings.SplitSum(unexplained[key]) {
@@ -135,7 +135,7 @@ func listAdjustedStaleHolds(l *ledger.Ledger) (stale []postings.OpenHold, err er
 		var hold lookup.Hold
 		hold, err = resolveOpenHold(l, open)
 		isHidden := hold.Kind == postings.KindAdjustment
-		if err == nil && (isHidden || (hold.Offset != open.Offset && hold.Timestamp <= l.History.GetSummaryTimestamp(l.GetRegion()))) {
+		if err == nil && (isHidden || (hold.Base.Offset != open.Offset && hold.Base.Timestamp <= l.History.GetSummaryTimestamp(l.GetRegion()))) {
 			stale = append(stale, open)
 		}
 		return err == nil
@@ -150,24 +150,23 @@ func (r *Rebuilder) voidStaleHold(open postings.OpenHold) error {
 	for {
 		hold, err := resolveOpenHold(l, open)
 		last := hold.Last.GetProgress()
-		if err != nil || (last.Remaining == 0 && !l.Holds.OpenHolds.Has(open)) {
+		// A later part of the hold is from the replay after an earlier restore, which had voided open.
+		if err != nil || ((last.Remaining == 0 || hold.Base.Offset > open.Offset) && !l.Holds.OpenHolds.Has(open)) {
 			return err
 		}
-		next := postings.Progress{Sequence: last.Sequence + 1, Hold: open, PayeeKey: last.PayeeKey}
+		next := last.GetNext(0, false)
+		next.Hold, next.Released, next.Totals.EarlierReleased = open, 0, next.Totals.EarlierReleased+next.Released
+		next.Totals.Accuracy = postings.AccuracyReleased
 		if err := r.postVoid(RepairVoid, hold.Account, hold.PaymentName, &next); err != nil {
 			return err
 		}
 	}
 }
 
-// computeUnexplainedHeld returns this region's held amounts, less what remains of its open holds other than staleHolds.
-func computeUnexplainedHeld(l *ledger.Ledger, staleHolds []postings.OpenHold) (unexplained map[postings.AccountKey]money.Sum, err error) {
+// computeUnexplainedHeld returns this region's held amounts, less what remains of its open holds.
+func computeUnexplainedHeld(l *ledger.Ledger) (unexplained map[postings.AccountKey]money.Sum, err error) {
 	unexplained = l.Accounts.GetHeldAmounts(l.GetRegion())
-	current := l.Holds.OpenHolds.Clone()
-	for _, open := range staleHolds {
-		current.Delete(open)
-	}
-	current.Ascend(func(open postings.OpenHold) bool {
+	l.Holds.OpenHolds.Ascend(func(open postings.OpenHold) bool {
 		var hold lookup.Hold
 		if hold, err = l.Index.ReadOwnHold(open.Offset); err == nil {
 			unexplained[hold.Account] = unexplained[hold.Account].AddAmount(-hold.Last.GetProgress().Remaining)

@@ -9,7 +9,6 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/proposal"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
-	"woodhaven.example/escrowdb/internal/core/shard/query"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -74,9 +73,28 @@ func (l *Leader) replyWithHold(operation *call.Operation) {
 		return
 	}
 	l.barrier.AwaitOwner(operation, holdID, func() {
-		if !tryReply() {
-			l.reply(operation, query.NewNotFoundFailure(l.ledger, l.turn.GetOwner(holdID), holdID,
-				fmt.Sprintf("account %q has no confirmed hold %q", operation.Account, holdID)))
+		owner, message := l.turn.GetOwner(holdID), fmt.Sprintf("account %q has no confirmed hold %q", operation.Account, holdID)
+		denyHold := func() { l.reply(operation, wire.NewFailure(wire.Code_NOT_FOUND, message)) }
+		switch {
+		case tryReply():
+		case owner == l.turn.Region:
+			l.reply(operation, l.newNotFoundFailure(holdID, message))
+		case l.ledger.History.GetSummaryTimestamp(owner) == 0:
+			denyHold()
+		default:
+			// Only the owner knows whether its summaries still hide writes.
+			request := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: operation.Account, PaymentId: holdID}
+			l.callAll(operation, []int{l.shard}, []*wire.Request{request}, func([]*wire.Response) {
+				if !tryReply() {
+					denyHold()
+				}
+			}, func(failure *wire.Response) {
+				if failure.Code == wire.Code_NOT_FOUND {
+					denyHold()
+				} else {
+					l.reply(operation, failure)
+				}
+			})
 		}
 	})
 }

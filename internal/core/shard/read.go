@@ -6,7 +6,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
-	"woodhaven.example/escrowdb/internal/core/shard/query"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -115,7 +114,7 @@ func (l *Leader) servePaymentLookup(operation *call.Operation) {
 	l.group.Read(func() {
 		if !l.replyFromHistory(operation) {
 			l.barrier.AwaitOwner(operation, operation.PaymentId, func() {
-				l.reply(operation, query.NewNotFoundFailure(l.ledger, l.turn.Region, operation.PaymentId,
+				l.reply(operation, l.newNotFoundFailure(operation.PaymentId,
 					fmt.Sprintf("account %q has no payment %q", operation.Account, operation.PaymentId)))
 			})
 		}

@@ -38,6 +38,25 @@ func (l *Leader) serveReplay(operation *call.Operation) {
 	}
 }
 
+// lookUpUnanswered answers a replay without an answer from the history. A part of the write proves that it was confirmed.
+func (l *Leader) lookUpUnanswered(operation *call.Operation) {
+	if l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region {
+		l.reply.SendFailure(operation, wire.Code_INVALID, "id %q has no answer, so only its own region can look it up", operation.GetWriteID())
+		return
+	}
+	var record postings.Record
+	found, err := l.findPayment(operation.Account, operation.PaymentId, &record)
+	if l.handleReadError(operation, err) {
+		return
+	}
+	response, write := wire.NewFailure(wire.Code_NOT_FOUND, ""), &l.buildWrite(operation).Posting
+	if found && (record.HasSameBody(write) || (record.IsPartial() && record.IsPartOf(write))) {
+		response = &wire.Response{Reason: record.Refusal, Origin: uint32(l.turn.Region), Timestamp: record.Timestamp, HoldDeadline: record.GetAgreedDeadline()}
+	}
+	response.ReplayOutcome = pb.ReplayOutcome_unanswered
+	l.reply(operation, response)
+}
+
 // buildAnswer returns the ledger's form of request.Replay, or nil for an ordinary write.
 func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	replay := request.Replay
@@ -47,6 +66,7 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline}
 	answer.ReconcilesHold, answer.HoldRemaining = replay.HoldRemaining != nil, replay.GetHoldRemaining()
 	adjusted := replay.AdjustedHold
+	answer.Settlement = ledger.NewSettlement(replay.HoldSettlement, adjusted)
 	answer.HoldAmount, answer.HoldStart = cmp.Or(adjusted.GetAmount(), request.Amount), cmp.Or(adjusted.GetTimestamp(), replay.Timestamp)
 	answer.HoldTimeout = uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout()))
 	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods

@@ -29,8 +29,11 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.CountWrites())
 	case operation.Operation == wire.Operation_SET_HINT:
 		l.proposeHint(operation)
+	case operation.Replay.GetIsUnanswered():
+		l.group.Read(func() { l.lookUpUnanswered(operation) })
 	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
 		l.serveForeignID(operation)
+	case l.rejectIfSummarized(operation):
 	case operation.Replay != nil:
 		l.serveReplay(operation)
 	case l.rejectIfOverdue(operation):

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"unicode/utf8"
 
@@ -76,7 +77,11 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 		return nil, newFieldError("writes length", len(message.Writes), "expected 1 to %d", MaxReplayWrites)
 	}
 	// A node of an earlier version would execute a replay as a new write.
-	if err := version.Require(s.cluster.Load().GetClusterVersion(), version.V4, "a replay"); err != nil {
+	required, feature := version.V4, "a replay"
+	if slices.ContainsFunc(message.Writes, func(write *pb.AnsweredWrite) bool { return write.GetAnswer() == nil || write.HoldSettlement != nil }) {
+		required, feature = version.V5, "a replay with hold_settlement or without an answer"
+	}
+	if err := version.Require(s.cluster.Load().GetClusterVersion(), required, feature); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -130,12 +135,15 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	if target.Operation == wire.Operation_OPEN {
 		writeID = target.Account
 	}
-	adjusted := source.GetAdjustedHold()
+	adjusted, settlement := source.GetAdjustedHold(), source.GetHoldSettlement()
 	holdAmount := cmp.Or(adjusted.GetAmount(), target.Amount)
 	_, isKnownReason := pb.Reason_name[int32(answer.GetReason())]
 	switch isRefused := answer.GetStatus() == pb.Status_refused; {
 	case target.Operation == wire.Operation_GET_ACCOUNT || target.Operation == wire.Operation_GET_PAYMENT:
 		return newFieldError("request", target.Operation, "expected a write")
+	case answer == nil && source.HoldRemaining == nil && adjusted == nil && settlement == nil:
+		target.Replay = &wire.Replay{IsUnanswered: true}
+		return nil
 	case answer.GetId() != "" && answer.Id != writeID:
 		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)
 	case answer.GetStatus() != pb.Status_confirmed && (!isRefused || target.Operation == wire.Operation_OPEN):
@@ -150,6 +158,11 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		return newFieldError("adjusted_hold.amount", adjusted.Amount, "expected a positive amount, and only with hold_remaining")
 	case source.GetHoldRemaining() < 0 || source.GetHoldRemaining() > holdAmount:
 		return newFieldError("hold_remaining", source.GetHoldRemaining(), "expected 0 to the hold's amount of %d", holdAmount)
+	case settlement != nil && (source.HoldRemaining == nil || settlement.State < pb.HoldState_open || settlement.State > pb.HoldState_expired):
+		return newFieldError("hold_settlement.state", settlement.State, "expected open, captured, voided or expired, and only with hold_remaining")
+	case settlement.GetCapturedAfterExpiry() < 0 || settlement.GetCapturedAfterExpiry() > settlement.GetCaptured():
+		return newFieldError("hold_settlement.captured_after_expiry", settlement.GetCapturedAfterExpiry(), "expected 0 to the captured amount of %d",
+			settlement.GetCaptured())
 	}
 	if err := validateHoldTimeout("adjusted_hold.timeout", adjusted.GetTimeout()); err != nil {
 		return err
@@ -160,7 +173,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		}
 	}
 	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
-	target.Replay.TokenName = answer.GetTokenName()
+	target.Replay.TokenName, target.Replay.HoldSettlement = answer.GetTokenName(), settlement
 	target.Replay.HoldDeadline, target.Replay.HoldRemaining, target.Replay.AdjustedHold = answer.GetHoldDeadline(), source.HoldRemaining, adjusted
 	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
 		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)
@@ -181,13 +194,21 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 	switch {
 	case response == nil:
 		return nil
+	case response.ReplayOutcome == pb.ReplayOutcome_unanswered && response.Code == wire.Code_OK:
+		answer := &pb.WriteResponse{Status: pb.Status_confirmed, Reason: response.Reason, Timestamp: response.Timestamp}
+		if response.Reason != pb.Reason_none {
+			answer.Status = pb.Status_refused
+		} else if response.HoldDeadline != 0 {
+			answer.HoldDeadline = &response.HoldDeadline
+		}
+		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Answer: answer}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
 		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Message: response.Message}
 	case response.Code == wire.Code_OK:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}
 	case response.Code == wire.Code_CONFLICT:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_conflict, Message: response.Message}
-	case response.Code == wire.Code_RESTORED: // The original payment of a refund is not recorded yet.
+	case response.Code == wire.Code_RESTORED: // The original payment of a refund is not recorded yet, or an account's owner is fenced.
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unfunded, Message: response.Message}
 	case response.Code == wire.Code_INVALID:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_invalid, Message: response.Message}

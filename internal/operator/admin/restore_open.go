@@ -5,13 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // ErrUnreplayed means that a region has summarized payments that no replay has recorded.
 var ErrUnreplayed = errors.New("summarized payments remain unreplayed")
 
 // UnreplayedRisk is the consequence of opening a region despite ErrUnreplayed.
-const UnreplayedRisk = "Once the region is open, a retry of one of them pays twice, unless its ID is time-ordered"
+const UnreplayedRisk = "Until they are replayed, their shards accept only new payments with time-ordered IDs, and the holds that they may have captured stay released"
 
 // OpenRegions lets the named regions accept writes after a restore. Unless acceptUnreplayed is set, it opens none if one
 // has unreplayed payments.
@@ -27,6 +29,10 @@ func (o *Operator) OpenRegions(ctx context.Context, names []string, acceptUnrepl
 			continue
 		}
 		if err := o.checkReplayed(ctx, region); acceptUnreplayed && errors.Is(err, ErrUnreplayed) {
+			// A leader of an earlier release would execute a retry of one again.
+			if err := version.Require(next.GetClusterVersion(), version.V5, "--accept-unreplayed"); err != nil {
+				return err
+			}
 			o.logger.Printf("Accepted: %v. %s.", err, UnreplayedRisk)
 		} else if err != nil {
 			return err

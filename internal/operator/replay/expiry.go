@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,38 +17,26 @@ import (
 // No record has the expiries, and a replayed hold stays open until it is reconciled. So it can keep money that it had released,
 // and that a later write had spent. Without a hold_deadline in its answer, only that proves the expiry, since a hold whose
 // timestamp lagged is postponed.
-type unclosedHolds map[string][]*Write
+type unclosedHolds map[string][]*holdHistory
 
-// listUnclosedHolds returns the confirmed holds of writes that no void or final capture follows, except one with allow_excess, which
-// may follow an expiry. It moves their holdDeadline to that of their adjustments.
-func listUnclosedHolds(writes []*Write) unclosedHolds {
-	holds, isClosed, adjustments := unclosedHolds{}, map[writeKey]bool{}, groupAdjustments(writes)
-	for _, write := range writes {
-		if write.closesHold() && !write.message.Request.GetCaptureHold().GetAllowExcess() {
-			isClosed[write.getFollowedHold()] = true
+// listUnclosedHolds returns the holds that may have expired before a void or final capture closed them.
+func listUnclosedHolds(histories []*holdHistory) unclosedHolds {
+	holds := unclosedHolds{}
+	for _, history := range histories {
+		if !slices.ContainsFunc(history.followUps, func(write *Write) bool { return write.closesHold() && !history.mayFollowExpiry(write) }) {
+			holds[history.hold.Account] = append(holds[history.hold.Account], history)
 		}
-	}
-	for _, write := range writes {
-		if write.holdDeadline != 0 && !isClosed[write.getKey()] {
-			if adjusted := adjustments[write.getKey()]; adjusted.GetTimeout() != nil {
-				write.holdDeadline = adjusted.Timestamp + uint64(adjusted.Timeout.AsDuration())
-			}
-			holds[write.Account] = append(holds[write.Account], write)
-		}
-	}
-	for _, list := range holds {
-		slices.SortStableFunc(list, func(a, b *Write) int { return cmp.Compare(a.holdDeadline, b.holdDeadline) })
 	}
 	return holds
 }
 
 // listDue returns the holds of the account of debit whose deadline is not after its timestamp, or nil for any other write.
-func (h unclosedHolds) listDue(debit *Write) []*Write {
+func (h unclosedHolds) listDue(debit *Write) []*holdHistory {
 	if !debit.mayNeedFunds {
 		return nil
 	}
 	holds := h[debit.Account]
-	return holds[:sort.Search(len(holds), func(index int) bool { return holds[index].holdDeadline > debit.timestamp })]
+	return holds[:sort.Search(len(holds), func(index int) bool { return holds[index].getDeadline() > debit.timestamp })]
 }
 
 // sendWithExpiries is sendBatches, but ends a batch with each debit that follows the deadline of a hold. If that debit is
@@ -81,9 +68,9 @@ func (h unclosedHolds) sendWithExpiries(ctx context.Context, region int, writes 
 // expireDue expires and removes the holds of listDue, except those that have yet to be replayed.
 func (h unclosedHolds) expireDue(ctx context.Context, debit *Write, send SendFunc) error {
 	due := h.listDue(debit)
-	var remaining []*Write
+	var remaining []*holdHistory
 	for _, hold := range due {
-		results, err := sendBatches(ctx, hold.region, []*Write{newExpiry(hold)}, send)
+		results, err := sendBatches(ctx, hold.hold.region, []*Write{newExpiry(hold)}, send)
 		if err != nil {
 			return err
 		}
@@ -95,12 +82,14 @@ func (h unclosedHolds) expireDue(ctx context.Context, debit *Write, send SendFun
 	return nil
 }
 
-// newExpiry returns a void of hold that was refused with hold_expired. Its replay expires the hold, if that is open.
-func newExpiry(hold *Write) *Write {
+// newExpiry returns a void of hold that was refused with hold_expired. Its replay expires the hold, if that is open and the
+// ledger has no later adjustment of its deadline than the record.
+func newExpiry(history *holdHistory) *Write {
+	hold, start := history.hold, history.deadlineWrite.timestamp
 	owner, _ := ids.Split(hold.ID)
-	void := &pb.VoidHoldRequest{AccountId: hold.Account, HoldId: hold.ID, Id: fmt.Sprintf("%s.restore-expiry-%x", owner, xxhash.Sum64String(hold.ID))}
+	void := &pb.VoidHoldRequest{AccountId: hold.Account, HoldId: hold.ID, Id: fmt.Sprintf("%s.restore-expiry-%x-%x", owner, xxhash.Sum64String(hold.ID), start)}
 	return &Write{message: &pb.AnsweredWrite{
 		Request: &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: void}},
-		Answer:  &pb.WriteResponse{Status: pb.Status_refused, Reason: pb.Reason_hold_expired},
+		Answer:  &pb.WriteResponse{Status: pb.Status_refused, Reason: pb.Reason_hold_expired, Timestamp: start},
 	}}
 }

@@ -23,79 +23,118 @@ func (w *Write) closesHold() bool {
 	return w.message.Answer.Status == pb.Status_confirmed && (w.message.Request.GetVoidHold() != nil || (capture != nil && !capture.KeepOpen))
 }
 
-// adjustedHold is the result of the confirmed adjustments of one hold.
-type adjustedHold struct {
-	*pb.AdjustedHold
-	// deadline is the hold_deadline in the answer to the last one with a timeout.
-	deadline *uint64
+// holdHistory is what a record knows of one confirmed hold.
+type holdHistory struct {
+	hold *Write
+	// followUps has the first answer to each adjustment, capture and void, in the order of their timestamps.
+	followUps []*Write
+	// deadlineWrite is the last confirmed adjustment with a timeout, or else hold.
+	deadlineWrite *Write
+	// adjusted is nil without a confirmed adjustment.
+	adjusted *pb.AdjustedHold
 }
 
-// groupAdjustments takes answered writes in the order of their timestamps. Its result is indexed by hold.
-func groupAdjustments(writes []*Write) map[writeKey]adjustedHold {
-	holds, isSeen := map[writeKey]adjustedHold{}, map[writeKey]bool{}
+// listHoldHistories takes answered writes in the order of their timestamps. Its result is in the order of the deadlines.
+func listHoldHistories(writes []*Write) (histories []*holdHistory) {
+	followUps, isSeen := map[writeKey][]*Write{}, map[writeKey]bool{}
 	for _, write := range writes {
-		request, answer := write.message.Request.GetAdjustHold(), write.message.Answer
-		if request == nil || answer.Status != pb.Status_confirmed || isSeen[write.getKey()] {
-			continue
-		}
-		hold := holds[write.getFollowedHold()]
-		hold.AdjustedHold = cmp.Or(hold.AdjustedHold, new(pb.AdjustedHold))
-		if hold.Amount = request.Amount; request.Timeout != nil {
-			hold.Timeout, hold.Timestamp, hold.deadline = request.Timeout, write.timestamp, answer.HoldDeadline
-		}
-		holds[write.getFollowedHold()], isSeen[write.getKey()] = hold, true
-	}
-	return holds
-}
-
-// listReconciliations returns a replay with hold_remaining for each of the holds that is not among problems.
-// answered lists the writes that have been replayed. The ledger then expires the hold if it is overdue, and reopens it if only
-// the restore has closed it. A hold_remaining of 0 reopens nothing.
-func (h unclosedHolds) listReconciliations(answered []*Write, problems []Problem) []*Write {
-	captured, staysClosed, isSeen := map[writeKey]int64{}, map[writeKey]bool{}, map[writeKey]bool{}
-	for _, problem := range problems {
-		// A follow-up with an unknown outcome may be in effect.
-		isSeen[problem.getKey()], staysClosed[problem.getFollowedHold()] = true, true
-	}
-	var holds []*Write
-	isUnclosed, lastTimestamps := map[*Write]bool{}, map[int]uint64{}
-	for _, list := range h {
-		for _, hold := range list {
-			isUnclosed[hold] = true
-		}
-	}
-	for _, write := range answered {
-		answer, hold := write.message.Answer, write.getFollowedHold()
-		lastTimestamps[write.region] = max(lastTimestamps[write.region], write.timestamp)
-		switch {
+		switch hold := write.getFollowedHold(); {
 		case isSeen[write.getKey()]:
-		case answer.Reason == pb.Reason_hold_expired || write.closesHold():
-			staysClosed[hold] = true
-		case answer.Status == pb.Status_confirmed && hold.id != "":
-			captured[hold] = money.AddSaturating(captured[hold], write.capturedAmount)
-		case isUnclosed[write]:
-			holds = append(holds, write)
+		case hold.id != "":
+			followUps[hold] = append(followUps[hold], write)
+		case write.holdDeadline != 0:
+			histories = append(histories, &holdHistory{hold: write, deadlineWrite: write})
 		}
 		isSeen[write.getKey()] = true
 	}
-	// The expiries come first, since they may fund the others.
-	slices.SortStableFunc(holds, func(a, b *Write) int { return cmp.Compare(a.holdDeadline, b.holdDeadline) })
-	adjustments := groupAdjustments(answered)
-	for index, hold := range holds {
-		request, answer, reconciliation := hold.message.Request, hold.message.Answer, *hold
-		adjusted := adjustments[hold.getKey()]
-		if adjusted.GetTimeout() != nil {
-			answer = proto.CloneOf(answer)
-			answer.HoldDeadline = adjusted.deadline
+	for _, history := range histories {
+		history.followUps = followUps[history.hold.getKey()]
+		for _, write := range history.followUps {
+			request := write.message.Request.GetAdjustHold()
+			if request == nil || write.message.Answer.Status != pb.Status_confirmed {
+				continue
+			}
+			history.adjusted = cmp.Or(history.adjusted, new(pb.AdjustedHold))
+			if history.adjusted.Amount, history.adjusted.AmountTimestamp = request.Amount, write.timestamp; request.Timeout != nil {
+				history.adjusted.Timeout, history.adjusted.Timestamp, history.deadlineWrite = request.Timeout, write.timestamp, write
+			}
 		}
-		remaining := max(0, cmp.Or(adjusted.GetAmount(), request.GetCreateHold().Amount)-captured[hold.getKey()])
-		// If the timestamp of a hold may have lagged, nothing tells whether it had expired by the end of the record.
-		if staysClosed[hold.getKey()] || (answer.HoldDeadline == nil && hold.holdDeadline <= lastTimestamps[hold.region]) {
-			remaining = 0
-		}
-		reconciliation.timestamp, reconciliation.mayNeedFunds = lastTimestamps[hold.region], remaining > 0
-		reconciliation.message = &pb.AnsweredWrite{Request: request, Answer: answer, HoldRemaining: &remaining, AdjustedHold: adjusted.AdjustedHold}
-		holds[index] = &reconciliation
 	}
-	return holds
+	slices.SortStableFunc(histories, func(a, b *holdHistory) int { return cmp.Compare(a.getDeadline(), b.getDeadline()) })
+	return histories
+}
+
+// getDeadline returns the time before which the hold cannot have expired.
+func (h *holdHistory) getDeadline() uint64 { return h.deadlineWrite.holdDeadline }
+
+// mayFollowExpiry reports whether the confirmed followUp is after the deadline, and is one that an expired hold accepts.
+func (h *holdHistory) mayFollowExpiry(followUp *Write) bool {
+	request := followUp.message.Request
+	return followUp.timestamp >= h.getDeadline() && (request.GetVoidHold() != nil || request.GetCaptureHold().GetAllowExcess())
+}
+
+// computeSettlement sums the follow-ups. endTimestamp is the last one in the record of the hold's region.
+func (h *holdHistory) computeSettlement(endTimestamp uint64) *pb.HoldSettlement {
+	settlement := &pb.HoldSettlement{State: pb.HoldState_open}
+	// If the timestamp of a hold may have lagged, nothing tells whether it had expired by the end of the record.
+	if h.deadlineWrite.message.Answer.HoldDeadline == nil && h.getDeadline() <= endTimestamp {
+		settlement.State = pb.HoldState_expired
+	}
+	for _, write := range h.followUps {
+		answer := write.message.Answer
+		switch {
+		case answer.Reason == pb.Reason_hold_expired && settlement.State == pb.HoldState_open:
+			settlement.State = pb.HoldState_expired
+		case answer.Status != pb.Status_confirmed:
+		case h.mayFollowExpiry(write):
+			settlement.CapturedAfterExpiry = money.AddSaturating(settlement.CapturedAfterExpiry, write.capturedAmount)
+		default:
+			settlement.CapturedAfterExpiry = 0 // The hold was still open.
+		}
+		if answer.Status == pb.Status_confirmed {
+			settlement.Captured = money.AddSaturating(settlement.Captured, write.capturedAmount)
+		}
+		if write.closesHold() && write.capturedAmount == 0 {
+			settlement.State = pb.HoldState_voided
+		} else if write.closesHold() {
+			settlement.State = pb.HoldState_captured
+		}
+	}
+	return settlement
+}
+
+// listReconciliations returns a replay with hold_remaining for each confirmed hold of answered that is not among problems. The ledger
+// then expires the hold if it is overdue, reopens it if only the restore has closed it, and corrects its totals.
+func listReconciliations(answered []*Write, problems []Problem) (reconciliations []*Write) {
+	isProblem, isUncertain, endTimestamps := map[writeKey]bool{}, map[writeKey]bool{}, map[int]uint64{}
+	for _, problem := range problems {
+		// An unfunded follow-up is not in effect, but any other may be.
+		if isProblem[problem.getKey()] = true; problem.Outcome != pb.ReplayOutcome_unfunded.String() {
+			isUncertain[problem.getFollowedHold()] = true
+		}
+	}
+	for _, write := range answered {
+		endTimestamps[write.region] = max(endTimestamps[write.region], write.timestamp)
+	}
+	replayed := slices.DeleteFunc(slices.Clone(answered), func(write *Write) bool { return isProblem[write.getKey()] })
+	// The expiries come first, since they may fund the others.
+	for _, history := range listHoldHistories(replayed) {
+		reconciliation, request, answer := *history.hold, history.hold.message.Request, proto.CloneOf(history.hold.message.Answer)
+		answer.HoldDeadline = history.deadlineWrite.message.Answer.HoldDeadline
+		var settlement *pb.HoldSettlement
+		var remaining int64
+		// Without a settlement, a hold_remaining of 0 only expires the hold.
+		if !isUncertain[reconciliation.getKey()] {
+			settlement = history.computeSettlement(endTimestamps[reconciliation.region])
+		}
+		if settlement.GetState() == pb.HoldState_open && settlement.CapturedAfterExpiry == 0 {
+			remaining = max(0, cmp.Or(history.adjusted.GetAmount(), request.GetCreateHold().Amount)-settlement.Captured)
+		}
+		reconciliation.timestamp, reconciliation.mayNeedFunds = endTimestamps[reconciliation.region], remaining > 0
+		reconciliation.message = &pb.AnsweredWrite{
+			Request: request, Answer: answer, HoldRemaining: &remaining, AdjustedHold: history.adjusted, HoldSettlement: settlement,
+		}
+		reconciliations = append(reconciliations, &reconciliation)
+	}
+	return reconciliations
 }

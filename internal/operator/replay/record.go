@@ -51,14 +51,27 @@ type Write struct {
 	// region owns ID.
 	region    int
 	timestamp uint64
-	// holdDeadline is timestamp plus the timeout of a confirmed hold, or those of its last adjustment with a timeout, and otherwise 0.
+	// holdDeadline is timestamp plus the timeout of a confirmed hold or adjustment that has one, and otherwise 0.
 	holdDeadline uint64
 	// capturedAmount is 0 except for a capture.
 	capturedAmount int64
 	// mayNeedFunds marks a confirmed debit that is not known to have survived.
 	mayNeedFunds bool
+	// isLookedUp means that the answer is from the ledger, since the record has none.
+	isLookedUp bool
 	// message lacks the answer if the request got no final one.
 	message *pb.AnsweredWrite
+	// attempt is set if the line has a null answer or a rejection.
+	attempt *attempt
+}
+
+// attempt describes a line that starts an attempt, or ends it with a rejection. Its Write has no message if the request is malformed.
+type attempt struct {
+	// request is equal for equal JSON values.
+	request    string
+	isRejected bool
+	// defect says why the request is malformed.
+	defect string
 }
 
 type writeKey struct {
@@ -70,7 +83,7 @@ func (w *Write) getKey() writeKey {
 	return writeKey{w.Account, w.ID, w.operation == wire.Operation_OPEN}
 }
 
-// Parse returns the writes in the JSON lines of input, except those that the API rejected. Its error names each bad line.
+// Parse returns the writes in the JSON lines of input. Its error names each bad line.
 func Parse(cluster *config.Cluster, fileName string, input io.Reader) (writes []*Write, _ error) {
 	scanner, lineNumber := bufio.NewScanner(input), 1
 	scanner.Buffer(nil, maxLineSize)
@@ -83,7 +96,7 @@ func Parse(cluster *config.Cluster, fileName string, input io.Reader) (writes []
 		}
 		if write, err := parseLine(cluster, line); err != nil {
 			lineErrors = append(lineErrors, fmt.Errorf("%s:%d: %s", fileName, lineNumber, status.Convert(err).Message()))
-		} else if write != nil {
+		} else {
 			write.File, write.Line = fileName, lineNumber
 			writes = append(writes, write)
 		}
@@ -99,7 +112,7 @@ func Parse(cluster *config.Cluster, fileName string, input io.Reader) (writes []
 	return writes, nil
 }
 
-// parseLine returns nil for a request that the API rejected, which may be malformed.
+// parseLine accepts a malformed request unless it has a final answer, since a client logs a request before the API has validated it.
 func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 	if !utf8.Valid(line) {
 		return nil, errors.New("the line is not valid UTF-8")
@@ -115,22 +128,71 @@ func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 		return nil, errors.New("request is missing")
 	}
 	answer, isRejected, err := parseAnswer(fields.Answer)
-	if err != nil || isRejected {
+	if err != nil {
 		return nil, err
 	}
-	message, request := &pb.AnsweredWrite{Request: new(pb.Operation), Answer: answer}, new(wire.Request)
-	if err := server.UnmarshalJSON(fields.Request, message.Request); err != nil {
-		return nil, fmt.Errorf("request: %s", status.Convert(err).Message())
-	}
-	if message.Request.GetGetAccount() != nil || message.Request.GetGetPayment() != nil {
+	message := &pb.AnsweredWrite{Request: new(pb.Operation), Answer: answer}
+	var write *Write
+	if err = server.UnmarshalJSON(fields.Request, message.Request); err != nil {
+		err = fmt.Errorf("request: %s", status.Convert(err).Message())
+	} else if !isRejected && (message.Request.GetGetAccount() != nil || message.Request.GetGetPayment() != nil) {
 		return nil, errors.New("request is a read, expected a write")
-	}
-	if converter := server.NewConverter(cluster, 0); answer == nil {
-		err = converter.ConvertOperation(message.Request, request)
 	} else {
-		err = converter.ConvertReplay(message, request)
+		write, err = newWrite(cluster, message)
 	}
-	if err != nil {
+	switch {
+	case answer != nil:
+		return write, err
+	case err != nil:
+		write = &Write{attempt: &attempt{defect: status.Convert(err).Message()}}
+	case isRejected || isNull(fields.Answer):
+		write.attempt = new(attempt)
+	default:
+		return write, nil
+	}
+	write.attempt.isRejected = isRejected
+	write.attempt.request, err = normalizeJSON(fields.Request)
+	return write, err
+}
+
+func isNull(text json.RawMessage) bool { return text == nil || string(text) == "null" }
+
+// normalizeJSON returns text with sorted keys, and without white space.
+func normalizeJSON(text json.RawMessage) (string, error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	var value any
+	if err := decoder.Decode(&value); err != nil {
+		return "", err
+	}
+	normalized, err := json.Marshal(value)
+	return string(normalized), err
+}
+
+// dropRejectedAttempts returns writes without the rejections, and without one null line of the same request for each. Any further
+// one stays, since that attempt may have been executed, unless the request is malformed.
+func dropRejectedAttempts(writes []*Write) []*Write {
+	rejectionCounts := map[string]int{}
+	for _, write := range writes {
+		if write.attempt != nil && write.attempt.isRejected {
+			rejectionCounts[write.attempt.request]++
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool {
+		if write.attempt == nil || write.attempt.isRejected || rejectionCounts[write.attempt.request] == 0 {
+			return write.attempt != nil && write.attempt.isRejected
+		}
+		if write.message != nil {
+			rejectionCounts[write.attempt.request]--
+		}
+		return true
+	})
+}
+
+// newWrite validates message, whose answer may be nil.
+func newWrite(cluster *config.Cluster, message *pb.AnsweredWrite) (*Write, error) {
+	answer, request := message.Answer, new(wire.Request)
+	if err := server.NewConverter(cluster, 0).ConvertReplay(message, request); err != nil {
 		return nil, err
 	}
 	write := &Write{
@@ -138,7 +200,7 @@ func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 		timestamp: request.Replay.GetTimestamp(), message: message,
 	}
 	isDebit := answer.GetStatus() == pb.Status_confirmed && slices.Contains(debitOperations, request.Operation)
-	if isDebit && request.Operation == wire.Operation_HOLD {
+	if isDebit && request.Terms.GetHoldTimeout() != 0 {
 		write.holdDeadline = write.timestamp + uint64(request.Terms.HoldTimeout)
 	}
 	if request.Operation == wire.Operation_CAPTURE {
@@ -154,7 +216,7 @@ func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 
 // parseAnswer reads a WriteResponse, an OperationError, null or nothing. It returns a response only for the first.
 func parseAnswer(text json.RawMessage) (response *pb.WriteResponse, isRejected bool, _ error) {
-	if text == nil || string(text) == "null" {
+	if isNull(text) {
 		return nil, false, nil
 	}
 	if failure := new(pb.OperationError); protojson.Unmarshal(text, failure) == nil && failure.GetCode() > 0 {

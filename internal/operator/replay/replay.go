@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // Outcomes in a Report, besides the names of pb.ReplayOutcome.
@@ -24,7 +25,10 @@ const (
 // fullBatchSize is the size in bytes at which a batch ends. With one more line, it is within the SDK's limit of 1 MiB.
 const fullBatchSize = 256 << 10
 
-const unansweredMessage = "it may be in effect; send it again once the region is open, unless that took --accept-unreplayed"
+const (
+	unansweredMessage = "it may be in effect; send it again once the region is open"
+	survivedMessage   = "it has survived; send it again once the region is open, to get its answer"
+)
 
 // SendFunc calls ReplayWrites in region, with retries.
 type SendFunc func(ctx context.Context, region int, writes []*pb.AnsweredWrite) ([]*pb.ReplayResult, error)
@@ -48,38 +52,89 @@ type Problem struct {
 // that comes later, with an inexact timestamp, so it repeats the undecided ones while any succeeds. It then reconciles the holds.
 func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*Write, send SendFunc) (*Report, error) {
 	report, isListed := &Report{Counts: map[string]int{}, Problems: []Problem{}}, map[writeKey]bool{}
-	var answered []*Write
+	var answered, unanswered []*Write
+	writes = dropRejectedAttempts(writes)
 	for _, write := range writes {
-		isListed[write.getKey()] = isListed[write.getKey()] || write.message.Answer != nil
+		isListed[write.getKey()] = isListed[write.getKey()] || write.message.GetAnswer() != nil
 	}
 	for _, write := range writes {
 		switch {
+		case write.message == nil:
+			report.Problems = append(report.Problems, Problem{write, pb.ReplayOutcome_invalid.String(), write.attempt.defect})
 		case !slices.Contains(regions, write.region):
 			report.Counts[OtherRegion]++
 		case write.message.Answer != nil:
 			answered = append(answered, write)
 		case !isListed[write.getKey()]:
-			isListed[write.getKey()] = true
-			report.Problems = append(report.Problems, Problem{write, Unanswered, unansweredMessage})
+			unanswered = append(unanswered, write)
 		}
 	}
+	survivors, err := findSurvivors(ctx, cluster, unanswered, send)
+	if err != nil {
+		return nil, err
+	}
+	answered = append(answered, survivors...)
 	slices.SortStableFunc(answered, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
-	holds := listUnclosedHolds(answered)
+	holds := listUnclosedHolds(listHoldHistories(answered))
 	problems, err := holds.sendWrites(ctx, cluster, answered, report.Counts, send)
 	if err != nil {
 		return nil, err
 	}
-	report.Problems = append(report.Problems, problems...)
-	problems, err = holds.sendWrites(ctx, cluster, holds.listReconciliations(answered, report.Problems), map[string]int{}, send)
+	holdProblems, err := holds.sendWrites(ctx, cluster, listReconciliations(answered, problems), map[string]int{}, send)
 	if err != nil {
 		return nil, err
 	}
-	report.Problems = append(report.Problems, problems...)
+	report.Problems = slices.Concat(report.Problems, problems, holdProblems, listUnanswered(unanswered, survivors))
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
 	for _, problem := range report.Problems {
 		report.Counts[problem.Outcome]++
 	}
 	return report, nil
+}
+
+// findSurvivors looks up the unanswered holds and follow-ups, on which the state of a hold depends. It returns those that the ledger
+// has, with the ledger's answer.
+func findSurvivors(ctx context.Context, cluster *config.Cluster, unanswered []*Write, send SendFunc) (survivors []*Write, _ error) {
+	lookups := slices.DeleteFunc(slices.Clone(unanswered), func(write *Write) bool {
+		return write.operation != wire.Operation_HOLD && write.getFollowedHold().id == ""
+	})
+	for _, queue := range splitByRegion(lookups) {
+		results, err := sendBatches(ctx, queue[0].region, queue, send)
+		if err != nil {
+			return nil, newRegionError(cluster, queue[0].region, err)
+		}
+		for index, result := range results {
+			if result.GetAnswer() == nil {
+				continue
+			}
+			survivor, err := newWrite(cluster, &pb.AnsweredWrite{Request: queue[index].message.Request, Answer: result.Answer})
+			if err != nil {
+				return nil, newRegionError(cluster, queue[0].region, err)
+			}
+			survivor.File, survivor.Line, survivor.isLookedUp = queue[index].File, queue[index].Line, true
+			survivors = append(survivors, survivor)
+		}
+	}
+	return survivors, nil
+}
+
+// listUnanswered returns a problem for the first line of each of unanswered.
+func listUnanswered(unanswered, survivors []*Write) (problems []Problem) {
+	messages, isListed := map[writeKey]string{}, map[writeKey]bool{}
+	for _, survivor := range survivors {
+		messages[survivor.getKey()] = survivedMessage
+	}
+	for _, write := range unanswered {
+		if !isListed[write.getKey()] {
+			problems = append(problems, Problem{write, Unanswered, cmp.Or(messages[write.getKey()], unansweredMessage)})
+		}
+		isListed[write.getKey()] = true
+	}
+	return problems
+}
+
+func newRegionError(cluster *config.Cluster, region int, err error) error {
+	return fmt.Errorf("replay in region %s: %w; it is safe to run the command again", cluster.Regions[region].Name, err)
 }
 
 // sendWrites adds the writes that are in effect to counts, and returns the others.
@@ -94,14 +149,15 @@ func (h unclosedHolds) sendWrites(
 			region := queue[0].region
 			results, err := h.sendWithExpiries(ctx, region, queue, send)
 			if err != nil {
-				return nil, fmt.Errorf("replay in region %s: %w; it is safe to run the command again", cluster.Regions[region].Name, err)
+				return nil, newRegionError(cluster, region, err)
 			}
 			for index, result := range results {
 				switch problem := (Problem{queue[index], result.GetOutcome().String(), result.GetMessage()}); result.GetOutcome() {
 				case pb.ReplayOutcome_skipped, pb.ReplayOutcome_recorded, pb.ReplayOutcome_applied:
 					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.
-					hasProgress = true
-					counts[problem.Outcome]++
+					if hasProgress = true; !problem.isLookedUp {
+						counts[problem.Outcome]++
+					}
 				case pb.ReplayOutcome_unfunded, pb.ReplayOutcome_ambiguous:
 					writes, undecided = append(writes, queue[index]), append(undecided, problem)
 				default:

@@ -44,7 +44,7 @@ func TestParseAcceptsWhatClientsLog(t *testing.T) {
 		formatLine("deposit", "us.d3", 1, `{"code":14,"message":"unavailable"}`),
 		`{"request":{"create_account":{"id":"sa.b","currency":"USD"}}}`)
 	var summaries []string
-	for _, write := range writes {
+	for _, write := range dropRejectedAttempts(writes) {
 		summaries = append(summaries, fmt.Sprintf("%d %s %d %d %t", write.Line, write.ID, write.region, write.timestamp, write.message.Answer != nil))
 	}
 	require.Equal(t, []string{
@@ -57,16 +57,16 @@ var badLines = map[string]string{
 	`{"request":{"deposit":{}},"anwser":null}`:      "anwser",
 	formatLine("deposit", "us.d", 1, "null") + "{}": "unexpected data",
 	`{"answer":null}`: "request is missing",
-	`{"request":{"get_account":{"id":"us.a"}}}`:                              "expected a write",
-	`{"request":{"deposit":{"account_id":"us.a","id":"us.d","amount":1e3}}}`: "amount",
-	"{\"request\":\"\xff\"}":                                                 "UTF-8",
-	formatLine("payout", "us.d", 1, "null"):                                  "payout",
-	formatLine("deposit", "xx.d", 1, "null"):                                 "xx.d",
-	formatLine("deposit", "us.d", 1, `"ok"`):                                 "answer",
-	formatLine("deposit", "us.d", 1, `{}`):                                   "answer.status",
-	formatLine("deposit", "us.d", 1, `{"status":"confirmed"}`):               "answer.timestamp",
-	formatLine("deposit", "us.d", 1, `{"id":"us.e","status":"confirmed"}`):   "answer.id",
-	formatLine("deposit", "us.d", 1, `{"status":"refused","reason":"x"}`):    "answer.reason",
+	`{"request":{"get_account":{"id":"us.a"}}}`:                            "expected a write",
+	formatLine("deposit", "us.d", 0, formatConfirmation(1)):                "amount",
+	"{\"request\":\"\xff\"}":                                               "UTF-8",
+	formatLine("payout", "us.d", 1, formatConfirmation(1)):                 "payout",
+	formatLine("deposit", "xx.d", 1, formatConfirmation(1)):                "xx.d",
+	formatLine("deposit", "us.d", 1, `"ok"`):                               "answer",
+	formatLine("deposit", "us.d", 1, `{}`):                                 "answer.status",
+	formatLine("deposit", "us.d", 1, `{"status":"confirmed"}`):             "answer.timestamp",
+	formatLine("deposit", "us.d", 1, `{"id":"us.e","status":"confirmed"}`): "answer.id",
+	formatLine("deposit", "us.d", 1, `{"status":"refused","reason":"x"}`):  "answer.reason",
 }
 
 func TestParseNamesEachBadLine(t *testing.T) {
@@ -93,6 +93,10 @@ func FuzzParse(f *testing.F) {
 			require.Regexp(t, `^record:\d+: `, err.Error())
 		}
 		for _, write := range writes {
+			if write.message == nil {
+				require.NotEmpty(t, write.attempt.defect)
+				continue
+			}
 			require.True(t, strings.HasPrefix(write.ID, testCluster.Regions[write.region].Name+"."))
 			require.True(t, write.message.Answer.GetStatus() != pb.Status_confirmed || write.timestamp > 0)
 		}
@@ -137,6 +141,27 @@ func TestRunOrdersByTimestampAndRetriesWhileItProgresses(t *testing.T) {
 	require.Equal(t, map[string]int{"applied": 4, "unfunded": 1, Unanswered: 1, OtherRegion: 1}, report.Counts)
 	require.Len(t, report.Problems, 2)
 	require.Equal(t, []string{"us.unfunded", "us.unanswered"}, []string{report.Problems[0].ID, report.Problems[1].ID})
+}
+
+func TestRunDropsOnlyAttemptsThatWereNotExecuted(t *testing.T) {
+	const invalid, unauthenticated = `{"code":3}`, `{"code":16}`
+	var ledger fakeLedger
+	report, err := Run(t.Context(), testCluster, []int{0}, parseLines(t,
+		formatLine("deposit", "us.confirmed", 5, formatConfirmation(1)),
+		formatLine("deposit", "us.invalid", 0, "null"), formatLine("deposit", "us.invalid", 0, "null"), formatLine("deposit", "us.invalid", 0, invalid),
+		`{"request": {"deposit": {"amount": "1", "id": "us.rejected", "account_id": "us.a"}}}`, formatLine("deposit", "us.rejected", 1, unauthenticated),
+		formatLine("deposit", "us.crashed", 1, "null"), formatLine("deposit", "us.crashed", 1, "null"), formatLine("deposit", "us.crashed", 1, unauthenticated),
+		formatLine("deposit", "us.timeout", 1, `{"code":4}`), formatLine("deposit", "us.timeout", 1, unauthenticated),
+		`{"request":{"deposit":{"account_id":"us.a","id":"us.malformed","amount":1e3}}}`,
+	), ledger.send)
+	require.NoError(t, err)
+	require.Equal(t, []string{"us.confirmed"}, ledger.appliedIDs)
+	var problems []string
+	for _, problem := range report.Problems {
+		problems = append(problems, fmt.Sprint(problem.Line, " ", problem.Outcome))
+	}
+	require.Equal(t, []string{"8 unanswered", "10 unanswered", "12 invalid"}, problems)
+	require.Contains(t, report.Problems[2].Message, "amount")
 }
 
 func TestRunSplitsBatches(t *testing.T) {
@@ -200,7 +225,7 @@ func TestRunExpiresDueHoldsBeforeItPassesAnUnfundedWrite(t *testing.T) {
 	require.Equal(t, map[string]int{"applied": 8, "skipped": 1, "unfunded": 1}, report.Counts)
 }
 
-func TestRunReconcilesTheHoldsThatNoWriteClosed(t *testing.T) {
+func TestRunReconcilesEachConfirmedHold(t *testing.T) {
 	const agreedAnswer = `{"status":"confirmed","timestamp":"1","hold_deadline":"1000000001"}`
 	formatHold := func(id, answer string) string {
 		return fmt.Sprintf(`{"request":{"create_hold":{"account_id":"us.a","id":%q,"to":"us.z","amount":9,"timeout":"1s"}},"answer":%s}`, id, answer)
@@ -227,7 +252,7 @@ func TestRunReconcilesTheHoldsThatNoWriteClosed(t *testing.T) {
 		return slices.Repeat([]*pb.ReplayResult{{Outcome: pb.ReplayOutcome_recorded}}, len(writes)), nil
 	})
 	require.NoError(t, err)
-	require.Equal(t, map[string]int64{"us.open": 7, "us.unanswered": 0, "us.expired": 0, "us.lagging-due": 0, "us.lagging": 9}, remainingAmounts)
+	require.Equal(t, map[string]int64{"us.open": 7, "us.final": 0, "us.unanswered": 9, "us.expired": 0, "us.lagging-due": 0, "us.lagging": 9}, remainingAmounts)
 }
 
 func TestSplitByRegionKeepsIndependentWritesTogether(t *testing.T) {

@@ -135,7 +135,7 @@ func (p *checkPass) findFalseConfirmation(index, parentIndex WriteIndex, b *foll
 		return "it does not pay the hold's payee"
 	case b.isEndedBefore || (b.isEndedByOther && p.closesHold(index)):
 		return "the hold was voided, or had a final capture"
-	case terms.AllowExcess, terms.AllowMissing:
+	case terms.AllowExcess, write.getKind() == pb.PaymentKind_hold_void:
 		return ""
 	case isAdjustment && write.amount < b.earlierSum:
 		return fmt.Sprintf("%d had been captured", b.earlierSum)

@@ -198,10 +198,10 @@ var plantedBugs = []plantedBug{
 		{"core/ledger/replay.go", "case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():", "case false:"},
 	}},
 	{"replay_keeps_overdue_hold", "restore", []substitution{
-		{"core/ledger/replay_hold.go", "case isOpen && hasExpired:", "case false:"},
+		{"core/ledger/settlement.go", "<= answer.HoldStart && l.isOverdue(&hold, answer) {", "<= answer.HoldStart && false {"},
 	}},
 	{"replay_leaves_hold_released", "restore", []substitution{
-		{"core/ledger/replay_hold.go", " || !isVoidedByRestore:", " || !isVoidedByRestore || !isOpen:"},
+		{"core/ledger/settlement.go", "return l.restateReleasedHold(write, &hold)", "return outcome, l.addResult(getRetryResult(&hold.Posting))"},
 	}},
 	{"excess_after_void", "", []substitution{
 		{"core/ledger/hold.go", "case options&postings.AllowExcess != 0 && !l.Index.IsEnded(&hold):", "case options&postings.AllowExcess != 0:"},

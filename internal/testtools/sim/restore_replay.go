@@ -12,6 +12,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/operator/replay"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -94,15 +95,45 @@ func (w *replayedWrite) getAnsweredWrite() *pb.AnsweredWrite {
 	return &pb.AnsweredWrite{Request: w.operation, Answer: w.answer}
 }
 
-// runReplayCommand does what `escrowdb replay` does with the complete record in a random order, and requires that no write
-// needs attention. It passes each result of a write of the record to checkResult.
+// listRecordLines returns the lines that a client logs for write, and the IDs of the requests that those leave unanswered. For every
+// other index, a hold also has a capture from the outage, and the answer to a surviving hold or follow-up is lost.
+func (l *regionLoss) listRecordLines(write *replayedWrite, index int) (lines []*pb.AnsweredWrite, unansweredIDs []string) {
+	lines = []*pb.AnsweredWrite{{Request: write.operation}, write.getAnsweredWrite()}
+	isHold := write.operation.GetCreateHold() != nil
+	if index%2 == 0 || l.s.getOwner(write.id) != l.region || (!isHold && write.hold == nil) {
+		return lines, nil
+	}
+	isSummarized := slices.ContainsFunc(l.report.SummarizedPeriods, func(period backup.SummarizedPeriod) bool {
+		return write.answer.Timestamp > uint64(period.After.UnixNano())
+	})
+	if !l.mayBeLost(write) && !isSummarized {
+		lines, unansweredIDs = lines[:1], []string{write.id}
+		l.s.counters["sim_restore_lost_answers"]++
+	}
+	if isHold {
+		capture := &pb.CaptureHoldRequest{AccountId: write.accountID, HoldId: write.id, Id: write.id + "-outage", Amount: 1}
+		lines = append(lines, &pb.AnsweredWrite{Request: &pb.Operation{Request: &pb.Operation_CaptureHold{CaptureHold: capture}}})
+		unansweredIDs = append(unansweredIDs, capture.Id)
+	}
+	return lines, unansweredIDs
+}
+
+// runReplayCommand does what `escrowdb replay` does with the complete record in a random order, and requires that only the unanswered
+// writes need attention. It passes each result of a write of the record to checkResult.
 func (l *regionLoss) runReplayCommand(checkResult func(write *replayedWrite, result *pb.ReplayResult)) *replay.Report {
 	var record bytes.Buffer
 	writes, writesByID := slices.Concat(l.rounds...), map[string]*replayedWrite{}
+	isUnanswered := map[string]bool{}
 	for _, index := range l.s.random.Perm(len(writes)) {
-		line, err := protojson.Marshal(writes[index].getAnsweredWrite())
-		requireValid(err)
-		record.Write(append(line, '\n'))
+		lines, unansweredIDs := l.listRecordLines(writes[index], index)
+		for _, message := range lines {
+			line, err := protojson.Marshal(message)
+			requireValid(err)
+			record.Write(append(line, '\n'))
+		}
+		for _, id := range unansweredIDs {
+			isUnanswered[id] = true
+		}
 		writesByID[writes[index].id] = writes[index]
 	}
 	parsed, err := replay.Parse(l.s.cluster, "record", &record)
@@ -111,7 +142,7 @@ func (l *regionLoss) runReplayCommand(checkResult func(write *replayedWrite, res
 		func(_ context.Context, _ int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
 			results := l.replayBatch(batch)
 			for index, result := range results {
-				if write := writesByID[batch[index].Answer.Id]; write != nil && batch[index].HoldRemaining == nil {
+				if write := writesByID[batch[index].Answer.GetId()]; write != nil && batch[index].HoldRemaining == nil {
 					checkResult(write, result)
 				}
 			}
@@ -119,7 +150,12 @@ func (l *regionLoss) runReplayCommand(checkResult func(write *replayedWrite, res
 		})
 	requireRestoreStep(err)
 	for _, problem := range report.Problems {
-		failRun("after a restore, the replay of {%v} is %s: %s", writesByID[problem.ID].getAnsweredWrite(), problem.Outcome, problem.Message)
+		if problem.Outcome != replay.Unanswered || !isUnanswered[problem.ID] {
+			failRun("after a restore, the replay of {%v} is %s: %s", writesByID[problem.ID].getAnsweredWrite(), problem.Outcome, problem.Message)
+		}
+	}
+	if len(report.Problems) != len(isUnanswered) {
+		failRun("after a restore, the replay listed %d unanswered writes, expected %d", len(report.Problems), len(isUnanswered))
 	}
 	return report
 }

@@ -32,7 +32,7 @@ func (c *Cluster) RequireExactRestore(accountIDs []string, backfilledCount int) 
 		expected[accountID] = new(c.GetAccount(US, accountID)).GetBalance()
 	}
 	netChanges := c.SendAsNetChangesUntil(c.GetStreamLengths())
-	c.rebuildFromNetChanges(netChanges, 0)
+	c.rebuildFromNetChanges(netChanges, 0, c.GetStreamLengths())
 	c.RestoreFromNetChanges(netChanges, backfilledCount)
 	require.Empty(c.T, c.RestoreRegion(StreamLengths{WholeStream, WholeStream}), "repairs of a restore without loss")
 	c.DescribeAccounts()
@@ -84,14 +84,15 @@ func (c *Cluster) SendAsNetChangesUntil(ends StreamLengths) (netChanges [ShardCo
 	return netChanges
 }
 
-// rebuildFromNetChanges restores us without the records that netChanges stand for, except for at most backfilledCount at their start.
-func (c *Cluster) rebuildFromNetChanges(netChanges [ShardCount]*netchange.NetChange, backfilledCount int) []rebuild.Repair {
+// rebuildFromNetChanges restores us without the records that netChanges stand for, except for at most backfilledCount at their start,
+// and without those after lengths.
+func (c *Cluster) rebuildFromNetChanges(netChanges [ShardCount]*netchange.NetChange, backfilledCount int, lengths StreamLengths) []rebuild.Repair {
 	var streams [ShardCount][]byte
 	for shard, netChange := range netChanges {
-		if streams[shard] = c.ReadStream(US, shard); netChange == nil {
+		if streams[shard] = c.ReadStream(US, shard)[:lengths[shard]]; netChange == nil {
 			continue
 		}
-		records, start, openings := c.ReadStream(US, shard), netChange.RangeStart.Offset, rebuild.OpeningTable{}
+		records, start, openings := streams[shard], netChange.RangeStart.Offset, rebuild.OpeningTable{}
 		for count := 0; count < backfilledCount && start+uint64(stream.GetRecordSize(records[start:])) < netChange.RangeEnd.Offset; count++ {
 			start += uint64(stream.GetRecordSize(records[start:]))
 		}
@@ -113,7 +114,12 @@ func (c *Cluster) rebuildFromNetChanges(netChanges [ShardCount]*netchange.NetCha
 
 // RestoreFromNetChanges is rebuildFromNetChanges, and then backfills eu.
 func (c *Cluster) RestoreFromNetChanges(netChanges [ShardCount]*netchange.NetChange, backfilledCount int) []rebuild.Repair {
-	repairs := c.rebuildFromNetChanges(netChanges, backfilledCount)
+	return c.RestoreFromNetChangesUntil(netChanges, backfilledCount, c.GetStreamLengths())
+}
+
+// RestoreFromNetChangesUntil is RestoreFromNetChanges, but also loses the records after lengths.
+func (c *Cluster) RestoreFromNetChangesUntil(netChanges [ShardCount]*netchange.NetChange, backfilledCount int, lengths StreamLengths) []rebuild.Repair {
+	repairs := c.rebuildFromNetChanges(netChanges, backfilledCount, lengths)
 	for shard, netChange := range netChanges {
 		if netChange == nil {
 			continue

@@ -61,19 +61,19 @@ func (r *Reader) scanHolds(key postings.AccountKey, scan *HoldScan, visit func(h
 // whether it was open. Of the parts of a hold that a restore has split, only one counts.
 func (r *Reader) findOpenHold(record *postings.Record, newest postings.Link, hold *lookup.Hold) (bool, error) {
 	found, err := r.index.FindHold(r.accounts.GetAccountID(record.Account), record.Origin, []byte(record.PaymentName.String()), hold)
-	if !found || err != nil || hold.Offset != record.Offset {
+	if !found || err != nil || hold.Base.Offset != record.Offset {
 		return false, err
 	}
 	for hold.Last.Kind != postings.KindHold && hold.Last.Previous >= newest {
 		later := hold.Last
 		sequence := later.GetProgress().Sequence - 1
-		if found = false; sequence > hold.GetProgress().Sequence {
+		if found = false; sequence > hold.Base.GetSequence() {
 			if found, err = r.index.FindFollowUp(&later.Posting, hold.Origin, sequence, &hold.Last); err != nil {
 				return false, err
 			}
 		}
 		if !found {
-			hold.Last = hold.Record
+			hold.Last = hold.Base
 		}
 	}
 	return hold.Last.GetProgress().Remaining > 0 && !r.index.IsHoldStateUnknown(hold), nil

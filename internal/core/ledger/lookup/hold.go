@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -20,26 +21,41 @@ func (x *Index) FindHold(accountID []byte, origin int, holdName []byte, hold *Ho
 	if !found || hold.Kind != postings.KindHold || hold.IsRefused() {
 		return false, err
 	}
-	return true, x.LoadLastChange(hold)
+	if hold.Base = hold.Record; len(x.candidates) > 1 {
+		err = x.loadRestatement(accountID, hold)
+	}
+	return true, cmp.Or(err, x.LoadLastChange(hold))
+}
+
+// loadRestatement sets hold.Base to the newest restatement that follows it, if there is one.
+func (x *Index) loadRestatement(accountID []byte, hold *Hold) error {
+	var part postings.Record
+	_, err := x.findRecord(NewPaymentKey(accounts.HashID(accountID), hold.Origin, &hold.PaymentName), &part, func() bool {
+		if part.IsRestatement() && part.Account == hold.Account && part.Origin == hold.Origin && part.PaymentName.IsEqual(&hold.PaymentName) &&
+			part.Offset > hold.Base.Offset {
+			hold.Base = part
+		}
+		return false
+	})
+	return err
 }
 
 // LoadLastChange sets hold.Last.
 func (x *Index) LoadLastChange(hold *Hold) error {
 	var detail [1 + ids.MaxNameLength]byte
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: codec.AppendBytes(detail[:0], hold.PaymentName.String())}
-	if hold.Last = hold.Record; hold.Role == postings.RoleRecorded {
+	if hold.Last = hold.Base; hold.Base.Role == postings.RoleRecorded {
 		return nil // The restore has released it, whatever its surviving follow-ups say.
 	}
 	// After a restore, a part of a hold can be newer than its captures.
-	_, err := x.FindLastFollowUp(&sibling, hold.Origin, hold.GetSequence(), &hold.Last)
+	_, err := x.FindLastFollowUp(&sibling, hold.Origin, hold.Base.GetSequence(), &hold.Last)
 	return err
 }
 
 // IsEnded reports whether a void or a final capture has closed hold, or may have. Any other hold accepts a capture with AllowExcess.
 func (x *Index) IsEnded(hold *Hold) bool {
-	last := &hold.Last
-	return last.GetProgress().Remaining == 0 &&
-		(last.Kind == postings.KindHold || last.Kind == postings.KindVoid || (last.Kind == postings.KindCapture && !last.KeepsHoldOpen()) || x.IsHoldStateUnknown(hold))
+	last := hold.Last.GetProgress()
+	return last.Remaining == 0 && (hold.GetClosure().IsEnded() || last.Totals.Accuracy == postings.AccuracyReleased || x.IsHoldStateUnknown(hold))
 }
 
 // ReadOwnHold returns the hold at offset in this region's stream. If an adjustment is there, the Record is that adjustment under
@@ -58,6 +74,7 @@ func (x *Index) ReadOwnHold(offset uint64) (hold Hold, err error) {
 	if hold.Kind == postings.KindAdjustment {
 		hold.PaymentName = postings.NewName(hold.GetRelatedName())
 	}
+	hold.Base = hold.Record
 	err = x.LoadLastChange(&hold)
 	return hold, err
 }
@@ -65,7 +82,9 @@ func (x *Index) ReadOwnHold(offset uint64) (hold Hold, err error) {
 // Hold is a confirmed hold, and the posting that last changed it.
 type Hold struct {
 	postings.Record
-	// Last is the hold itself if it has no follow-up.
+	// Base is the hold's newest restatement, or else the hold itself. Only the follow-ups after it count.
+	Base postings.Record
+	// Last is Base if that has no follow-up.
 	Last postings.Record
 }
 
@@ -80,18 +99,36 @@ func (h *Hold) GetCaptured() int64 {
 
 // GetState returns whether the hold is open, or what closed it. See also IsHoldStateUnknown.
 func (h *Hold) GetState() pb.HoldState {
-	switch last := h.Last.GetProgress(); {
-	case last.Remaining > 0:
+	switch h.GetClosure() {
+	case postings.ClosureNone:
 		return pb.HoldState_open
-	case h.Last.Kind == postings.KindVoid:
+	case postings.ClosureVoided:
 		return pb.HoldState_voided
-	case h.Last.Kind == postings.KindExpiry || (h.Last.Kind == postings.KindAdjustment && last.Totals.EarlierReleased > 0):
-		return pb.HoldState_expired
-	case h.Last.Role == postings.RoleUnreserved && h.Last.KeepsHoldOpen() && last.Totals.EarlierReleased > 0:
-		// The capture was confirmed before the expiry, and replayed after it.
+	case postings.ClosureExpired:
 		return pb.HoldState_expired
 	default:
 		return pb.HoldState_captured
+	}
+}
+
+// GetClosure is GetState, but also tells a final capture from one that has left nothing.
+func (h *Hold) GetClosure() postings.Closure {
+	switch last := h.Last.GetProgress(); {
+	case last.Remaining > 0:
+		return postings.ClosureNone
+	case h.Last.Kind == postings.KindHold:
+		return cmp.Or(last.Closure, postings.ClosureCaptured)
+	case h.Last.Kind == postings.KindVoid:
+		return postings.ClosureVoided
+	case h.Last.Kind == postings.KindCapture && !h.Last.KeepsHoldOpen():
+		return postings.ClosureCaptured
+	case h.Last.Kind == postings.KindExpiry || (h.Last.Kind == postings.KindAdjustment && last.Totals.EarlierReleased > 0):
+		return postings.ClosureExpired
+	case h.Last.Role == postings.RoleUnreserved && last.Totals.EarlierReleased > 0:
+		// The capture was confirmed before the expiry, and replayed after it.
+		return postings.ClosureExpired
+	default:
+		return postings.ClosureExhausted
 	}
 }
 
@@ -105,8 +142,9 @@ func (h *Hold) GetPayeeID() (payeeID []byte) {
 // voids such a hold, and a region may show it before that void arrives.
 func (x *Index) IsHoldStateUnknown(hold *Hold) bool {
 	last := hold.Last.GetProgress()
-	isClosedByRestore := hold.Last.IsRestoreVoid() || hold.Last.Role == postings.RoleUnreserved
-	return hold.Role == postings.RoleRecorded || (hold.Timestamp <= x.history.GetSummaryTimestamp(hold.Origin) && (last.Remaining > 0 || isClosedByRestore))
+	isClosedByRestore := hold.Last.IsRestoreVoid() || hold.Last.Role == postings.RoleUnreserved || last.Totals.Accuracy == postings.AccuracyReleased
+	return hold.Base.Role == postings.RoleRecorded ||
+		(hold.Base.Timestamp <= x.history.GetSummaryTimestamp(hold.Origin) && (last.Remaining > 0 || isClosedByRestore))
 }
 
 // IsEndedForReplay is IsEnded, but also true if replayed captures have followed the void of a restore.
@@ -119,6 +157,15 @@ func (x *Index) IsEndedForReplay(hold *Hold) (bool, error) {
 
 // IsVoidedByRestore reports whether a restore closed hold, which no surviving expiry or later write has closed.
 func (x *Index) IsVoidedByRestore(hold *Hold) (bool, error) {
+	if hasVoid, err := x.HasRestoreVoid(hold); !hasVoid {
+		return false, err
+	}
+	hasExpiry, err := x.HasExpiry(hold, func(*postings.Record) bool { return true })
+	return !hasExpiry, err
+}
+
+// HasRestoreVoid reports whether a restore closed hold, and only replayed captures with KeepOpen have followed.
+func (x *Index) HasRestoreVoid(hold *Hold) (bool, error) {
 	last := hold.Last
 	for last.Role == postings.RoleUnreserved && last.KeepsHoldOpen() {
 		sibling := last.Posting
@@ -126,12 +173,16 @@ func (x *Index) IsVoidedByRestore(hold *Hold) (bool, error) {
 			return false, err
 		}
 	}
-	if last.Role != postings.RoleRecorded && !last.IsRestoreVoid() {
-		return false, nil
-	}
+	return last.Role == postings.RoleRecorded || last.IsRestoreVoid(), nil
+}
+
+// HasExpiry reports whether a restored shard has an expiry of hold that satisfies matches, even behind a summary.
+func (x *Index) HasExpiry(hold *Hold, matches func(expiry *postings.Record) bool) (bool, error) {
+	var expiry postings.Record
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: postings.AppendVoidDetail(nil, hold.PaymentName.String(), 0)}
-	found, err := x.findRecord(NewExpiryKey(&sibling, hold.Origin), &last, func() bool {
-		return last.Kind == postings.KindExpiry && last.Account == hold.Account && last.Origin == hold.Origin && bytes.Equal(last.Detail, sibling.Detail)
+	found, err := x.findRecord(NewExpiryKey(&sibling, hold.Origin), &expiry, func() bool {
+		return expiry.Kind == postings.KindExpiry && expiry.Account == hold.Account && expiry.Origin == hold.Origin &&
+			bytes.Equal(expiry.Detail, sibling.Detail) && matches(&expiry)
 	})
-	return found == 0, err
+	return found != 0, err
 }

@@ -24,6 +24,10 @@ func (x *Index) mergeParts(key Key, record *postings.Record, matches func() bool
 		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsTombstone() })
 	}
 	slices.SortFunc(parts, func(a, b postings.Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	// A restatement stands for the write only if a summary hides that.
+	if slices.ContainsFunc(parts, func(part postings.Record) bool { return !part.IsPartial() && !part.IsRestatement() }) {
+		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsRestatement() })
+	}
 	for _, part := range slices.Backward(parts) {
 		if *record = part; record.Role == postings.RoleCompletion {
 			x.expandCompletion(&record.Posting)

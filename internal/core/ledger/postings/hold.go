@@ -75,13 +75,19 @@ func (p *Posting) GetHoldTimeout() uint64 {
 
 // GetAgreedDeadline returns the deadline that a confirmed hold or adjustment has set if its date cannot lag, and otherwise 0.
 func (p *Posting) GetAgreedDeadline() cut.Timestamp {
-	if (p.Kind != KindHold && (p.Kind != KindAdjustment || p.GetHoldTimeout() == 0)) || p.Role == RoleRecorded {
+	if p.Kind != KindHold && (p.Kind != KindAdjustment || p.GetHoldTimeout() == 0) {
 		return 0
 	}
-	if progress := p.GetProgress(); progress.HasAgreedDate {
+	progress := p.GetProgress()
+	if progress.AnswerDeadline == 0 && progress.HasAgreedDate && p.Role != RoleRecorded {
 		return progress.Hold.Deadline
 	}
-	return 0
+	return progress.AnswerDeadline
+}
+
+// IsRestatement reports whether p is a part of a hold with Progress.IsRestatement.
+func (p *Posting) IsRestatement() bool {
+	return p.Kind == KindHold && p.Role == RoleCompletion && p.GetProgress().IsRestatement
 }
 
 // IsTombstone reports whether p stands for a hold that was voided before it arrived.

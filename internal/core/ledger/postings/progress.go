@@ -39,7 +39,47 @@ type Progress struct {
 	// UnpaidPayees is the payee list of the completion of a capture.
 	UnpaidPayees []byte
 	Totals       HoldTotals
+
+	// The other fields are stored from version.V5.
+
+	// Closure is stored in a part of a hold that leaves nothing to capture.
+	Closure Closure
+	// IsRestatement marks a part of a hold that replaces its state, and is no part of the write; see Ledger.settleHold.
+	IsRestatement bool
+	// AnswerDeadline is the hold_deadline in the recorded answer of a replayed hold or adjustment.
+	AnswerDeadline cut.Timestamp
 }
+
+// Closure is the state of a hold whose last posting is a part of the hold itself. The values are stored.
+type Closure uint8
+
+const (
+	// ClosureNone is for an open hold. One of version.V4 that has nothing left counts as ClosureCaptured.
+	ClosureNone Closure = iota
+	// ClosureExhausted means that captures with KeepOpen or an adjustment came last. The hold has not ended.
+	ClosureExhausted
+	// ClosureExpired means that the expiry came last. The hold has not ended.
+	ClosureExpired
+	// ClosureCaptured means that a capture without KeepOpen has ended the hold.
+	ClosureCaptured
+	// ClosureVoided means that a void has ended the hold.
+	ClosureVoided
+)
+
+// IsEnded reports whether c rules out a capture with AllowExcess.
+func (c Closure) IsEnded() bool { return c >= ClosureCaptured }
+
+// Accuracy tells how a hold's Progress can differ from the one without a restore. The values are stored.
+type Accuracy uint8
+
+const (
+	// AccuracyExact means that no restore has affected the hold, or that a restatement has corrected it.
+	AccuracyExact Accuracy = iota
+	// AccuracyReplayed means that the hold has every follow-up, but that its expiry may be missing or out of order.
+	AccuracyReplayed
+	// AccuracyReleased means that a restore has closed the hold, whose totals may lack follow-ups.
+	AccuracyReleased
+)
 
 // HoldTotals is the part of a Progress that passes to the next follow-up. It is zero without adjustments and excess captures.
 type HoldTotals struct {
@@ -52,12 +92,16 @@ type HoldTotals struct {
 	// AmountTime and DeadlineTime are the timestamps with which the adjustments that set Amount and the deadline were first
 	// confirmed. A replay does not undo a later adjustment.
 	AmountTime, DeadlineTime cut.Timestamp
+	// Accuracy is stored from version.V5.
+	Accuracy Accuracy
 }
 
 // Flags of an encoded Progress, which are omitted if there is none.
 const (
 	progressHasAgreedDate = 1 << iota
 	progressHasTotals
+	progressHasRestoreFields
+	progressIsRestatement
 )
 
 // AppendTo appends the encoding that Posting.GetProgress decodes.
@@ -69,7 +113,14 @@ func (p *Progress) AppendTo(buffer []byte) []byte {
 	if p.HasAgreedDate {
 		flags |= progressHasAgreedDate
 	}
-	if p.Drawn == 0 && p.Totals == (HoldTotals{}) && len(p.UnpaidPayees) == 0 {
+	if p.IsRestatement {
+		flags |= progressIsRestatement
+	}
+	hasRestoreFields := p.Totals.Accuracy != AccuracyExact || p.Closure != ClosureNone || p.AnswerDeadline != 0
+	if hasRestoreFields {
+		flags |= progressHasRestoreFields
+	}
+	if p.Drawn == 0 && p.Totals == (HoldTotals{}) && len(p.UnpaidPayees) == 0 && !hasRestoreFields {
 		if flags == 0 {
 			return buffer
 		}
@@ -82,6 +133,9 @@ func (p *Progress) AppendTo(buffer []byte) []byte {
 		uint64(totals.Amount), uint64(totals.Excess), uint64(totals.EarlierReleased), totals.AmountTime, totals.DeadlineTime,
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
+	}
+	if hasRestoreFields {
+		buffer = binary.AppendUvarint(append(buffer, byte(totals.Accuracy), byte(p.Closure)), p.AnswerDeadline)
 	}
 	return buffer
 }
@@ -98,7 +152,13 @@ func (p *Posting) GetProgress() (progress Progress) {
 	flags := reader.ReadUint8()
 	if progress.HasAgreedDate = flags&progressHasAgreedDate != 0; flags&progressHasTotals != 0 {
 		progress.Drawn, progress.Replaced, progress.UnpaidPayees = reader.ReadVarint(), ReadOpenHold(&reader), reader.ReadBytes()
-		progress.Totals = HoldTotals{readAmount(), readAmount(), readAmount(), reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)}
+		progress.Totals = HoldTotals{
+			readAmount(), readAmount(), readAmount(), reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64), AccuracyExact,
+		}
+	}
+	if progress.IsRestatement = flags&progressIsRestatement != 0; flags&progressHasRestoreFields != 0 {
+		progress.Totals.Accuracy, progress.Closure = Accuracy(reader.ReadUint8()), Closure(reader.ReadUint8())
+		progress.AnswerDeadline = reader.ReadUvarint(math.MaxUint64)
 	}
 	return progress
 }

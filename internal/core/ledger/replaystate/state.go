@@ -113,6 +113,21 @@ func (s *State) MayBeSummarized(origin int, name *postings.Name) bool {
 	return name.GetTimeOrder()-1 <= end/uint64(time.Millisecond)
 }
 
+// maxIDTimeLead is how far the time in a new ID may be ahead of the leader's. Any text of 26 letters and digits can have the form of a
+// ULID, nearly always with a time in the far future.
+const maxIDTimeLead = time.Minute
+
+// MayBeUnreplayed reports whether name, which this region's history lacks, may be that of an unreplayed payment. Only a time-ordered
+// name from between the restore and now proves otherwise.
+func (s *State) MayBeUnreplayed(name *postings.Name, now cut.Timestamp) bool {
+	if s.CountUnreplayedPayments() == 0 {
+		return false
+	}
+	order := name.GetTimeOrder()
+	return (!name.Packed.IsValid() && order < minStandardIDOrder) || s.MayBeSummarized(s.region, name) ||
+		order > (now+uint64(maxIDTimeLead))/uint64(time.Millisecond)
+}
+
 // IsEnabled reports whether the shard accepts replays.
 func (s *State) IsEnabled() bool { return s.replay != nil }
 

@@ -255,6 +255,11 @@ func (b *Barrier) AwaitOwner(operation *call.Operation, accountID string, resume
 		b.reply(operation, call.NewClosedFailure(b.turn.Cluster.Regions[owner].Name))
 		return
 	}
+	if region := &b.turn.Cluster.Regions[owner]; region.Restore.IsFenced() && operation.Replay != nil {
+		// A retryable error would stop the replay of all later writes.
+		b.reply.SendFailure(operation, wire.Code_RESTORED, "%q is unknown, and its region %s is fenced: restore that, and replay again", accountID, region.Name)
+		return
+	}
 	if owner == b.turn.Region {
 		resume()
 		return

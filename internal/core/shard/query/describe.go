@@ -133,12 +133,14 @@ func (r *Reader) DescribePayment(record *postings.Record) *pb.Payment {
 	case postings.KindGrant:
 		payment.Amount, payment.HeldChange = record.GetFeedCorrection(), new(int64(0))
 	case postings.KindHold:
-		payment.ExpireTime = describeTime(record.GetProgress().Hold.Deadline)
-	case postings.KindAdjustment:
-		// One that a replay has only recorded has no deadline.
 		progress := record.GetProgress()
-		if payment.HeldChange = new(progress.Drawn); progress.Hold.Deadline != 0 {
-			payment.ExpireTime = describeTime(progress.Hold.Deadline)
+		payment.ExpireTime = describeTime(cmp.Or(progress.AnswerDeadline, progress.Hold.Deadline))
+	case postings.KindAdjustment:
+		// One that a replay has only recorded may have no deadline.
+		progress := record.GetProgress()
+		payment.HeldChange = new(progress.Drawn)
+		if deadline := cmp.Or(progress.AnswerDeadline, progress.Hold.Deadline); deadline != 0 {
+			payment.ExpireTime = describeTime(deadline)
 		}
 	case postings.KindCapture:
 		payment.Released, payment.Excess = record.GetReleased(), omitZero(record.GetExcess())

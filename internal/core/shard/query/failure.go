@@ -3,26 +3,15 @@ package query
 import (
 	"fmt"
 
-	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/core/ledger"
-	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// NewSummarizedFailure returns the failure of a request whose ID a restore may have summarized.
+// NewSummarizedFailure returns the failure of a request that names an ID which a restore may have summarized.
 func NewSummarizedFailure(id string) *wire.Response {
-	return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q is from before a restore that kept some payments only as summaries, "+
-		"and not all of those were replayed: if it was confirmed, replay it", id))
-}
-
-// NewNotFoundFailure returns the failure of a lookup of an ID of origin that shard lacks.
-func NewNotFoundFailure(shard *ledger.Ledger, origin int, id, message string) *wire.Response {
-	if _, name := ids.Split(id); shard.Restores.MayBeSummarized(origin, new(postings.NewName([]byte(name)))) {
-		return NewSummarizedFailure(id)
-	}
-	return wire.NewFailure(wire.Code_NOT_FOUND, message)
+	return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q may be among the writes that a restore kept only as summaries, and not all of "+
+		"those were replayed: replay the rest. A new payment needs a time-ordered ID: the SDK's, a UUIDv7 with hyphens or a ULID", id))
 }
 
 // HandleError reports whether err, the result of a read of the history, has ended this attempt of operation. After a miss in

@@ -109,6 +109,7 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 			return false, err
 		}
 		if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
+			(record.Amount > 0 || !record.IsRestatement()) &&
 			(record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) && record.Timestamp >= operation.Position.GetFeedStart() {
 			payment := r.DescribePayment(&record)
 			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, scan.position)

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/operator/admin"
+)
+
+func TestReplaySkipsRegionsThatMayBeDown(t *testing.T) {
+	cluster := configtest.NewCluster(1, 3, 3, "us", "eu", "sa").NewSuccessor()
+	cluster.MarkRestored(1)
+	cluster = cluster.NewOpenSuccessor(1).NewSuccessor()
+	cluster.MarkRestored(0)
+	cluster.MarkRestored(2)
+	cluster.Regions[2].Restore.DownVersion = cluster.Version
+	operator := &admin.Operator{Cluster: cluster}
+	requireSelection := func(name string, expected ...int) {
+		regions, err := selectReplayRegions(operator, name)
+		require.NoError(t, err)
+		require.Equal(t, expected, regions)
+	}
+	requireSelection("", 0)
+	requireSelection("eu", 1)
+	_, err := selectReplayRegions(operator, "sa")
+	require.ErrorContains(t, err, "region sa is fenced")
+	operator.Cluster = cluster.NewOpenSuccessor(0)
+	requireSelection("", 0, 1)
+}

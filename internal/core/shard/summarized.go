@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/query"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// mayBeUnreplayed reports whether a summary may hide the write with an ID of this region that the history lacks.
+func (l *Leader) mayBeUnreplayed(id string) bool {
+	_, text := ids.Split(id)
+	name, restores := postings.NewName([]byte(text)), &l.ledger.Restores
+	now := max(l.ledger.GetClock(), cut.Timestamp(max(0, l.turn.WallTime.GetNodeTime(l.turn.Now))))
+	return restores.MayBeSummarized(l.turn.Region, &name) || restores.MayBeUnreplayed(&name, now)
+}
+
+// newNotFoundFailure returns the failure of a lookup of an ID of this region that the history lacks.
+func (l *Leader) newNotFoundFailure(id, message string) *wire.Response {
+	if l.mayBeUnreplayed(id) {
+		return query.NewSummarizedFailure(id)
+	}
+	return wire.NewFailure(wire.Code_NOT_FOUND, message)
+}
+
+// rejectIfSummarized reports whether it has taken over a write whose outcome may depend on an unreplayed payment. The count of those only
+// falls, so a write that passes here is still safe when it commits.
+func (l *Leader) rejectIfSummarized(operation *call.Operation) bool {
+	if l.ledger.Restores.CountUnreplayedPayments() == 0 || operation.Replay != nil {
+		return false
+	}
+	failure, err := l.findSummarizedDependency(operation)
+	if l.handleReadError(operation, err) {
+		return true
+	}
+	if failure != nil {
+		l.reply(operation, failure)
+	}
+	return failure != nil
+}
+
+// findSummarizedDependency returns a failure if operation may repeat a summarized write, or follows a hold that such writes may have changed.
+func (l *Leader) findSummarizedDependency(operation *call.Operation) (*wire.Response, error) {
+	kind := l.buildWrite(operation).Kind
+	if !kind.IsSummable() {
+		return nil, nil // It keeps its record in a summarized period.
+	}
+	var first postings.Record
+	found, err := l.findPayment(operation.Account, operation.PaymentId, &first)
+	// A restore reconstructs a part of a hold that a summary hides.
+	if err != nil || (found && !first.IsTombstone() && (!first.IsPartial() || first.Kind != postings.KindHold)) {
+		return nil, err
+	}
+	if l.mayBeUnreplayed(operation.PaymentId) {
+		return query.NewSummarizedFailure(operation.PaymentId), nil
+	}
+	if !kind.FollowsHold() {
+		return nil, nil
+	}
+	var hold lookup.Hold
+	holdID, index := operation.Terms.GetRelatedId(), &l.ledger.Index
+	switch found, err = l.findHold(operation, &hold); {
+	case err != nil:
+		return nil, err
+	case !found || hold.IsPartial():
+		if l.mayBeUnreplayed(holdID) {
+			return query.NewSummarizedFailure(holdID), nil
+		}
+	case hold.Last.GetProgress().Totals.Accuracy == postings.AccuracyReleased || index.IsHoldStateUnknown(&hold) ||
+		(!index.IsEnded(&hold) && l.ledger.Restores.MayHidePaymentsAfter(hold.Last.Timestamp)):
+		return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf(
+			"hold %q may have captures in a summarized period whose writes have not all been replayed: replay the rest", holdID)), nil
+	}
+	return nil, nil
+}
