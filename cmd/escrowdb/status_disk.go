@@ -14,10 +14,11 @@ func formatDiskUsage(counters map[string]uint64) string {
 		return ""
 	}
 	text := humanize.IBytes(usedSize)
+	if counters["local_history_bytes"] > 0 {
+		text += ", with archive"
+	}
 	secondsLeft := counters["disk_seconds_left"]
 	switch hoursLeft := float64(secondsLeft) / 3600; {
-	case counters["local_history_bytes"] > 0:
-		return text + ", with archive"
 	case secondsLeft == math.MaxUint32:
 		return text
 	case hoursLeft < 48:

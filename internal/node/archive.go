@@ -30,25 +30,37 @@ type bucketOpener struct {
 	opened *objectstore.Bucket
 }
 
+// getURL returns "" if the configuration has no archive.
+func (o *bucketOpener) getURL() string {
+	if cluster := o.getCluster(); cluster.Archive != nil {
+		return cluster.Archive.URLs[cluster.Regions[o.region].Name]
+	}
+	return ""
+}
+
+// openBucket does not hold the mutex during the opening, which may hang on a directory.
 func (o *bucketOpener) openBucket(ctx context.Context) (*objectstore.Bucket, error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	cluster := o.getCluster()
 	if cluster.Archive == nil {
 		return nil, errors.New("the configuration has no archive")
 	}
-	if cluster.Archive != o.archive {
-		key, err := credentials.ReadArchiveKey(o.credentialsDirectory, cluster.Archive.KeySHA256)
-		if err != nil {
-			return nil, err
-		}
-		opened, err := objectstore.OpenArchive(ctx, cluster, o.region, key)
-		if err != nil {
-			return nil, err
-		}
-		o.archive, o.opened = cluster.Archive, opened
+	o.mutex.Lock()
+	archive, opened := o.archive, o.opened
+	o.mutex.Unlock()
+	if cluster.Archive == archive {
+		return opened, nil
 	}
-	return o.opened, nil
+	key, err := credentials.ReadArchiveKey(o.credentialsDirectory, cluster.Archive.KeySHA256)
+	if err != nil {
+		return nil, err
+	}
+	if opened, err = objectstore.OpenArchive(ctx, cluster, o.region, key); err != nil {
+		return nil, err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.archive, o.opened = cluster.Archive, opened
+	return opened, nil
 }
 
 // checkArchiveKey returns an error if a node lacks the key of its archive. A witness needs none.
@@ -63,16 +75,17 @@ func checkArchiveKey(cluster *config.Cluster, id config.NodeID, credentialsDirec
 type archiveStore struct {
 	inbox      *inbox
 	openBucket func(ctx context.Context) (*objectstore.Bucket, error)
+	getURL     func() string
 	timeout    time.Duration
-	// slots has an element for each request in progress.
-	slots chan struct{}
+	// slots has, for each URL, an element for each request in progress. A request that hangs on a directory keeps its own.
+	slots map[string]chan struct{}
 	// ctx ends with stop, which the event loop calls. No completion runs afterwards.
 	ctx  context.Context
 	stop context.CancelFunc
 }
 
-func newArchiveStore(inbox *inbox, openBucket func(ctx context.Context) (*objectstore.Bucket, error)) *archiveStore {
-	s := &archiveStore{inbox: inbox, openBucket: openBucket, timeout: archiveTimeout, slots: make(chan struct{}, maxArchiveRequestCount)}
+func newArchiveStore(inbox *inbox, openBucket func(ctx context.Context) (*objectstore.Bucket, error), getURL func() string) *archiveStore {
+	s := &archiveStore{inbox: inbox, openBucket: openBucket, getURL: getURL, timeout: archiveTimeout, slots: map[string]chan struct{}{}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -113,11 +126,16 @@ func (s *archiveStore) startRequest(request archiveRequest, done func(data []byt
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.timeout)
 	stopTimeout := context.AfterFunc(ctx, func() { completeRequest(nil, fmt.Errorf("no response within %v: %w", s.timeout, ctx.Err())) })
+	url := s.getURL()
+	if s.slots[url] == nil {
+		s.slots[url] = make(chan struct{}, maxArchiveRequestCount)
+	}
+	slots := s.slots[url]
 	go func() {
 		defer cancel()
 		select {
-		case s.slots <- struct{}{}:
-			defer func() { <-s.slots }()
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
 		case <-ctx.Done():
 			return
 		}

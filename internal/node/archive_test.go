@@ -33,7 +33,7 @@ func TestStalledArchiveRequestsTimeOutOnce(t *testing.T) {
 			started <- struct{}{}
 			<-resumed
 			return nil, os.ErrClosed
-		})
+		}, func() string { return "" })
 		for range requestCount {
 			store.PutObject("object", nil, func(err error) {
 				require.ErrorIs(t, err, context.DeadlineExceeded)
@@ -54,10 +54,33 @@ func TestStalledArchiveRequestsTimeOutOnce(t *testing.T) {
 	})
 }
 
+func TestHungRequestsDoNotBlockAMovedArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		url, resumed := "file:///hung", make(chan struct{})
+		defer close(resumed)
+		store := newArchiveStore(newInbox(), func(context.Context) (*objectstore.Bucket, error) {
+			if url == "file:///hung" {
+				<-resumed
+			}
+			return nil, os.ErrClosed
+		}, func() string { return url })
+		for range maxArchiveRequestCount {
+			store.PutObject("object", nil, func(error) {})
+		}
+		synctest.Wait()
+		url = "file:///copy"
+		var result error
+		for store.PutObject("object", nil, func(err error) { result = err }); result == nil; {
+			runCompletions(store.inbox)
+		}
+		require.ErrorIs(t, result, os.ErrClosed)
+	})
+}
+
 func TestArchiveStoreAdoptsTheConfigurationAndItsKey(t *testing.T) {
 	cluster := configtest.NewCluster(1, 3, 3, "us")
 	opener := &bucketOpener{getCluster: func() *config.Cluster { return cluster }, credentialsDirectory: t.TempDir()}
-	store := newArchiveStore(newInbox(), opener.openBucket)
+	store := newArchiveStore(newInbox(), opener.openBucket, opener.getURL)
 	putObject := func() (result error) {
 		store.PutObject("object", []byte("data"), func(err error) { result = err })
 		runCompletions(store.inbox)

@@ -107,7 +107,20 @@ func (m *resourceMonitor) getResources() replica.Resources {
 	return m.resources
 }
 
-// describeDisk sets disk_seconds_left to math.MaxUint32 if the files have not grown, or localHistory bounds them.
+// findGrowthBaselineLocked returns a used size, and the number of samples since. With an archive, the size falls at each deletion, so only
+// growth beyond the peak of the older half of the samples counts, and beyond a localHistory that fits the disk.
+func (m *resourceMonitor) findGrowthBaselineLocked(localHistory uint64) (usedSize uint64, sampleCount int) {
+	last := len(m.usedSizes) - 1
+	if localHistory == 0 {
+		return m.usedSizes[0], last
+	}
+	if usedSize = slices.Max(m.usedSizes[:last/2+1]); localHistory <= m.usedSizes[last]+m.availableSize {
+		usedSize = max(usedSize, localHistory)
+	}
+	return usedSize, last - last/2
+}
+
+// describeDisk sets disk_seconds_left to math.MaxUint32 if the files have not grown.
 func (m *resourceMonitor) describeDisk(status *pb.NodeStatus, localHistory uint64) {
 	counters := status.Counters
 	counters["local_history_bytes"] = localHistory
@@ -119,8 +132,8 @@ func (m *resourceMonitor) describeDisk(status *pb.NodeStatus, localHistory uint6
 	}
 	counters["disk_used_bytes"], counters["disk_available_bytes"] = m.usedSizes[last], m.availableSize
 	counters["disk_seconds_left"] = math.MaxUint32
-	if localHistory == 0 && m.usedSizes[last] > m.usedSizes[0] {
-		bytesPerSecond := float64(m.usedSizes[last]-m.usedSizes[0]) / (float64(last) * resourceSampleInterval.Seconds())
+	if baseline, sampleCount := m.findGrowthBaselineLocked(localHistory); m.usedSizes[last] > baseline {
+		bytesPerSecond := float64(m.usedSizes[last]-baseline) / (float64(sampleCount) * resourceSampleInterval.Seconds())
 		counters["disk_seconds_left"] = uint64(min(float64(m.availableSize)/bytesPerSecond, math.MaxUint32))
 	}
 	counters["quarantined_disks"] = uint64(len(m.quarantineNames))

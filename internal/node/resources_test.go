@@ -26,12 +26,22 @@ func TestDiskForecastFollowsTheLastHour(t *testing.T) {
 	monitor.addDiskSampleLocked(5000, 501_000)
 	monitor.addDiskSampleLocked(6000, 500_000)
 	require.EqualValues(t, 1000, getDiskCounters(monitor, 0)["disk_seconds_left"])
-	require.Equal(t, uint64(math.MaxUint32), getDiskCounters(monitor, 1<<30)["disk_seconds_left"])
+	require.Equal(t, uint64(math.MaxUint32), getDiskCounters(monitor, 100_000)["disk_seconds_left"], "the local history is still filling")
+	require.EqualValues(t, 1000, getDiskCounters(monitor, 1<<30)["disk_seconds_left"], "the local history does not fit")
+	require.EqualValues(t, 1000, getDiskCounters(monitor, 1000)["disk_seconds_left"], "the files exceed the local history")
 	for range maxDiskSampleCount - 1 {
 		monitor.addDiskSampleLocked(6000, 500_000)
 	}
 	require.Subset(t, getDiskCounters(monitor, 0),
 		map[string]uint64{"disk_used_bytes": 6000, "disk_available_bytes": 500_000, "disk_seconds_left": math.MaxUint32})
+}
+
+func TestDiskForecastIgnoresTheCycleOfDeletions(t *testing.T) {
+	monitor := new(resourceMonitor)
+	for index := range uint64(100) {
+		monitor.addDiskSampleLocked(5000+index%10*100, 500_000)
+	}
+	require.Equal(t, uint64(math.MaxUint32), getDiskCounters(monitor, 1000)["disk_seconds_left"])
 }
 
 func TestDiskUsageOmitsHoles(t *testing.T) {

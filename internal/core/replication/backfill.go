@@ -8,6 +8,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -65,10 +66,13 @@ func (r *Replicator) GetReplicatedOffset() (offset uint64) {
 	return offset
 }
 
-// chooseBackfillSource returns origin if the link to it works, and otherwise the first peer that has the records at offset.
+// chooseBackfillSource returns origin if that can send, and otherwise the first peer that can send the records at offset.
 func (r *Replicator) chooseBackfillSource(origin int, offset uint64) int {
+	canSend := func(peer int) bool {
+		return r.links.IsDirect(peer) && !link.HasRegion(r.links.GetStatus(peer).GetUnreadableBackfillMask(), origin)
+	}
 	for peer := range r.incoming {
-		if !r.links.IsDirect(origin) && r.links.IsDirect(peer) && r.getPeerHistoryEnd(peer, origin) > offset {
+		if !canSend(origin) && canSend(peer) && r.getPeerHistoryEnd(peer, origin) > offset {
 			return peer
 		}
 	}

@@ -93,7 +93,17 @@ func (s *ReadySums) Tick() {
 	for peer := range s.turn.RegionCount {
 		for origin := range s.turn.RegionCount {
 			s.offerFileStep(peer, origin)
+			s.retainBacklogStart(peer, origin)
 		}
+	}
+}
+
+// retainBacklogStart keeps what a catch-up reads besides the sums: the records from the stored offset of peer to its exact one, or a
+// backlog that is too short for ready sums.
+func (s *ReadySums) retainBacklogStart(peer, origin int) {
+	if peer != origin && peer != s.turn.Region && s.ledger.History.GetArchive() != nil && s.ledger.Files.IsCurrent() {
+		size := (readyLagFactor+1)*s.turn.Tuning.NetChangeThreshold + 2*netchange.ScanChunkSize
+		s.turn.RecordFailure(archive.IgnoreMiss(s.ledger.History.RetainBacklogStart(peer, origin, size, s.isCutOff(peer))))
 	}
 }
 

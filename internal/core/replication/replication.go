@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/link"
@@ -92,6 +93,8 @@ type outgoingStream struct {
 	netChange outgoingNetChange
 	// recordedOffset is the peer's offset that this leader last proposed to store.
 	recordedOffset uint64
+	// needsStore means that a read for the peer has missed the archive's cache since the store was last up.
+	needsStore bool
 }
 
 // New returns the Replicator of one term of the shard that sums belongs to.
@@ -124,20 +127,40 @@ func (r *Replicator) isHealing(peer int) bool {
 	return r.links.IsReceiving(peer) && r.turn.Now-r.incoming[peer].silentTime < healSpread
 }
 
+func (r *Replicator) canSendStream(peer, origin int) bool {
+	return r.links.IsDirect(peer) && !link.HasRegion(r.links.GetStatus(peer).GetUnreadableMask(), origin)
+}
+
+// markUnreadable tells peer, while the store is down, to take the records of origin that this replica has deleted from another region.
+func (r *Replicator) markUnreadable(peer, origin int, status *wire.LinkStatus) {
+	outgoing, cache := &r.outgoing[peer][origin], r.ledger.History.GetArchive()
+	if cache == nil || !cache.IsStoreDown() || r.turn.ClusterVersion < version.V5 {
+		outgoing.needsStore = false
+		return
+	}
+	localStart := r.ledger.History.GetLocalStart(origin)
+	if outgoing.needsStore && r.getPeerCursor(peer, origin).Offset < localStart {
+		status.UnreadableMask |= 1 << origin
+	}
+	if r.getPeerHistoryEnd(peer, origin) < localStart {
+		status.UnreadableBackfillMask |= 1 << origin
+	}
+}
+
 func (r *Replicator) chooseSource(origin int) int {
-	if r.links.IsDirect(origin) || r.isHealing(origin) {
+	if r.canSendStream(origin, origin) || (r.isHealing(origin) && !r.links.IsDirect(origin)) {
 		return origin
 	}
 	// The current source stays while it has more to send.
 	incoming := &r.incoming[origin]
 	source, end := incoming.source, incoming.proposed.Offset
-	if !r.links.IsDirect(source) {
+	if !r.canSendStream(source, origin) {
 		source = origin
 	} else if r.getPeerEnd(source, origin).Offset > end {
 		return source
 	}
 	for peer := range r.incoming {
-		if offset := r.getPeerEnd(peer, origin).Offset; r.links.IsDirect(peer) && !r.isHealing(peer) && offset > end {
+		if offset := r.getPeerEnd(peer, origin).Offset; r.canSendStream(peer, origin) && !r.isHealing(peer) && offset > end {
 			source, end = peer, offset
 		}
 	}
@@ -184,7 +207,7 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 		if encoder := r.outgoing[peer][origin].netChange.encoder; encoder != nil && r.isSubscribed(peer, origin) {
 			status.OutgoingNetChangeIds = append(status.OutgoingNetChangeIds, encoder.ID)
 		}
-		if origin == r.turn.Region {
+		if r.markUnreadable(peer, origin, status); origin == r.turn.Region {
 			continue
 		}
 		if incoming.source = r.chooseSource(origin); incoming.source == peer {
@@ -326,6 +349,9 @@ func newBatchMessage(environment Environment, shard, peer, origin int, sender *s
 }
 
 func (r *Replicator) handleStreamError(peer, origin int, err error) {
+	if archive.FindMiss(err) != nil {
+		r.outgoing[peer][origin].needsStore = true
+	}
 	reportStreamError(r.turn, r.shard, peer, origin, err)
 }
 

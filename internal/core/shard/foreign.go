@@ -5,20 +5,21 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // serveForeignID serves a write or a payment lookup whose ID another region owns. It answers from this region's copy of
-// the history if that has the ID at hand, and otherwise asks the owner. It never executes the write.
+// the history if that has the ID at hand, and otherwise asks the owner. It waits for the archive only while that is unreachable. It never executes the write.
 func (l *Leader) serveForeignID(operation *call.Operation) {
 	operation.CrossRegion = true
 	outcome, err := l.findOutcome(operation)
 	if l.turn.RecordFailure(archive.IgnoreMiss(err)); outcome != nil {
 		l.turn.Counters["answers_from_copy"]++
 		l.replyWithOutcome(operation, outcome)
-	} else {
+	} else if l.links.GetState(l.turn.GetOwner(operation.GetWriteID())) != link.Unreachable || !l.handleReadError(operation, err) {
 		l.forwarder.ForwardOperation(operation)
 	}
 }

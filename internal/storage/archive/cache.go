@@ -21,6 +21,8 @@ const (
 
 	readAheadPageCount = 16
 	maxFetchCount      = 128
+	// slowFetchDelay is the age from which a request's readers may try another source.
+	slowFetchDelay = 300 * time.Millisecond
 )
 
 // Miss is the error of a read whose data is not in the Cache. The reader must not have changed any state, and may repeat the read.
@@ -28,7 +30,9 @@ type Miss struct {
 	// Shard is that of the reader.
 	Shard int
 	// IsFailing means that the last request for the data, or to the store, has failed.
-	IsFailing      bool
+	IsFailing bool
+	// IsSlow means that the request for the data has taken slowFetchDelay, or that no request has ended for as long.
+	IsSlow         bool
 	fetch          *fetch
 	ignoresFailure bool
 }
@@ -39,7 +43,7 @@ func NewPendingMiss(shard int) (miss *Miss, finish func(err error)) {
 	return miss, miss.fetch.notifyWaiters
 }
 
-// IgnoreFailure returns a Miss whose reader also repeats the read after an error, since it has another source.
+// IgnoreFailure returns a Miss whose reader also repeats the read after an error, and when the request turns slow, since it has another source.
 func (m *Miss) IgnoreFailure() *Miss {
 	return &Miss{Shard: m.Shard, fetch: m.fetch, ignoresFailure: true}
 }
@@ -51,12 +55,20 @@ func (m *Miss) Error() string {
 // Await calls done in a later turn: with nil if repeating the read may make progress, or with the error of the store. It must be
 // called in the turn of the read.
 func (m *Miss) Await(done func(err error)) {
-	m.fetch.waiters = append(m.fetch.waiters, func(err error) {
-		if m.ignoresFailure {
-			err = nil
+	if !m.ignoresFailure {
+		m.fetch.waiters = append(m.fetch.waiters, done)
+		return
+	}
+	isDone := false
+	repeatRead := func(error) {
+		if !isDone {
+			isDone = true
+			done(nil)
 		}
-		done(err)
-	})
+	}
+	if m.fetch.waiters = append(m.fetch.waiters, repeatRead); m.fetch.isRequest && !m.fetch.isSlow {
+		m.fetch.slowWaiters = append(m.fetch.slowWaiters, repeatRead)
+	}
 }
 
 // FindMiss returns the Miss that err wraps, or nil.
@@ -87,6 +99,11 @@ type fetch struct {
 	waiters []func(err error)
 	// workingSets have requested some of its pages.
 	workingSets []*WorkingSet
+
+	// The other fields are those of a request to the store. slowWaiters are called once isSlow is set.
+	isRequest, isSlow, isFinished bool
+	startTime                     time.Duration
+	slowWaiters                   []func(err error)
 }
 
 func (f *fetch) notifyWaiters(err error) {
@@ -151,6 +168,10 @@ type Cache struct {
 	waitForFetches func() error
 	// isFailing means that the store has not served the last request.
 	isFailing bool
+	// recentFetches has the requests that are not slow yet, oldest first.
+	recentFetches []*fetch
+	// now is the time of the last Tick, and activityTime when a request last ended or none was in flight.
+	now, activityTime time.Duration
 	// damaged has the objects that TakeDamage has not returned yet.
 	damaged []ObjectID
 	// workingSet is nil outside RunAttempt.
@@ -179,8 +200,27 @@ func (c *Cache) Tick(now time.Duration) {
 		clear(c.failedPages)
 		c.retryTime = now + RetryDelay
 	}
+	wasSilent := c.isSilent()
+	if c.now = now; c.fetchCount == 0 {
+		c.activityTime = now
+	}
+	for len(c.recentFetches) > 0 && (c.recentFetches[0].isFinished || now >= c.recentFetches[0].startTime+slowFetchDelay) {
+		oldest := c.recentFetches[0]
+		c.recentFetches[0], c.recentFetches, oldest.isSlow = nil, c.recentFetches[1:], true
+		for _, repeatRead := range oldest.slowWaiters {
+			repeatRead(nil)
+		}
+	}
+	if c.isSilent() && !wasSilent {
+		c.queued.notifyWaiters(nil)
+	}
 	c.nextTick.notifyWaiters(nil)
 }
+
+func (c *Cache) isSilent() bool { return c.now >= c.activityTime+slowFetchDelay }
+
+// IsStoreDown reports whether the store has failed the last request, or has left all requests unanswered for slowFetchDelay.
+func (c *Cache) IsStoreDown() bool { return c.isFailing || c.isSilent() }
 
 // resumeQueuedReads repeats the oldest reads until their requests reach the limit. Repeating all would take time in proportion to their number.
 func (c *Cache) resumeQueuedReads() {
@@ -221,6 +261,7 @@ func (c *Cache) readCached(location Location, offset uint64, length int) ([]byte
 		if payloads = append(payloads, c.findPage(page)); payloads[len(payloads)-1] == nil {
 			isFailing := c.isFailing || c.failedPages[page] || (miss != nil && miss.IsFailing)
 			miss = &Miss{Shard: location.Shard, IsFailing: isFailing, fetch: c.startFetch(page, last)}
+			miss.IsSlow = miss.fetch.isSlow || c.isSilent()
 		}
 	}
 	if miss != nil {
@@ -286,14 +327,17 @@ func (c *Cache) startFetch(page pageID, lastIndex uint64) *fetch {
 	if c.pages.find(pageID{page.Location, page.index - 1}) != nil {
 		lastIndex += readAheadPageCount
 	}
-	started, end := new(fetch), page
+	started, end := &fetch{isRequest: true, startTime: c.now}, page
+	if c.waitForFetches == nil {
+		c.recentFetches = append(c.recentFetches, started)
+	}
 	for ; end.index <= lastIndex && end.index/pagesPerObject == page.index/pagesPerObject && c.fetches[end] == nil; end.index++ {
 		c.fetches[end] = started
 	}
 	c.fetchCount++
 	name := page.getObjectName()
 	c.store.GetRange(name, int(page.index%pagesPerObject)*PageSize, int(end.index-page.index)*PageSize, func(data []byte, err error) {
-		c.fetchCount--
+		c.fetchCount, c.activityTime, started.isFinished = c.fetchCount-1, c.now, true
 		for next := page; next != end; next.index++ {
 			// Otherwise the reader would at once request the range again from each of its later pages.
 			if delete(c.fetches, next); err != nil && !IsDamage(err) {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"sync/atomic"
 
 	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
@@ -31,6 +32,8 @@ type Bucket struct {
 	key     []byte
 	// directory is empty unless the URL's scheme is file.
 	directory directory
+	// hasProbe means that this Bucket has written probeName.
+	hasProbe atomic.Bool
 }
 
 // Open returns the bucket at file:///DIRECTORY, which must exist, or at s3://BUCKET. It sends no request.
@@ -85,6 +88,9 @@ func (b *Bucket) PutObject(ctx context.Context, name string, data []byte) error 
 	if err := b.directory.checkExists(); err != nil {
 		return err
 	}
+	if err := b.writeProbe(ctx); err != nil {
+		return err
+	}
 	name = b.prefix + name
 	if err := b.writeObject(ctx, name, newObjectCipher(b.key, name).encryptObject(data)); err != nil {
 		return err
@@ -131,7 +137,7 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	}
 	name = b.prefix + name
 	storedOffset, storedLength := int64(offset/archive.PageSize*storedPageSize), int64(length/archive.PageSize*storedPageSize)
-	reader, err := b.objects.NewRangeReader(ctx, name, storedOffset, storedLength, nil)
+	reader, err := b.openRange(ctx, name, storedOffset, storedLength)
 	if err != nil {
 		return nil, b.convertReadError(name, err)
 	}

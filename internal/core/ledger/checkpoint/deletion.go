@@ -76,7 +76,9 @@ func (f *Files) setDeletedCount(count int) {
 	f.index.Keys.DropRunsBelow(f.history.CountArchivedArrivals(count) + 1)
 }
 
-// NeedsCheckpoint reports whether deleted history, or a merged run of the filter, still takes disk space.
+// NeedsCheckpoint reports whether deleted history, or a merged run of the filter, still takes disk space, or whether a restart
+// would lose a filter that has been loaded from the store.
 func (f *Files) NeedsCheckpoint() bool {
-	return f.history.Archive.FreedCount < f.history.Archive.DeletedCount || f.index.Filter.Index.HasObsoleteRuns()
+	return f.history.Archive.FreedCount < f.history.Archive.DeletedCount || f.index.Filter.Index.HasObsoleteRuns() ||
+		(f.storedFilterLimit < uint64(f.history.Archive.DeletedCount) && f.index.HasCompleteFilter())
 }

@@ -84,6 +84,7 @@ func (f *Files) openFiles(stored *wire.LedgerFiles, damaged DamagedFiles) (err e
 	if f.index.Filter.Index, err = f.openIndex("filter", stored.Filter, storage.IndexOptions{IsCompact: true, DiscardRuns: damaged.Filter}); err != nil {
 		return err
 	}
+	f.storedFilterLimit = f.index.Filter.Index.GetCoveredLimit()
 	return f.openImage(stored.Image)
 }
 
@@ -144,11 +145,12 @@ func (f *Files) SyncFiles(done func(files []byte, release func())) {
 	files.Index, releaseIndex = f.index.Keys.Checkpoint()
 	files.Filter, releaseFilter = f.index.Filter.Index.Checkpoint()
 	files.IndexRunLimits, files.DeletedSegmentCount = f.index.Keys.ListRunLimits(), uint64(f.history.Archive.DeletedCount)
-	obsoleteImages := f.images.obsolete
+	obsoleteImages, filterLimit := f.images.obsolete, f.index.Filter.Index.GetCoveredLimit()
 	f.images.obsolete = nil
 	release := func() {
 		releaseIndex()
 		releaseFilter()
+		f.storedFilterLimit = filterLimit
 		f.history.FreeDeletedHistory(files)
 		for _, image := range obsoleteImages {
 			f.removeImage(image)
@@ -274,6 +276,8 @@ type Files struct {
 	// transfer is nil unless a snapshot needs one.
 	transfer     *baseTransfer
 	isBasePinned bool
+	// storedFilterLimit is the number of segments that the filter of the last durable checkpoint covers.
+	storedFilterLimit uint64
 	// replayed is the number of arrivals that accounts and index include; below GetArrivalCount while recovering.
 	replayed uint64
 	// indexed is the number of arrivals that the index included when it was opened.

@@ -41,6 +41,8 @@ type OriginLog struct {
 	peerOffset uint64
 	// offsetBounds holds the same for the stream of each third region.
 	offsetBounds [config.MaxRegions]offsetBound
+	// retained has, by peer, the start of what that lacks of this stream. It is not replicated.
+	retained [config.MaxRegions]retainedRange
 }
 
 // netChangeLog is a stream.Source by file offset. Its cursors have no hash, since it holds many streams.
@@ -185,11 +187,18 @@ func (s *Span) Read(offset uint64, length int) ([]byte, error) {
 	if isNetted {
 		file = &s.log.backfill
 	}
-	part, err := file.Read(fileOffset, int(min(uint64(length), partEnd-offset)))
+	var part []byte
+	var err error
+	if fileOffset < file.DeletedLength {
+		part = s.log.readRetained(offset, length)
+	}
+	if len(part) == 0 {
+		part, err = file.Read(fileOffset, int(min(uint64(length), partEnd-offset)))
+	}
 	if err != nil || len(part) == length {
 		return part, err
 	}
-	remainder, err := s.Read(partEnd, length-len(part))
+	remainder, err := s.Read(offset+uint64(len(part)), length-len(part))
 	if err != nil {
 		return nil, err
 	}

@@ -15,11 +15,13 @@ type PeerFinder func(query *wire.KeyQuery, done func(postings []*wire.FoundPosti
 
 // peerLookups replaces the reads of a segment that fail with another region's copy of its postings. A segment has exactly the
 // keyed postings of this region between the clocks of two seals, so the answer does not depend on the order of arrival. The period
-// of another origin also has postings of other segments, so its answers serve only reads.
+// of another origin also has postings of other segments. That does not affect a command, which looks up only freezes of other origins.
 type peerLookups struct {
 	// findAtPeer is nil unless the replica leads, and there is another region.
 	findAtPeer PeerFinder
 	pending    map[peerLookupID]*archive.Miss
+	// unanswered has the lookups whose last call has failed. They wait for a slow store.
+	unanswered map[peerLookupID]bool
 	// The answers are kept for two generations of maxPeerAnswers.
 	answers, olderAnswers map[peerLookupID][]evidenceItem
 	// itemCount numbers the answers' items, whose links are unknown, above all real links.
@@ -37,7 +39,7 @@ const maxPeerAnswers = 8192
 
 // SetPeerFinder is called with nil when a leader's term ends.
 func (x *Index) SetPeerFinder(finder PeerFinder) {
-	x.peerLookups = peerLookups{findAtPeer: finder, pending: map[peerLookupID]*archive.Miss{}}
+	x.peerLookups = peerLookups{findAtPeer: finder, pending: map[peerLookupID]*archive.Miss{}, unanswered: map[peerLookupID]bool{}}
 }
 
 // RunWithoutPeers calls read, whose lookups ask no other region. The postings that they find have their real Arrival.Previous.
@@ -47,10 +49,10 @@ func (x *Index) RunWithoutPeers(read func() error) error {
 	return read()
 }
 
-// loadItemsOrAskPeer is loadSegmentItems, but asks another region if the store fails.
+// loadItemsOrAskPeer is loadSegmentItems, but asks another region if the store fails or is slow.
 func (x *Index) loadItemsOrAskPeer(number int, key Key) ([]evidenceItem, error) {
 	lookups, id, isOwn := &x.peerLookups, peerLookupID{key.Hash, number}, key.origin == x.region
-	if lookups.findAtPeer == nil || lookups.isDisabled || key.origin == noOrigin || (!isOwn && (x.evidence.isCollecting || len(x.candidates) > 0)) {
+	if lookups.findAtPeer == nil || lookups.isDisabled || key.origin == noOrigin || (!isOwn && len(x.candidates) > 0) {
 		return x.loadSegmentItems(number, key.Hash)
 	}
 	for _, answers := range [...]map[peerLookupID][]evidenceItem{lookups.answers, lookups.olderAnswers} {
@@ -74,10 +76,13 @@ func (x *Index) loadItemsOrAskPeer(number int, key Key) ([]evidenceItem, error) 
 	switch {
 	case x.history.GetSummaryTimestamp(key.origin) > query.Start || (!isOwn && !x.CanFindPostings(query)):
 		return nil, miss // Regions may differ in what a restore has summarized, and in what has arrived.
-	case !miss.IsFailing:
+	case !miss.IsFailing && (!miss.IsSlow || lookups.unanswered[id]):
 		return nil, miss.IgnoreFailure()
 	case lookups.pending[id] == nil:
 		x.askPeer(id, query)
+	}
+	if !miss.IsFailing {
+		return nil, lookups.pending[id].IgnoreFailure()
 	}
 	return nil, lookups.pending[id]
 }
@@ -102,6 +107,11 @@ func (x *Index) askPeer(id peerLookupID, query *wire.KeyQuery) {
 		}
 		if delete(lookups.pending, id); err == nil {
 			lookups.answers[id] = items
+		} else {
+			if len(lookups.unanswered) >= maxPeerAnswers {
+				clear(lookups.unanswered)
+			}
+			lookups.unanswered[id] = true
 		}
 		finishMiss(err)
 	})

@@ -13,14 +13,14 @@ import (
 // RetainedHolds keeps the postings of this region's open holds in memory and in the image, so that settling one needs no
 // archive. It starts with the first seal. A hold that it lacks is read like any other payment, so replicas may differ in it.
 type RetainedHolds struct {
-	// byHash maps the hash of a hold's key to evidence items: the hold, and then all its follow-ups.
+	// byHash maps the hash of a hold's key to evidence items: the hold, and then its follow-ups, or those that pruneHold has left.
 	byHash       map[uint64][]byte
 	hashByOffset map[uint64]uint64
 	// current replaces the deleted segments during the lookup of one hold.
 	current []evidenceItem
 }
 
-// maxRetainedHoldSize admits about 500 partial captures.
+// maxRetainedHoldSize is the size at which a hold is pruned, after about 500 partial captures.
 const maxRetainedHoldSize = 64 << 10
 
 func decodeRetainedHold(encoded []byte) (items []evidenceItem) {
@@ -67,15 +67,45 @@ func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row,
 	hash, progress := NewPaymentKey(account.GetIDHash(), record.Origin, new(postings.NewName(record.GetRelatedName()))).Hash, record.GetProgress()
 	switch encoded := retained.byHash[hash]; {
 	case encoded == nil || progress.Sequence == 0:
-	case progress.Remaining == 0 || len(encoded) > maxRetainedHoldSize:
+	case progress.Remaining == 0:
 		for _, item := range decodeRetainedHold(encoded) {
 			delete(retained.hashByOffset, item.Offset)
 		}
 		delete(retained.byHash, hash)
 	case !slices.ContainsFunc(decodeRetainedHold(encoded), func(item evidenceItem) bool { return postings.Link(item.link) == self }):
 		retained.byHash[hash] = append(encoded, encodeItem(newFollowUpKey(&record.Posting, record.Origin, progress.Sequence))...)
-		retained.hashByOffset[record.Offset] = hash
+		if retained.hashByOffset[record.Offset] = hash; len(retained.byHash[hash]) > maxRetainedHoldSize {
+			retained.pruneHold(hash)
+		}
 	}
+}
+
+// pruneHold keeps the follow-ups that FindLastFollowUp reads, now or after further ones: those whose distance from the hold is a power
+// of two, or a prefix of the bits of the last one's. It also keeps the posting that the hold's expiry reads.
+func (r *RetainedHolds) pruneHold(hash uint64) {
+	items := decodeRetainedHold(r.byHash[hash])
+	sequences := make([]uint64, len(items))
+	var last postings.Record
+	for index, item := range items {
+		var record postings.Record
+		if record.DecodeStreamRecord(item.record) != nil {
+			return
+		}
+		if sequences[index] = record.GetSequence(); index == 0 || sequences[index] > last.GetSequence() {
+			last = record
+		}
+	}
+	var pruned []byte
+	for index, item := range items {
+		distance, lastDistance := sequences[index]-sequences[0], last.GetSequence()-sequences[0]
+		lowestBit := distance & -distance
+		if distance == lowestBit || lastDistance-distance < lowestBit || item.Offset == last.GetProgress().Hold.Offset {
+			pruned = item.appendTo(pruned)
+		} else {
+			delete(r.hashByOffset, item.Offset)
+		}
+	}
+	r.byHash[hash] = pruned
 }
 
 // selectRetainedHold makes the lookups until deselectRetainedHold use the retained postings of a hold, if there are any.

@@ -50,6 +50,8 @@ func decodeSegmentEntry(encoded []byte) segmentEntry {
 type SegmentBuilder struct {
 	// Objects has its counts after the last step.
 	Objects *wire.SegmentObjects
+	// OmitsForeignPayments leaves other regions' payments out of the filter, as the releases up to cluster version 4 did.
+	OmitsForeignPayments bool
 
 	index *Index
 	history.Segment
@@ -194,7 +196,7 @@ func (b *SegmentBuilder) addKeys(record *postings.Record) error {
 	for _, key := range x.appendIndexKeys(buffer[:0], record, account) {
 		b.addEntry(segmentEntry{key.Hash, b.nextArrival})
 		isFoundByTime := key.time > b.minOrder && key.time <= history.GetTimeOrder(b.End.Clock)
-		if !isFoundByTime && (record.Origin == x.region || !record.IsFoundByOwnerOnly()) {
+		if !isFoundByTime && (!b.OmitsForeignPayments || record.Origin == x.region || !record.IsFoundByOwnerOnly()) {
 			b.addFilterKey(key.Hash, key.time)
 		}
 	}

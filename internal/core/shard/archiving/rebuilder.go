@@ -34,15 +34,16 @@ func (r *rebuilder) tryStart(number uint64) bool {
 		return false
 	}
 	if r.builder == nil {
-		r.startPass(number, false)
+		r.startPass(number, false, false)
 	}
 	return true
 }
 
-func (r *rebuilder) startPass(number uint64, writesDamaged bool) {
+func (r *rebuilder) startPass(number uint64, omitsForeignPayments, writesDamaged bool) {
 	r.builder, r.comparison = r.ledger.Index.NewUploadedSegmentBuilder(int(number)), &archive.Comparison{WritesDamaged: writesDamaged}
 	r.upload = archive.NewSegmentUpload(r.ledger.History.GetArchive().GetStore(), r.builder.GetLocation())
 	r.upload.SetComparison(r.comparison)
+	r.builder.OmitsForeignPayments = omitsForeignPayments
 }
 
 // handleTick ends the rebuild unless isHealthy is set.
@@ -58,11 +59,13 @@ func (r *rebuilder) handleTick(isHealthy bool) {
 		r.runStep()
 		r.turn.Background.OfferStep(r.runStep)
 	case !r.upload.IsVerified():
+	case built.FilterKeyCount > expected.FilterKeyCount && !r.builder.OmitsForeignPayments:
+		r.startPass(built.Number, true, false)
 	case r.comparison.HasConflict || built.IndexEntryCount != expected.IndexEntryCount || built.FilterKeyCount != expected.FilterKeyCount:
 		r.turn.Logger.Warn("the local history does not reproduce a segment of the archive", "shard", built.Shard, "segment", built.Number)
 		r.builder, r.upload, r.conflicts[built.Number] = nil, nil, true
 	case !r.comparison.WritesDamaged:
-		r.startPass(built.Number, true)
+		r.startPass(built.Number, r.builder.OmitsForeignPayments, true)
 	default:
 		if count := r.comparison.WrittenCount; count > 0 {
 			r.turn.Logger.Warn("rebuilt objects of the archive from the local history", "shard", built.Shard, "segment", built.Number, "object_count", count)

@@ -1,0 +1,47 @@
+package objectstore
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/storage/archive"
+)
+
+func TestDeniedReadOfAMissingKeyIsNoOutage(t *testing.T) {
+	var objects sync.Map
+	var deniesAll atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			body, _ := io.ReadAll(request.Body)
+			objects.Store(request.URL.Path, body)
+		} else if body, found := objects.Load(request.URL.Path); found && !deniesAll.Load() {
+			_, _ = writer.Write(body.([]byte))
+		} else {
+			writer.WriteHeader(http.StatusForbidden)
+			_, _ = io.WriteString(writer, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
+		}
+	}))
+	defer server.Close()
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", metadataDisabledVariable: "true",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		t.Setenv(name, value)
+	}
+	bucket := openBucket(t, "s3://bucket?region=test&use_path_style=true&endpoint="+server.URL, testKey)
+	putRandomObject(t, bucket, 1)
+	_, err := bucket.GetRange(t.Context(), "missing", 0, archive.PageSize)
+	require.ErrorIs(t, err, os.ErrNotExist)
+
+	deniesAll.Store(true)
+	_, err = bucket.GetRange(t.Context(), testName, 0, archive.PageSize)
+	require.ErrorContains(t, err, "s3:ListBucket")
+	require.NotErrorIs(t, err, os.ErrNotExist)
+}

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+)
+
+// failStores starts an outage of the stores of regions that does not end.
+func (f *archiveFixture) failStores(fault storeFault, regions ...int) {
+	for _, region := range regions {
+		f.regions[region].store.fault, f.regions[region].store.isFaultPermanent = fault, true
+	}
+}
+
+func (f *archiveFixture) changeIsolation(region, change int) {
+	(&regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: region}}).changeIsolation(change)
+}
+
+func (f *archiveFixture) restartReplicas(region int) {
+	for _, target := range f.listReplicas(region) {
+		target.killProcess()
+		target.startProcess()
+	}
+	f.waitUntilRecovered()
+}
+
+func (f *archiveFixture) getLeaderLedger(region int) *ledger.Ledger {
+	return f.listReplicas(region)[0].process.host.GetLedger(0)
+}
+
+// startLaggingFixture returns three regions, of which the others have deleted the start of what the last one lacks.
+func startLaggingFixture(t *testing.T) (_ *archiveFixture, lagging int) {
+	f := startArchiveFixtureWith(t, func(modified *scenario) {
+		useRegions(3)(modified)
+		modified.tuning.NetChangeThreshold, modified.tuning.NetChangeAge = 16<<10, time.Second
+	})
+	f.changeIsolation(2, 1)
+	for range 24 {
+		f.growHistory()
+	}
+	f.runFor(time.Second)
+	return f, 2
+}
+
+func (f *archiveFixture) requireSameFillerBalance(region int) {
+	getBalance := func(region int) string {
+		state := f.getLeaderLedger(region)
+		key, _ := state.Accounts.FindAccount([]byte("us.filler"))
+		return new(state.Accounts.GetAccount(key)).GetBalance().String()
+	}
+	require.Equal(f.t, getBalance(regionUS), getBalance(region))
+}
+
+func TestHealConvergesWhileAllStoresAreDown(t *testing.T) {
+	t.Parallel()
+	f, lagging := startLaggingFixture(t)
+	f.failStores(storeDown, 0, 1, 2)
+	f.changeIsolation(lagging, -1)
+	f.runFor(convergenceLimit)
+	f.requireSameFillerBalance(lagging)
+}
+
+func TestLaggingRegionCatchesUpFromAnotherWhileTheStoreOfTheOriginIsDown(t *testing.T) {
+	t.Parallel()
+	f, lagging := startLaggingFixture(t)
+	f.failStores(storeDown, regionUS)
+	// That loses what they have kept in memory for the lagging region.
+	for _, target := range f.listReplicas(regionUS) {
+		target.killProcess()
+		target.startProcess()
+	}
+	f.runFor(2 * time.Second)
+	f.changeIsolation(lagging, -1)
+	f.runFor(convergenceLimit)
+	f.requireSameFillerBalance(lagging)
+	f.runFor(convergenceLimit)
+	require.Zero(t, f.getLeaderLedger(lagging).History.GetMissingHistory(regionUS).Size)
+}
+
+func TestRetriesDoNotWaitForASilentStore(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(2))
+	f.restartReplicas(regionUS)
+	f.failStores(storeHanging, regionUS)
+	startTime := f.now
+	require.Equal(t, pb.Status_confirmed, f.executeWrite(regionUS, "%s", f.writes[2]).GetWrite().GetStatus())
+	require.Less(t, f.now-startTime, storeTimeout)
+}
+
+func TestArchivedPaymentsOfAnUnreachableRegionAreAnswered(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(2))
+	f.changeIsolation(regionUS, 1)
+	f.runFor(6 * time.Second)
+	for index, write := range f.writes {
+		require.Equal(t, f.results[index].GetWrite().GetStatus(), f.executeWrite(regionEU, "%s", write).GetWrite().GetStatus(), write)
+	}
+}
+
+func TestArchivedFreezeOfAnotherRegionIsLiftedWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(2))
+	f.confirmWrites(regionEU, `freeze_account: {account_id: "us.payer" id: "eu.freeze"}`)
+	f.archiveHistory()
+	f.failStores(storeDown, regionUS)
+	// The second finds the freeze only in the history.
+	f.confirmWrites(regionUS, `unfreeze_account: {account_id: "us.payer" id: "us.unfreeze" freeze_id: "eu.freeze"}`,
+		`unfreeze_account: {account_id: "us.payer" id: "us.second-unfreeze" freeze_id: "eu.freeze"}`,
+		`withdraw: {account_id: "us.payer" id: "us.withdrawal" amount: 1}`)
+}
+
+func TestHoldWithManyCapturesIsSettledWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	const capture = `capture_hold: {account_id: "us.payer" id: "us.capture-%d" hold_id: "us.large" amount: %d keep_open: true metadata: {key: "note" value: %q}}`
+	const captureCount = 200
+	f := startArchiveFixtureWith(t, useRegions(1))
+	f.confirmWrites(regionUS, `create_hold: {account_id: "us.payer" id: "us.large" to: "us.payee" amount: 1000}`)
+	for index := range captureCount {
+		f.confirmWrites(regionUS, fmt.Sprintf(capture, index, 1, strings.Repeat("x", 900)))
+	}
+	f.archiveHistory()
+	f.failStores(storeDown, regionUS)
+	f.restartReplicas(regionUS)
+	require.Equal(t, pb.Reason_amount_exceeds_hold, f.executeWrite(regionUS, capture, -1, 1001-captureCount, "x").GetWrite().GetReason())
+	for index := range 100 {
+		f.confirmWrites(regionUS, fmt.Sprintf(capture, captureCount+index, (1000-captureCount)/100, strings.Repeat("x", 900)))
+	}
+}
+
+func TestLoadedFilterSurvivesARestartWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, func(modified *scenario) {
+		useRegions(1)(modified)
+		modified.tuning.CheckpointBytes = 8 << 20
+	})
+	for _, target := range f.listReplicas(regionUS) {
+		target.killProcess()
+		target.replaceDisk(memfs.New())
+		target.startProcess()
+		f.waitUntilRecovered()
+		f.runFor(2 * time.Second)
+	}
+	f.failStores(storeDown, regionUS)
+	f.restartReplicas(regionUS)
+	f.writeFiller()
+}
