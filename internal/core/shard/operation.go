@@ -35,7 +35,9 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	case wire.Operation_GET_PAYMENT:
 		l.servePaymentLookup(operation)
 	case wire.Operation_GET_ACCOUNT:
-		l.serveAccountRead(operation, l.replyWithAccount)
+		if serve := func(operation *call.Operation) { l.serveAccountRead(operation, l.replyWithAccount) }; !l.reader.DeferAccountRead(operation, serve) {
+			serve(operation)
+		}
 	case wire.Operation_LIST_ENTRIES:
 		l.serveAccountRead(operation, l.reader.ReplyWithEntries)
 	case wire.Operation_GET_HOLD:

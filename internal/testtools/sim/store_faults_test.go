@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/restorepoint"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
 // listReplicas returns the nodes with a replica of the shard in region, its leader first.
@@ -96,13 +97,20 @@ func TestUploadsToPrivateStoresAreRepeated(t *testing.T) {
 
 func TestLostSegmentsAreRebuiltFromTheLocalHistory(t *testing.T) {
 	t.Parallel()
-	f := startArchiveFixtureWith(t, useRegions(1))
+	f := startArchiveFixtureWith(t, func(modified *scenario) {
+		useRegions(1)(modified)
+		modified.tuning.ScrubInterval = time.Hour
+	})
 	f.runFor(time.Second)
 	store, replicas := f.regions[regionUS].store, f.listReplicas(regionUS)
 	progress, intact := f.getProgress(replicas[0]), maps.Clone(store.objects)
 	require.Greater(t, progress.UploadedCount, progress.Horizon)
 	for number := progress.Horizon; number < progress.UploadedCount; number++ {
-		maps.DeleteFunc(store.objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, fmt.Sprintf("shard-0/%08d-", number)) })
+		// If the filter keys remain, only the check before the deletion reads a lost object.
+		maps.DeleteFunc(store.objects, func(name string, _ []byte) bool {
+			_, section := splitObjectName(name)
+			return strings.HasPrefix(name, fmt.Sprintf("shard-0/%08d-", number)) && (number > progress.Horizon || section != archive.SectionFilterKeys)
+		})
 	}
 	lost := maps.Clone(intact)
 	maps.DeleteFunc(lost, func(name string, _ []byte) bool { return store.objects[name] != nil })

@@ -62,6 +62,18 @@ func (t *Table) GetFreezeList(key postings.AccountKey) []postings.Freeze {
 	return postings.DecodeFreezeList(t.freezeLists[key])
 }
 
+// CountFreezes returns the number of an account's freezes, or 0 if it does not exist. It includes time-ordered ones once they are cached.
+func (t *Table) CountFreezes(accountID string) int {
+	if len(t.freezeLists)+len(t.TimeOrderedFreezes) == 0 {
+		return 0
+	}
+	key, found := t.FindAccount([]byte(accountID))
+	if !found {
+		return 0
+	}
+	return postings.CountFreezeList(t.freezeLists[key]) + len(t.TimeOrderedFreezes[key])
+}
+
 // GetFreezeRegister returns the zero value if the account has had no time-ordered freeze or unfreeze.
 func (t *Table) GetFreezeRegister(key postings.AccountKey) FreezeRegister {
 	return t.freezeRegisters[key]

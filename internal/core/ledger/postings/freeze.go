@@ -83,6 +83,14 @@ func DecodeFreezeList(list []byte) (freezes []Freeze) {
 	return freezes
 }
 
+// CountFreezeList returns the length of the result of DecodeFreezeList, without its allocations.
+func CountFreezeList(list []byte) (count int) {
+	for reader := codec.NewReader(list[min(1, len(list)):]); reader.HasMore(); count++ {
+		_, _, _ = reader.ReadUint8(), reader.ReadUint64(), reader.ReadBytes()
+	}
+	return count
+}
+
 // CompareFreezes orders by timestamp, and then by origin.
 func CompareFreezes(a, b Freeze) int {
 	return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Origin, b.Origin))

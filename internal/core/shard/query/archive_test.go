@@ -2,12 +2,16 @@ package query
 
 import (
 	"fmt"
+	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/annotation"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
@@ -151,4 +155,68 @@ func TestPagesOfHoldsAndOfTheFeedEndBeforeTheirTimeout(t *testing.T) {
 		hasMore, request.PageStart = page.HasMore, page.Positions[len(page.Positions)-1]
 	}
 	require.Equal(t, 40*50, depositCount)
+}
+
+func TestConcurrentReadsCompleteWithACacheOfOnePage(t *testing.T) {
+	const depositCount, accountCount, readerCount = 600, 200, 4
+	c := ledgertest.NewArchivingCluster(t)
+	snapshot := &wire.Request{Position: &wire.Position{Cut: []uint64{math.MaxUint64, math.MaxUint64}, ArrivalCount: math.MaxUint32}}
+	for index := range accountCount {
+		opening := ledgertest.NewOpening(ledgertest.FindIDOnShard(fmt.Sprintf("us.account-%d-", index), c.GetShard(ledgertest.US).GetShard()))
+		opening.Annotation = annotation.Encode(strings.Repeat("r", 200), nil)
+		c.RequireConfirmed(ledgertest.US, opening)
+		snapshot.Accounts = append(snapshot.Accounts, string(opening.AccountID))
+		if ledgertest.AddDeposits(c, depositCount/accountCount); index%50 == 49 {
+			c.ArchiveHistory(ledgertest.US)
+		}
+	}
+	r := newArchivedReader(c)
+	serveConcurrently := func(serve func(*call.Operation), request *wire.Request) []*wire.Response {
+		c.ClearCache(ledgertest.US)
+		c.GetShard(ledgertest.US).History.GetArchive().SetSize(0)
+		responses := r.serveRequests(serve, time.Minute, slices.Repeat([]*wire.Request{request}, readerCount)...)
+		require.Len(t, responses, readerCount)
+		return responses
+	}
+	for _, newestFirst := range []bool{false, true} {
+		for _, response := range serveConcurrently(r.reader.ReplyWithEntries, &wire.Request{Account: ledgertest.Alice, PageSize: 1000, NewestFirst: newestFirst}) {
+			require.Len(t, response.Entries, 1+depositCount)
+		}
+	}
+	for _, response := range serveConcurrently(r.reader.StartStatement, &wire.Request{Account: ledgertest.Alice, PageSize: 1000}) {
+		require.Len(t, response.Statement.Statement.Entries, 1+depositCount)
+	}
+	for _, response := range serveConcurrently(r.reader.ReplyWithSnapshot, snapshot) {
+		require.Len(t, response.Accounts, accountCount, response.Code)
+		for index, account := range response.Accounts {
+			require.Equal(t, snapshot.Accounts[index], account.Id)
+			require.NotEmpty(t, account.Annotation)
+		}
+	}
+	require.Less(t, c.Stores[ledgertest.US].RoundCount, accountCount, "the openings of a snapshot are fetched together")
+}
+
+func TestPageOfEntriesEndsBeforeItsTimeout(t *testing.T) {
+	c := ledgertest.NewArchivingCluster(t)
+	for range 60 {
+		ledgertest.AddDeposits(c, 15)
+		c.ArchiveHistory(ledgertest.US)
+	}
+	r := newArchivedReader(c)
+	r.ticksPerRound = int(100 * time.Millisecond / timing.TickInterval)
+	for _, newestFirst := range []bool{false, true} {
+		paymentIDs, pageCount := map[string]int{}, 0
+		for request := (&wire.Request{Account: ledgertest.Alice, PageSize: 1000, NewestFirst: newestFirst}); pageCount == 0 || request.PageStart != 0; pageCount++ {
+			c.ClearCache(ledgertest.US)
+			responses := r.serveRequests(r.reader.ReplyWithEntries, 2*time.Second, request)
+			require.Len(t, responses, 1, "page %d has timed out", pageCount)
+			for _, entry := range responses[0].Entries {
+				paymentIDs[entry.PaymentId]++
+				require.Equal(t, 1, paymentIDs[entry.PaymentId])
+			}
+			request.PageStart = responses[0].NextPageStart
+		}
+		require.Len(t, paymentIDs, 1+60*15)
+		require.Greater(t, pageCount, 1)
+	}
 }

@@ -1,11 +1,10 @@
 package query
 
 import (
-	"cmp"
-
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/annotation"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
 // maxFreezesPerSnapshot keeps the freezes in a shard's part of a snapshot below 2 MiB. One account cannot reach it.
@@ -20,14 +19,34 @@ func (r *Reader) describeFreezes(accountID string) (described []*pb.Freeze, _ er
 	key, _ := r.ledger.Accounts.FindAccount([]byte(accountID))
 	freezes, err := r.ledger.Freezes.ListFreezes(key)
 	for _, freeze := range freezes {
-		var record postings.Record
-		_, lookupErr := r.ledger.Index.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
-		err = cmp.Or(err, lookupErr)
-		reference, _ := annotation.Decode(record.Annotation)
-		tokenName, _ := describeAuthor(&record)
-		described = append(described, &pb.Freeze{
-			Id: r.formatFreezeID(freeze), Time: describeTime(freeze.Timestamp), Reference: reference, TokenName: tokenName,
-		})
+		next, lookupErr := r.describeFreeze(accountID, freezeKey{key, freeze})
+		described, err = append(described, next), archive.SelectError(err, lookupErr)
+	}
+	return described, err
+}
+
+type freezeKey struct {
+	account postings.AccountKey
+	postings.Freeze
+}
+
+// maxDescribedFreezes is the size at which Reader.describedFreezes is emptied.
+const maxDescribedFreezes = 4 * maxFreezesPerSnapshot
+
+func (r *Reader) describeFreeze(accountID string, freeze freezeKey) (*pb.Freeze, error) {
+	if cached := r.describedFreezes[freeze]; cached != nil {
+		return cached, nil
+	}
+	var record postings.Record
+	found, err := r.ledger.Index.FindPayment([]byte(accountID), freeze.Origin, []byte(freeze.Name), &record)
+	reference, _ := annotation.Decode(record.Annotation)
+	tokenName, _ := describeAuthor(&record)
+	described := &pb.Freeze{Id: r.formatFreezeID(freeze.Freeze), Time: describeTime(freeze.Timestamp), Reference: reference, TokenName: tokenName}
+	if found {
+		if r.describedFreezes == nil || len(r.describedFreezes) >= maxDescribedFreezes {
+			r.describedFreezes = map[freezeKey]*pb.Freeze{}
+		}
+		r.describedFreezes[freeze] = described
 	}
 	return described, err
 }

@@ -42,6 +42,12 @@ func (r *Reader) schedulePage(operation *call.Operation, tryStep func() (hasMore
 	})
 }
 
+// isScheduled reports whether an earlier copy of the operation's call waits for the budget or the archive.
+func (r *Reader) isScheduled(operation *call.Operation) bool {
+	isRepeat := func(other *call.Operation) bool { return other.CallID == operation.CallID }
+	return slices.ContainsFunc(r.reads, func(read historyRead) bool { return isRepeat(read.operation) }) || slices.ContainsFunc(r.waitingReads, isRepeat)
+}
+
 func (r *Reader) queueRead(operation *call.Operation, tryStep func() (hasMore bool, err error)) {
 	isRepeat := func(other *call.Operation) bool { return other.CallID == operation.CallID }
 	runStep := func() bool {
@@ -54,7 +60,7 @@ func (r *Reader) queueRead(operation *call.Operation, tryStep func() (hasMore bo
 		return hasMore && err == nil
 	}
 	switch {
-	case slices.ContainsFunc(r.reads, func(read historyRead) bool { return isRepeat(read.operation) }), slices.ContainsFunc(r.waitingReads, isRepeat):
+	case r.isScheduled(operation):
 	case len(r.reads)+len(r.waitingReads) >= maxQueuedReads:
 		r.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d history reads queued", r.shard, maxQueuedReads)
 	case len(r.reads) > 0 || r.turn.HistoryReads.TryStep(runStep):
@@ -66,6 +72,7 @@ func (r *Reader) queueRead(operation *call.Operation, tryStep func() (hasMore bo
 // Tick offers the steps of history reads and audits to their budgets.
 func (r *Reader) Tick() {
 	r.auditor.Tick()
+	r.startFrozenReads()
 	r.reads = slices.DeleteFunc(r.reads, func(read historyRead) bool { return read.operation.IsExpired(r.turn.Now) })
 	if len(r.reads) > 0 {
 		r.turn.HistoryReads.OfferStep(r.continueReads)

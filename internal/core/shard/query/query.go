@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"fmt"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/audit"
 	"woodhaven.example/escrowdb/internal/core/ledger/listing"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -28,6 +31,9 @@ type Reader struct {
 	// waitingReads wait for the archive.
 	waitingReads []*call.Operation
 	isClosed     bool
+	frozenReads  frozenReadQueue
+	// describedFreezes caches the results of describeFreeze, which responses share.
+	describedFreezes map[freezeKey]*pb.Freeze
 }
 
 // NewReader returns a Reader of state.
@@ -57,46 +63,78 @@ func getSnapshot(o *call.Operation) audit.Snapshot {
 	return audit.Snapshot{Cut: cut.NewVector(o.Position.GetCut()), Floor: o.Position.GetArrivalCount()}
 }
 
-// ReplyWithSnapshot answers with the accounts at the operation's cut, which must be applied.
+// A step of a snapshot ends after maxMissesPerStep accounts have missed the archive's cache, or after freezesPerStep freezes.
+const maxMissesPerStep, freezesPerStep = 32, 256
+
+// snapshotScan is a snapshot under construction.
+type snapshotScan struct {
+	// accounts has nil for those that are not described yet.
+	accounts    []*wire.AccountState
+	freezeCount int
+}
+
+// ReplyWithSnapshot answers with the accounts at the operation's cut, which must be applied. Only its first step bypasses the budget.
 func (r *Reader) ReplyWithSnapshot(operation *call.Operation) {
-	if failure := checkSnapshot(r.turn, r.ledger, operation); failure != nil {
-		r.reply(operation, failure)
+	if r.isScheduled(operation) {
 		return
 	}
-	snapshot, response, freezeCount := getSnapshot(operation), new(wire.Response), 0
-	for _, accountID := range operation.Accounts {
-		key, exists := r.ledger.Accounts.FindAccount([]byte(accountID))
-		var account accounts.Account
-		if exists {
-			var err error
-			if account, exists, err = r.ledger.Audits.GetAccountAt(key, &snapshot); r.HandleError(operation, err, r.ReplyWithSnapshot) {
-				return
-			}
-		}
-		if !exists {
-			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "account %q is not in the snapshot", accountID)
-			return
-		}
-		hasChange, err := r.ledger.Audits.HasLaterAttributeChange(key, &snapshot)
-		if r.HandleError(operation, err, r.ReplyWithSnapshot) {
-			return
-		}
-		if hasChange {
-			r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the freezes, rights regions or hints of account %q changed during the snapshot", accountID)
-			return
-		}
-		state, err := r.describeAccount(accountID, &account)
-		if r.HandleError(operation, err, r.ReplyWithSnapshot) {
-			return
-		}
-		if freezeCount += len(state.Freezes); freezeCount > maxFreezesPerSnapshot {
-			r.reply.SendFailure(operation, wire.Code_INVALID, "ids: the accounts on shard %d have over %d freezes; request fewer accounts",
-				r.shard, maxFreezesPerSnapshot)
-			return
-		}
-		response.Accounts = append(response.Accounts, state)
+	scan := &snapshotScan{accounts: make([]*wire.AccountState, len(operation.Accounts))}
+	hasMore, err := r.continueSnapshot(operation, scan)
+	if r.turn.RecordFailure(archive.IgnoreMiss(err)); hasMore && archive.IgnoreMiss(err) == nil {
+		r.scheduleRead(operation, func() (bool, error) { return r.continueSnapshot(operation, scan) })
 	}
-	r.reply(operation, response)
+}
+
+// continueSnapshot continues with other accounts after a miss, so that they are fetched at the same time.
+func (r *Reader) continueSnapshot(operation *call.Operation, scan *snapshotScan) (hasMore bool, err error) {
+	if failure := checkSnapshot(r.turn, r.ledger, operation); failure != nil {
+		r.reply(operation, failure)
+		return false, nil
+	}
+	snapshot, missCount, freezeLimit := getSnapshot(operation), 0, scan.freezeCount+freezesPerStep
+	for index, accountID := range operation.Accounts {
+		if scan.accounts[index] != nil {
+			continue
+		}
+		if missCount == maxMissesPerStep || scan.freezeCount >= freezeLimit || archive.IgnoreMiss(err) != nil {
+			return true, err
+		}
+		state, failure, readErr := r.describeAccountAt(accountID, &snapshot)
+		if readErr != nil {
+			missCount, err = missCount+1, archive.SelectError(err, readErr)
+			continue
+		}
+		if scan.freezeCount += len(state.GetFreezes()); scan.freezeCount > maxFreezesPerSnapshot {
+			failure = wire.NewFailure(wire.Code_INVALID,
+				fmt.Sprintf("ids: the accounts on shard %d have over %d freezes; request fewer accounts", r.shard, maxFreezesPerSnapshot))
+		}
+		if scan.accounts[index] = state; failure != nil {
+			r.reply(operation, failure)
+			return false, nil
+		}
+	}
+	if err == nil {
+		r.reply(operation, &wire.Response{Accounts: scan.accounts})
+	}
+	return err != nil, err
+}
+
+// describeAccountAt returns an account's state in snapshot, or a failure for the client, or the error of a read.
+func (r *Reader) describeAccountAt(accountID string, snapshot *audit.Snapshot) (_ *wire.AccountState, failure *wire.Response, err error) {
+	key, exists := r.ledger.Accounts.FindAccount([]byte(accountID))
+	var account accounts.Account
+	if exists {
+		account, exists, err = r.ledger.Audits.GetAccountAt(key, snapshot)
+	}
+	if err != nil || !exists {
+		return nil, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("account %q is not in the snapshot", accountID)), err
+	}
+	if hasChange, err := r.ledger.Audits.HasLaterAttributeChange(key, snapshot); err != nil || hasChange {
+		return nil, wire.NewFailure(wire.Code_UNAVAILABLE,
+			fmt.Sprintf("the freezes, rights regions or hints of account %q changed during the snapshot", accountID)), err
+	}
+	state, err := r.describeAccount(accountID, &account)
+	return state, nil, err
 }
 
 // maxPostingsPerPage bounds the work for one page of an account whose postings are mostly grants.
@@ -111,35 +149,58 @@ func (r *Reader) ReplyWithEntries(operation *call.Operation) {
 	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
 	// The read is linearizable now. Later postings may include a debit without an earlier credit.
 	lastOrdinal := r.ledger.Accounts.GetPostingCount(key)
-	r.scheduleRead(operation, func() (bool, error) { return false, r.sendEntries(operation, key, lastOrdinal) })
+	scan := &entryScan{key: key, lastOrdinal: lastOrdinal, nextOrdinal: max(operation.PageStart, 1)}
+	if operation.NewestFirst {
+		scan.nextOrdinal = min(cmp.Or(operation.PageStart, lastOrdinal), lastOrdinal)
+	}
+	r.schedulePage(operation, func() (bool, error) { return r.continueEntries(operation, scan) }, func() bool {
+		if scan.postingCount > 0 {
+			r.reply(operation, &wire.Response{Entries: scan.entries, NextPageStart: scan.nextOrdinal})
+		}
+		return scan.postingCount > 0
+	})
 }
 
-func (r *Reader) sendEntries(operation *call.Operation, key postings.AccountKey, lastOrdinal uint64) error {
-	response, pageSize, startOrdinal := new(wire.Response), int(operation.PageSize), operation.PageStart
-	if operation.NewestFirst {
-		startOrdinal = min(cmp.Or(startOrdinal, lastOrdinal), lastOrdinal)
-	}
-	cursor := r.ledger.Listings.NewPostingCursor(key, startOrdinal, operation.NewestFirst)
-	for postingCount, byteCount := 0, 0; ; postingCount++ {
-		ordinal, record, err := cursor.ReadPosting(max(pageSize+1-len(response.Entries), 64))
+// A step of a page of entries reads postingsPerStep postings, at most postingsPerBatch at a time. It keeps the batches before a miss.
+const postingsPerStep, postingsPerBatch = 1024, 2 * lookup.AnchorInterval
+
+// entryScan is a page of entries under construction.
+type entryScan struct {
+	key                      postings.AccountKey
+	nextOrdinal, lastOrdinal uint64
+	entries                  []*pb.Entry
+	postingCount, byteCount  int
+}
+
+func (r *Reader) continueEntries(operation *call.Operation, scan *entryScan) (hasMore bool, _ error) {
+	response, pageSize := new(wire.Response), int(operation.PageSize)
+	cursor := r.ledger.Listings.NewPostingCursor(scan.key, scan.nextOrdinal, operation.NewestFirst)
+	for stepEnd := scan.postingCount + postingsPerStep; scan.nextOrdinal > 0 && scan.nextOrdinal <= scan.lastOrdinal; scan.postingCount++ {
+		if scan.postingCount == stepEnd {
+			return true, nil
+		}
+		_, record, err := cursor.ReadPosting(min(max(pageSize+1-len(scan.entries), 64), postingsPerBatch))
 		if err != nil {
-			return err
+			return false, err
 		}
-		if record == nil || ordinal > lastOrdinal {
-			break
-		}
-		isFull := len(response.Entries) == pageSize || byteCount >= wire.MaxPageBytes
-		if (record.IsEntry() && isFull) || postingCount == maxPostingsPerPage {
-			response.NextPageStart = ordinal
+		isFull := len(scan.entries) == pageSize || scan.byteCount >= wire.MaxPageBytes
+		if (record.IsEntry() && isFull) || scan.postingCount == maxPostingsPerPage {
+			response.NextPageStart = scan.nextOrdinal
 			break
 		}
 		if record.IsEntry() {
 			entry := r.describeEntry(record)
-			response.Entries, byteCount = append(response.Entries, entry), byteCount+entry.SizeVT()
+			scan.entries, scan.byteCount = append(scan.entries, entry), scan.byteCount+entry.SizeVT()
+		}
+		if operation.NewestFirst {
+			scan.nextOrdinal--
+		} else {
+			scan.nextOrdinal++
 		}
 	}
+	response.Entries = scan.entries
 	r.reply(operation, response)
-	return nil
+	return false, nil
 }
 
 // RequireHistory reports whether the shard's history has every posting that its balances include. If not, it fails
