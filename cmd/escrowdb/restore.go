@@ -165,11 +165,14 @@ func (r *restoreCommand) connectToPeers(ctx context.Context, regionNames []strin
 			return err
 		}
 	}
-	if hasPeers {
+	if stored := r.Cluster; hasPeers {
 		if r.Peers, err = admin.ConnectToPeers(ctx, r.Endpoints, fencedNames, r.Logger); err != nil {
 			return err
 		}
-		r.Cluster = r.Peers.Cluster
+		// Only the nodes of a region that was cut off know the nodes that it has added.
+		if r.Cluster = r.Peers.Cluster; r.dataDirectory != "" && r.Cluster.CheckSameCluster(stored) == nil {
+			r.Cluster = r.Cluster.MergeNodeConfiguration(stored)
+		}
 	}
 	for _, name := range fencedNames {
 		region, found := r.Cluster.FindRegion(name)
@@ -249,13 +252,11 @@ func (r *restoreCommand) salvageDevNodes(ctx context.Context) error {
 	}
 	salvage := salvageCommand{keys: r.keys, copiesAll: r.replaysAll, logger: r.Logger}
 	for _, name := range r.listNodeNames() {
-		archives, warning, err := salvage.salvageInPlace(ctx, r.Cluster, name, filepath.Join(r.dataDirectory, name), filepath.Join(workDirectory, name))
+		archives, warnings, err := salvage.salvageInPlace(ctx, r.Cluster, name, filepath.Join(r.dataDirectory, name), filepath.Join(workDirectory, name))
 		if err != nil {
 			return err
 		}
-		if r.Sources = append(r.Sources, archives...); warning != "" {
-			r.Logger.Print(warning)
-		}
+		r.Sources, r.Warnings = append(r.Sources, archives...), append(r.Warnings, warnings...)
 	}
 	return nil
 }

@@ -70,7 +70,7 @@ func (r *restoreNodeCommand) serveRestore(ctx context.Context) (err error) {
 		return err
 	}
 	r.NewObjectReader = r.keys.newObjectReader
-	r.Sources, r.SalvageDisk = sources, func(cluster *config.Cluster, archiveDirectory string, copiesAll bool) ([]*backup.Archive, string, error) {
+	r.Sources, r.SalvageDisk = sources, func(cluster *config.Cluster, archiveDirectory string, copiesAll bool) ([]*backup.Archive, []string, error) {
 		salvage := salvageCommand{keys: r.keys, copiesAll: copiesAll, logger: r.Logger}
 		return salvage.salvageInPlace(ctx, cluster, r.name, r.DataDirectory, archiveDirectory)
 	}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"log"
-	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node"
 	"woodhaven.example/escrowdb/internal/operator/backup"
@@ -39,6 +41,11 @@ func newSalvageCommand() *cobra.Command {
 			}
 			s.keys.setDefaultDirectory(configPath)
 			s.logger = log.New(command.OutOrStdout(), "", 0)
+			// The salvage reports a directory that cannot be read.
+			quarantineNames, _ := node.ListQuarantinedDisks(arguments[0])
+			for _, name := range quarantineNames {
+				s.logger.Printf("Salvage %s too: it may have the only copy of confirmed writes.", filepath.Join(arguments[0], name))
+			}
 			size, err := s.salvageDisk(command.Context(), cluster, nodeName, arguments[0], arguments[1])
 			switch {
 			case errors.Is(err, replica.ErrNodeUnknown):
@@ -64,32 +71,47 @@ func newSalvageCommand() *cobra.Command {
 	return command
 }
 
-// salvageInPlace is salvageDisk for an archive that stays beside the disk of the named node, and so is not encrypted. It returns the archive
-// unless that is empty. warning says what is lost.
+// salvageInPlace is salvageDisk for archives that stay beside the disk of the named node, and so are not encrypted. Each quarantined disk in
+// dataDirectory gets its own. It returns those that are not empty. warnings say what is lost.
 func (s *salvageCommand) salvageInPlace(ctx context.Context, cluster *config.Cluster, name, dataDirectory, archiveDirectory string,
-) (archives []*backup.Archive, warning string, _ error) {
-	if _, err := os.Stat(dataDirectory); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Sprintf("%s has no disk at %s", name, dataDirectory), nil
+) (archives []*backup.Archive, warnings []string, _ error) {
+	quarantineNames, err := node.ListQuarantinedDisks(dataDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, []string{fmt.Sprintf("%s has no disk at %s", name, dataDirectory)}, nil
+	} else if err != nil {
+		return nil, nil, fmt.Errorf("%w; to restore without that disk, pass another --data-dir", err)
 	}
 	s.keys.isUnencrypted = true
-	size, err := s.salvageDisk(ctx, cluster, name, dataDirectory, archiveDirectory)
-	if err != nil {
-		warning = fmt.Sprintf("Salvaged %d bytes from the disk of %s, but not the rest: %v", size, name, err)
+	var archivePaths []string
+	for _, subdirectory := range append([]string{""}, quarantineNames...) {
+		diskPath, archivePath := filepath.Join(dataDirectory, subdirectory), archiveDirectory+subdirectory
+		size, err := s.salvageDisk(ctx, cluster, name, diskPath, archivePath)
+		if isAvoidableLoss(err) {
+			return nil, nil, fmt.Errorf("salvage the disk of %s: %w; fix that, or rename the directory to restore without it", name, err)
+		} else if err != nil {
+			warnings = append(warnings, fmt.Sprintf("Salvaged %d bytes from the disk of %s, but not the rest: %v", size, name, err))
+		}
+		if size > 0 {
+			archivePaths = append(archivePaths, archivePath)
+		}
 	}
-	// These causes can be fixed, and must not cost the disk's writes.
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, fs.ErrPermission) {
-		return nil, "", err
-	} else if size == 0 {
-		return nil, warning, nil
+	archives, err = s.keys.openSources(cluster, archivePaths)
+	return archives, warnings, err
+}
+
+// isAvoidableLoss reports whether a salvage has failed for a cause that an operator can fix, and that must not cost the disk's writes.
+func isAvoidableLoss(err error) bool {
+	causes := []error{
+		syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, fs.ErrPermission, version.ErrUnsupported,
 	}
-	archives, err = s.keys.openSources(cluster, []string{archiveDirectory})
-	return archives, warning, err
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) ||
+		errors.Is(err, replica.ErrWrongDisk) && !errors.Is(err, replica.ErrFencedDisk)
 }
 
 // salvageDisk returns the number of bytes that it copied, also after an error.
 func (s *salvageCommand) salvageDisk(ctx context.Context, cluster *config.Cluster, name, dataDirectory, archiveDirectory string,
 ) (size uint64, err error) {
-	err = node.UseStoppedDisk(dataDirectory, func(disk storage.FS) error {
+	err = node.UseStoppedDisk(dataDirectory, filepath.Dir(filepath.Clean(archiveDirectory)), func(disk storage.FS) error {
 		archive, err := backup.Open(archiveDirectory, cluster, true)
 		if err != nil {
 			return err

@@ -3241,7 +3241,7 @@ type ListChangesResponse struct {
 	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// Read on at once. A page may be short or empty although more follow.
 	HasMore bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// The number of restores of all regions. Changes that were read at different counts must not be combined.
+	// Differs after each restore of any region. Changes that were read at different counts must not be combined.
 	RestoreCount  uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -26,6 +26,8 @@ type LostPeriod struct {
 	// RestorePointLimit is a timestamp below which the restore kept every record of every region. An earlier restore point of
 	// this region that has no later record stays valid.
 	RestorePointLimit uint64 `json:"restore_point_limit,string,omitempty"`
+	// HistoryID is set, from version.V5, by a restore that no region survived. See Cluster.StartHistory.
+	HistoryID uint64 `json:"history_id,omitempty"`
 }
 
 // AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.

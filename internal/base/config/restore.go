@@ -82,8 +82,9 @@ func (c *Cluster) MarkRestored(region int) {
 	}
 }
 
+// compareRestores starts with the versions, since a restore of all regions can have a lower count than one that it has discarded.
 func compareRestores(a, b Restore) int {
-	return cmp.Or(cmp.Compare(a.Count, b.Count), cmp.Compare(a.Version, b.Version), cmp.Compare(a.AuthoritySHA256, b.AuthoritySHA256))
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Count, b.Count), cmp.Compare(a.AuthoritySHA256, b.AuthoritySHA256))
 }
 
 func (r *Region) hasSameRestore(other *Region) bool {
@@ -99,4 +100,12 @@ func (c *Cluster) MergeStoredCredentials(stored *Cluster) *Cluster {
 	known := stored.Clone()
 	known.Tokens = slices.DeleteFunc(known.Tokens, func(token Token) bool { return c.indexToken(token.SHA256) < 0 })
 	return c.MergeCredentials(known)
+}
+
+// MergeNodeConfiguration is Merge for the file of a stopped node. From one of another history, it takes only MergeStoredCredentials.
+func (c *Cluster) MergeNodeConfiguration(stored *Cluster) *Cluster {
+	if stored.GetHistoryID() < c.GetHistoryID() || stored.Regions[0].Restore.AuthoritySHA256 != c.Regions[0].Restore.AuthoritySHA256 {
+		return c.MergeStoredCredentials(stored)
+	}
+	return c.Merge(stored)
 }

@@ -106,8 +106,11 @@ func resolveUnidentifiedDisk(cluster *config.Cluster, nodeName string) (config.N
 	return node, nil
 }
 
+// ErrFencedDisk means that a disk belongs to a region that was fenced while it was down.
+var ErrFencedDisk = errors.New("its last records may depend on lost ones")
+
 func newFencedDiskError(downVersion uint64) error {
-	return fmt.Errorf("%w: configuration version %d fenced its region, so its last records may depend on lost ones", ErrWrongDisk, downVersion)
+	return fmt.Errorf("%w: configuration version %d fenced its region, so %w", ErrWrongDisk, downVersion, ErrFencedDisk)
 }
 
 // checkRestore returns an error if the node's region has been restored since its disk was created, or if the configuration

@@ -143,6 +143,10 @@ func (s *SalvagedShard) openStreamFiles(fs storage.SalvageFS, regionCount int) (
 			err = errors.Join(err, openErr)
 		}
 	}
+	// A node writes only committed records to its files.
+	if file := s.streamFiles[s.Region]; s.Committed != nil && file != nil && file.GetLength() >= s.replayed.History.GetStreamEnd(s.Region).Offset {
+		s.Committed = nil
+	}
 	return err
 }
 

@@ -126,7 +126,7 @@ func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.
 		}
 	}
 	if replacement != nil {
-		return nil, wire.NewFailure(wire.Code_RESTORED, token.FormatLostMessage(regionName, replacement))
+		return nil, wire.NewFailure(wire.Code_RESTORED, token.FormatLostMessage(regionName, cluster.AppendHistoryID(replacement)))
 	}
 	return decoded, nil
 }

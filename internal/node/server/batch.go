@@ -173,7 +173,7 @@ func (r *resultRenderer) renderResult(c *completion, slot *resultSlot) {
 	case c.request.Operation == wire.Operation_GET_PAYMENT:
 		slot.result.Response = &pb.Result_Payment{Payment: r.converter.RenderPayment(c.request, c.response)}
 	default:
-		fillWriteResponse(c.request, c.response, &slot.write)
+		r.converter.fillWriteResponse(c.request, c.response, &slot.write)
 		slot.variant.Write = &slot.write
 		slot.result.Response = &slot.variant
 	}

@@ -184,7 +184,16 @@ func (c *Converter) RenderChanges(request *wire.Request, response *wire.Response
 		FeedPositions: response.Feed.GetPositions(), RestoreCount: response.Feed.GetRestoreCount(), FeedStart: request.Position.GetFeedStart(),
 	}
 	return &pb.ListChangesResponse{
-		Changes: response.Feed.GetPayments(), HasMore: response.Feed.GetHasMore(), RestoreCount: position.RestoreCount,
+		Changes: response.Feed.GetPayments(), HasMore: response.Feed.GetHasMore(), RestoreCount: c.getPublicRestoreCount(position.RestoreCount),
 		NextCursor: c.formatToken(wire.Marshal(position), feedScope),
 	}
+}
+
+// getPublicRestoreCount adds the time of the last restore of all regions in Unix seconds, since that may have discarded restores. Only a
+// consumer that changes its region compares the result.
+func (c *Converter) getPublicRestoreCount(count uint32) uint32 {
+	if len(c.cluster.Regions) == 1 {
+		return count
+	}
+	return count + uint32(c.cluster.GetHistoryID()/1000)
 }

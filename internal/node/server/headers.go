@@ -151,11 +151,11 @@ func (c *Converter) MergeToken(timestamps []uint64, field, text string) ([]uint6
 	if err != nil {
 		return nil, newFieldError(field, text, "%v", err)
 	}
-	if len(parsed) > len(c.cluster.Regions) {
+	if len(parsed) > c.cluster.CountTokenComponents() {
 		return nil, newFieldError(field, text, "token has %d components, and the cluster has %d regions",
 			len(parsed), len(c.cluster.Regions))
 	}
-	if len(timestamps) == 0 {
+	if parsed = c.cluster.AdoptToken(parsed, time.Now); len(timestamps) == 0 {
 		return parsed, nil
 	}
 	return token.Merge(timestamps, parsed), nil

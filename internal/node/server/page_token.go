@@ -13,25 +13,40 @@ import (
 )
 
 // A page token or feed cursor is URL-safe base64 of the region's index (1 byte), a payload, and a hash of both with
-// the cluster's ID and the token's scope, which describes what it pages through.
-const tokenHashSize = 8
+// the cluster's ID and the token's scope, which describes what it pages through. After a restore of all regions, the first byte
+// has hasHistoryIDBit, and the history ID precedes the payload.
+const tokenHashSize, hasHistoryIDBit = 8, 0x80
 
 func (c *Converter) formatToken(payload []byte, scope string) string {
-	data := append([]byte{byte(c.region)}, payload...)
+	data := []byte{byte(c.region)}
+	if historyID := c.cluster.GetHistoryID(); historyID != 0 {
+		data = binary.AppendUvarint([]byte{byte(c.region) | hasHistoryIDBit}, historyID)
+	}
+	data = append(data, payload...)
 	hash := xxhash.Sum64(fmt.Appendf(nil, "%s/%s/%s", data, c.cluster.ID, scope))
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(data, hash))
 }
 
 func (c *Converter) parseToken(field, text, scope string) (payload []byte, err error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(data) <= 1+tokenHashSize || int(data[0]) >= len(c.cluster.Regions) {
+	if err != nil || len(data) <= 1+tokenHashSize || int(data[0]&^hasHistoryIDBit) >= len(c.cluster.Regions) {
 		return nil, newFieldError(field, text, "expected the next_%s of an earlier response", field)
 	}
-	if region := int(data[0]); region != c.region {
+	if region := int(data[0] &^ hasHistoryIDBit); region != c.region {
 		return nil, newFieldError(field, text, "it is valid in region %s only, and this is region %s",
 			c.cluster.Regions[region].Name, c.cluster.Regions[c.region].Name)
 	}
 	payload = data[1 : len(data)-tokenHashSize]
+	var historyID uint64
+	if data[0]&hasHistoryIDBit != 0 {
+		var size int
+		historyID, size = binary.Uvarint(payload)
+		payload = payload[max(0, size):]
+	}
+	// The hash of a discarded history covers a restore count that the configuration may lack.
+	if historyID != c.cluster.GetHistoryID() {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s was issued before a restore of all regions; discard what it gave, and start again without it", field)
+	}
 	if text != c.formatToken(payload, scope) {
 		return nil, newFieldError(field, text, "it was not issued for %s", scope)
 	}

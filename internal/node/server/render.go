@@ -14,7 +14,7 @@ import (
 // RenderWrite returns the outcome of a write whose response has code OK.
 func (c *Converter) RenderWrite(request *wire.Request, response *wire.Response) *pb.WriteResponse {
 	result := new(pb.WriteResponse)
-	fillWriteResponse(request, response, result)
+	c.fillWriteResponse(request, response, result)
 	return result
 }
 
@@ -35,7 +35,7 @@ func (c *Converter) RenderAccounts(_ *wire.Request, response *wire.Response) *pb
 // RenderPayment returns the result of a GET_PAYMENT request whose response has code OK.
 func (c *Converter) RenderPayment(request *wire.Request, response *wire.Response) *pb.Payment {
 	payment := proto.CloneOf(response.Payment)
-	payment.ConsistencyToken = formatResponseToken(request, response)
+	payment.ConsistencyToken = c.formatResponseToken(request, response)
 	return payment
 }
 
@@ -78,12 +78,12 @@ func (c *Converter) fillAccount(state *wire.AccountState, account *pb.Account) *
 }
 
 // fillWriteResponse overwrites every field of result.
-func fillWriteResponse(request *wire.Request, response *wire.Response, result *pb.WriteResponse) {
+func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Response, result *pb.WriteResponse) {
 	*result = pb.WriteResponse{
 		Id:               request.PaymentId,
 		Status:           pb.Status_confirmed,
 		Reason:           response.Reason,
-		ConsistencyToken: formatResponseToken(request, response),
+		ConsistencyToken: c.formatResponseToken(request, response),
 		CrossRegion:      response.CrossRegion,
 		Regions:          response.Regions,
 		Timestamp:        cmp.Or(response.WriteTimestamp, response.Timestamp),
@@ -105,9 +105,9 @@ func fillWriteResponse(request *wire.Request, response *wire.Response, result *p
 
 // formatResponseToken merges the write's origin and timestamp into the request's token. Unlike token.Merge, it keeps
 // the vector on the stack.
-func formatResponseToken(request *wire.Request, response *wire.Response) string {
+func (c *Converter) formatResponseToken(request *wire.Request, response *wire.Response) string {
 	var timestamps [token.MaxComponents]uint64
 	copy(timestamps[:], request.Token)
 	timestamps[response.Origin] = max(timestamps[response.Origin], response.Timestamp)
-	return token.Format(timestamps[:])
+	return token.Format(c.cluster.AppendHistoryID(timestamps[:]))
 }

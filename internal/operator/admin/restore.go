@@ -17,6 +17,9 @@ import (
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
+// restoreVersion is the cluster version that a closed region, replays and a history ID need.
+const restoreVersion = version.V5
+
 // Restore rebuilds the disks of some regions, whose nodes must be stopped.
 type Restore struct {
 	// Peers is a session with the other regions. It is nil if all regions are restored.
@@ -34,6 +37,9 @@ type Restore struct {
 	// OutputDirectory must not exist. It receives cluster.json, report.json and, without StartWorkers, a data directory per node.
 	OutputDirectory string
 	Logger          *log.Logger
+
+	// Warnings says what the salvages have lost. The report repeats it.
+	Warnings []string
 
 	// workers is nil without StartWorkers.
 	workers           *remoteBuilder
@@ -60,6 +66,9 @@ func (r *Restore) Run(ctx context.Context) (_ *RestoreReport, err error) {
 		return nil, err
 	}
 	if err := r.checkInputs(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.checkPeersHearNothing(ctx); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(r.OutputDirectory, 0o700); err != nil {
@@ -95,9 +104,9 @@ func (r *Restore) listPeers() (peers []int) {
 
 func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err error) {
 	stopTime := time.Now()
-	// A closed region and replays need version.V4. checkInputs has found that the surviving nodes support it.
+	// checkInputs has found that the surviving nodes support restoreVersion.
 	r.Cluster = r.Cluster.Clone()
-	r.Cluster.ClusterVersion = max(r.Cluster.GetClusterVersion(), version.V4)
+	r.Cluster.ClusterVersion = max(r.Cluster.GetClusterVersion(), restoreVersion)
 	if r.workers != nil {
 		return r.runBuilder(ctx, r.workers, stopTime)
 	}
@@ -159,5 +168,5 @@ func (r *Restore) rebuildRegions(planner *backup.Planner) (*RestoreReport, error
 		return nil, err
 	}
 	// A nil slice would be encoded as null.
-	return &RestoreReport{Regions: reports, Warnings: append([]string{}, planner.Warnings...)}, nil
+	return &RestoreReport{Regions: reports, Warnings: append([]string{}, slices.Concat(r.Warnings, planner.Warnings)...)}, nil
 }

@@ -9,10 +9,11 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
@@ -68,17 +69,53 @@ func (r *Restore) checkInputs(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.Cluster.GetClusterVersion() >= version.V4 {
+	if r.Cluster.GetClusterVersion() >= restoreVersion {
 		return nil
 	}
 	statuses := map[string]*pb.NodeStatus{}
 	for _, peer := range r.listPeers() {
 		maps.Copy(statuses, r.Peers.FetchStatuses(ctx, peer))
 	}
-	if err := checkVersionSupport(r.Cluster, statuses, version.V4, r.Regions...); err != nil {
-		return fmt.Errorf("a restore raises the cluster version from %d: %w", r.Cluster.GetClusterVersion(), err)
+	return r.checkPeerVersions(statuses)
+}
+
+// checkPeerVersions ignores the nodes that are down. If one returns with an earlier release, the others refuse it until it is upgraded.
+func (r *Restore) checkPeerVersions(statuses map[string]*pb.NodeStatus) error {
+	if outdated, _ := listUnsupportedNodes(r.Cluster, statuses, restoreVersion, slices.Concat(r.Regions, r.DownRegions)); len(outdated) > 0 {
+		return fmt.Errorf("a restore raises the cluster version from %d to %d: upgrade the outdated nodes %v",
+			r.Cluster.GetClusterVersion(), restoreVersion, outdated)
 	}
 	return nil
+}
+
+// silenceTimeout exceeds the time in which a peer notices that all nodes of a region have stopped.
+const silenceTimeout = 12 * time.Second
+
+// checkPeersHearNothing returns an error if a peer stays in contact with a region to be fenced. This machine may just lack a route to it.
+func (r *Restore) checkPeersHearNothing(ctx context.Context) error {
+	if r.Peers == nil {
+		return nil
+	}
+	fenced, deadline := slices.Concat(r.Regions, r.DownRegions), time.Now().Add(silenceTimeout)
+	// A new leader assumes a link at first, so each node has to report the silence only once.
+	hasReportedSilence := map[[2]string]bool{}
+	return r.Peers.waitUntil(ctx, func() (unmetCondition string, _ error) {
+		for _, peer := range r.listPeers() {
+			for name, status := range r.Peers.FetchStatuses(ctx, peer) {
+				for _, other := range status.GetPeers() {
+					key := [2]string{name, other.GetRegion()}
+					hasReportedSilence[key] = hasReportedSilence[key] || other.GetLink() == link.Unreachable.String()
+					if region, _ := r.Cluster.FindRegion(other.GetRegion()); slices.Contains(fenced, region) && !hasReportedSilence[key] {
+						unmetCondition = fmt.Sprintf("%s still hears from region %s", name, other.GetRegion())
+					}
+				}
+			}
+		}
+		if unmetCondition != "" && time.Now().After(deadline) {
+			return "", fmt.Errorf("%s, which could confirm payments that the restore would lose; stop every node of that region", unmetCondition)
+		}
+		return unmetCondition, nil
+	})
 }
 
 // findRunningNode returns a node of the restored regions that answers, or "". It fails if one of them is healthy.
@@ -109,7 +146,7 @@ func (r *Restore) findRunningNode(ctx context.Context) (runningName string, err 
 		if status := answers[name].result; status.GetReady() && answers[name].err == nil {
 			return "", fmt.Errorf("region %s is healthy, since %s serves every shard; to restore it anyway, stop its nodes first",
 				status.GetRegion(), name)
-		} else if status != nil {
+		} else if status != nil || isRejection(answers[name].err) {
 			runningName = name
 		}
 	}

@@ -91,28 +91,36 @@ func (b *remoteBuilder) WriteDisks(shards []backup.BuiltShard) error {
 	return runStep(b, writeDisksMethod, shards)
 }
 
-// listWorkerNodes returns the nodes of the restored regions, except skippedNames.
-func (r *Restore) listWorkerNodes(skippedNames []string) (nodes []config.NodeID, _ error) {
+// checkSkippedNodes returns an error unless skippedNames are nodes of the restored regions, removed or not, that leave every group a majority.
+func (r *Restore) checkSkippedNodes(skippedNames []string) error {
 	for _, name := range skippedNames {
-		if id, found := r.Cluster.FindNode(name); !found || !slices.Contains(r.Regions, id.Region()) {
-			return nil, fmt.Errorf("--skip-node is %q, expected a node of a restored region", name)
+		hasNode := func(region int) bool {
+			return slices.ContainsFunc(r.Cluster.Regions[region].Nodes, func(node config.Node) bool { return node.Name == name })
+		}
+		if !slices.ContainsFunc(r.Regions, hasNode) {
+			return fmt.Errorf("--skip-node is %q, expected a node of a restored region", name)
 		}
 	}
 	isSkipped := func(id config.NodeID) bool { return slices.Contains(skippedNames, r.Cluster.GetNode(id).Name) }
 	for _, region := range r.Regions {
 		for index, group := range r.Cluster.PlaceGroups(region) {
 			if present := slices.DeleteFunc(slices.Clone(group[:config.ReplicaCount]), isSkipped); len(present) <= config.ReplicaCount/2 {
-				return nil, fmt.Errorf("--skip-node leaves %d replicas of group %d of %s, expected a majority; give a skipped node a new host",
+				return fmt.Errorf("--skip-node leaves %d replicas of group %d of %s, expected a majority; give a skipped node a new host",
 					len(present), index, r.Cluster.Regions[region].Name)
 			}
 		}
 	}
-	for id := range r.Cluster.IterateNodes() {
-		if slices.Contains(r.Regions, id.Region()) && !isSkipped(id) {
+	return nil
+}
+
+// listWorkerNodes returns the nodes of the restored regions, except skippedNames.
+func (r *Restore) listWorkerNodes(skippedNames []string) (nodes []config.NodeID) {
+	for id, node := range r.Cluster.IterateNodes() {
+		if slices.Contains(r.Regions, id.Region()) && !slices.Contains(skippedNames, node.Name) {
 			nodes = append(nodes, id)
 		}
 	}
-	return nodes, nil
+	return nodes
 }
 
 // assignBuilders gives each shard to that of its replicas in region, among nodes, which has the fewest shards so far.
@@ -126,24 +134,43 @@ func assignBuilders(cluster *config.Cluster, region int, nodes []config.NodeID) 
 	return builders
 }
 
+// connectToWorkers merges the configurations of the workers into r.Cluster, until they name no further node. The region may have changed its
+// membership while it was cut off.
+func (r *Restore) connectToWorkers(ctx context.Context, skippedNames []string) (*remoteBuilder, error) {
+	for {
+		nodes := r.listWorkerNodes(skippedNames)
+		builder := &remoteBuilder{ctx: ctx, job: restoreJob{
+			ID: rand.Text(), Cluster: encodedCluster{r.Cluster}, Endpoints: r.Endpoints, Regions: r.Regions, PeerRegions: r.listPeers(),
+			Nodes: nodes, UsesRestorePoints: r.ReadObject != nil,
+		}}
+		workers, err := builder.job.newClients("")
+		if builder.workers = workers; err != nil {
+			return nil, err
+		}
+		configurations, err := checkMethod.callWorkers(builder, empty{})
+		for _, stored := range configurations {
+			if stored.Cluster != nil && r.Cluster.CheckSameCluster(stored.Cluster) == nil {
+				r.Cluster = r.Cluster.MergeNodeConfiguration(stored.Cluster)
+			}
+		}
+		if r.Cluster.ComputeDigest() != builder.job.Cluster.ComputeDigest() {
+			continue
+		}
+		if err := cmp.Or(r.checkSkippedNodes(skippedNames), err); err != nil {
+			return nil, err
+		}
+		// The regions of one restore must get the same streams, so one node gathers a shard and builds it for each of them.
+		builder.job.Builders = assignBuilders(r.Cluster, r.Regions[0], nodes)
+		return builder, nil
+	}
+}
+
 // StartWorkers makes Run build on the nodes. It waits for the RestoreWorker of each node except skippedNames, has them salvage their disks, and
-// adds their revocations to r.Cluster. r.Endpoints needs the certificate of the authority.
+// adds their configurations to r.Cluster. r.Endpoints needs the certificate of the authority.
 func (r *Restore) StartWorkers(ctx context.Context, skippedNames []string) error {
-	nodes, err := r.listWorkerNodes(skippedNames)
-	if err != nil {
-		return err
-	}
-	// The regions of one restore must get the same streams, so one node gathers a shard and builds it for each of them.
-	builder := &remoteBuilder{ctx: ctx, job: restoreJob{
-		ID: rand.Text(), Cluster: encodedCluster{r.Cluster}, Endpoints: r.Endpoints, Regions: r.Regions, PeerRegions: r.listPeers(),
-		Nodes: nodes, Builders: assignBuilders(r.Cluster, r.Regions[0], nodes), UsesRestorePoints: r.ReadObject != nil,
-	}}
-	if builder.workers, err = builder.job.newClients(""); err != nil {
-		return err
-	}
-	err = (&Operator{logger: r.Logger}).waitUntil(ctx, func() (string, error) {
-		err := runStep(builder, checkMethod, empty{})
-		if errors.Is(err, errNoAnswer) {
+	var builder *remoteBuilder
+	err := (&Operator{logger: r.Logger}).waitUntil(ctx, func() (unmetCondition string, err error) {
+		if builder, err = r.connectToWorkers(ctx, skippedNames); errors.Is(err, errNoAnswer) {
 			return err.Error() + "\nStart it, or pass --skip-node", nil
 		}
 		return "", err
@@ -151,16 +178,14 @@ func (r *Restore) StartWorkers(ctx context.Context, skippedNames []string) error
 	if err != nil {
 		return err
 	}
-	r.Logger.Printf("Salvaging the disks of %d nodes", len(nodes))
+	r.Logger.Printf("Salvaging the disks of %d nodes", len(builder.job.Nodes))
 	inventories, err := startMethod.callWorkers(builder, builder.job)
 	if err != nil {
 		return err
 	}
 	var sources []remoteSource
 	for _, inventory := range inventories {
-		if inventory.Warning != "" {
-			r.Logger.Print(inventory.Warning)
-		}
+		r.Warnings = append(r.Warnings, inventory.Warnings...)
 		r.Cluster, sources = r.Cluster.MergeStoredCredentials(inventory.Configuration.Cluster), append(sources, inventory.Sources...)
 	}
 	r.workers, r.remoteSourceCount = builder, len(sources)

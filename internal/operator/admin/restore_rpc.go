@@ -27,7 +27,7 @@ type empty struct{}
 
 // The planner calls these methods, one at a time.
 const (
-	checkMethod             workerMethod[empty, empty]                               = "/restore/check"
+	checkMethod             workerMethod[empty, encodedCluster]                      = "/restore/check"
 	startMethod             workerMethod[restoreJob, workerInventory]                = "/restore/start"
 	setSourcesMethod        workerMethod[[]remoteSource, empty]                      = "/restore/set-sources"
 	loadRestorePointsMethod workerMethod[[]int, int]                                 = "/restore/load-restore-points"
@@ -73,8 +73,8 @@ type workerInventory struct {
 	Sources []remoteSource
 	// Configuration is the node's, with the revocations of its sources.
 	Configuration encodedCluster
-	// Warning says what could not be salvaged, if anything.
-	Warning string
+	// Warnings say what could not be salvaged.
+	Warnings []string
 }
 
 // remoteSource is a backup or salvaged disk on a node.

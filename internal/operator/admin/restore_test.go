@@ -45,17 +45,18 @@ func TestRestoreRaisesTheClusterVersion(t *testing.T) {
 	}
 	_, err = restore.Run(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, version.V4, restore.Cluster.GetClusterVersion())
+	require.Equal(t, version.V5, restore.Cluster.GetClusterVersion())
 	require.True(t, restore.Cluster.IsClosed(0))
 }
 
-func TestVersionCheckOfARestoreIgnoresOnlyTheRestoredRegions(t *testing.T) {
-	cluster, statuses := configtest.NewCluster(1, 3, 3, "us", "eu"), map[string]*pb.NodeStatus{}
-	for _, node := range cluster.Regions[1].Nodes {
-		statuses[node.Name] = &pb.NodeStatus{Version: &pb.NodeVersion{MaxVersion: version.V4}}
+func TestVersionCheckOfARestoreNeedsOnlyTheRunningPeers(t *testing.T) {
+	cluster, statuses := configtest.NewCluster(1, 3, 3, "us", "eu", "sa"), map[string]*pb.NodeStatus{}
+	restore := Restore{Cluster: cluster, Regions: []int{0}, DownRegions: []int{2}}
+	for _, node := range cluster.Regions[1].Nodes[1:] {
+		statuses[node.Name] = &pb.NodeStatus{Version: &pb.NodeVersion{MaxVersion: version.V5}}
 	}
-	require.NoError(t, checkVersionSupport(cluster, statuses, version.V4, 0))
-	outdated := cluster.Regions[1].Nodes[0].Name
-	statuses[outdated].Version.MaxVersion = version.Negotiated
-	require.ErrorContains(t, checkVersionSupport(cluster, statuses, version.V4, 0), outdated)
+	require.NoError(t, restore.checkPeerVersions(statuses))
+	outdated := cluster.Regions[1].Nodes[1].Name
+	statuses[outdated].Version.MaxVersion = version.V4
+	require.ErrorContains(t, restore.checkPeerVersions(statuses), outdated)
 }

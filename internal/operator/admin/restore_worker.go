@@ -33,8 +33,8 @@ type RestoreWorker struct {
 	DataDirectory string
 	// Sources has the backups and salvaged disks on this machine.
 	Sources []*backup.Archive
-	// SalvageDisk copies DataDirectory into a new archive, and returns that unless it is empty. warning says what is lost.
-	SalvageDisk func(cluster *config.Cluster, archiveDirectory string, copiesAll bool) (archives []*backup.Archive, warning string, err error)
+	// SalvageDisk copies DataDirectory and its quarantined disks into new archives, and returns those that are not empty. warnings say what is lost.
+	SalvageDisk func(cluster *config.Cluster, archiveDirectory string, copiesAll bool) (archives []*backup.Archive, warnings []string, err error)
 	// NewObjectReader returns nil if cluster has no object stores.
 	NewObjectReader func(ctx context.Context, cluster *config.Cluster) backup.ObjectReader
 	Logger          *log.Logger
@@ -50,7 +50,7 @@ func (w *RestoreWorker) Serve(ctx context.Context, listener net.Listener) error 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	mux := http.NewServeMux()
-	checkMethod.registerHandler(mux, func(empty) (empty, error) { return empty{}, nil })
+	checkMethod.registerHandler(mux, func(empty) (encodedCluster, error) { return encodedCluster{w.Cluster}, nil })
 	startMethod.registerHandler(mux, func(job restoreJob) (workerInventory, error) { return w.startSession(ctx, &job) })
 	mux.HandleFunc("/", w.serveSession)
 	server := &http.Server{
@@ -131,7 +131,7 @@ func (w *RestoreWorker) startSession(ctx context.Context, job *restoreJob) (inve
 	w.session.Store(session)
 	w.Logger.Printf("A restore has started. This node builds the shards %v.", session.Archive.LocalShards)
 	inventory.Configuration = encodedCluster{w.Cluster}
-	session.salvaged, inventory.Warning, err = w.SalvageDisk(job.Cluster.Cluster, filepath.Join(w.getWorkDirectory(), ".salvaged"), !job.UsesRestorePoints)
+	session.salvaged, inventory.Warnings, err = w.SalvageDisk(job.Cluster.Cluster, filepath.Join(w.getWorkDirectory(), ".salvaged"), !job.UsesRestorePoints)
 	session.localSources = slices.Concat(w.Sources, session.salvaged)
 	for index, source := range session.localSources {
 		inventory.Sources = append(inventory.Sources,

@@ -27,7 +27,17 @@ func (o *Operator) RaiseClusterVersion(ctx context.Context, target version.Numbe
 
 // checkVersionSupport returns an error that names the nodes not known to support target. A witness has no API, so the
 // wire version of another node's connection stands for it.
-func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeStatus, target version.Number, ignoredRegions ...int) error {
+func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeStatus, target version.Number) error {
+	outdated, unreachable := listUnsupportedNodes(cluster, statuses, target, nil)
+	if len(outdated)+len(unreachable) > 0 {
+		return fmt.Errorf("every node must support cluster version %d: upgrade the outdated nodes %v, and start or remove the unreachable ones %v",
+			target, outdated, unreachable)
+	}
+	return nil
+}
+
+func listUnsupportedNodes(cluster *config.Cluster, statuses map[string]*pb.NodeStatus, target version.Number, ignoredRegions []int,
+) (outdated, unreachable []string) {
 	maxVersions := map[string]version.Number{}
 	for name, status := range statuses {
 		maxVersions[name] = max(status.GetVersion().GetMaxVersion(), version.Initial)
@@ -35,7 +45,6 @@ func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeSt
 			maxVersions[witness] = max(maxVersions[witness], wireVersion)
 		}
 	}
-	var outdated, unreachable []string
 	for id, node := range cluster.IterateNodes() {
 		if slices.Contains(ignoredRegions, id.Region()) {
 			continue
@@ -46,9 +55,5 @@ func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeSt
 			outdated = append(outdated, node.Name)
 		}
 	}
-	if len(outdated)+len(unreachable) > 0 {
-		return fmt.Errorf("every node must support cluster version %d: upgrade the outdated nodes %v, and start or remove the unreachable ones %v",
-			target, outdated, unreachable)
-	}
-	return nil
+	return outdated, unreachable
 }

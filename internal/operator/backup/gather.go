@@ -119,6 +119,7 @@ func (g *Gatherer) GatherStreams() ([]GatheredShard, error) {
 	return mapShards(g.Archive, func(shard int) (_ GatheredShard, err error) {
 		gathered := &g.shards[shard]
 		if gathered.GatheredShard, gathered.uncommitted = (GatheredShard{Shard: shard}), map[int]uncommittedTail{}; g.isTrimming() {
+			copy(g.Archive.Shards[shard].Streams, gathered.fetched)
 			err = g.Archive.trimFrom(g.Sources[0], shard)
 		} else {
 			gathered.RestorePointTimestamps, err = g.Archive.listRestorePointTimestamps(shard), g.gatherShard(shard)

@@ -15,11 +15,13 @@ import (
 type RestoreIdentity struct {
 	Count   uint64 `json:"count"`
 	Version uint64 `json:"version"`
+	// IsInferred means that Count is only an upper bound.
+	IsInferred bool `json:"is_inferred,omitempty"`
 }
 
 // GetRestoreIdentity returns the identity of the last restore of region.
 func GetRestoreIdentity(cluster *config.Cluster, region int) RestoreIdentity {
-	return RestoreIdentity{cluster.Regions[region].Restore.Count, cluster.Regions[region].Restore.Version}
+	return RestoreIdentity{Count: cluster.Regions[region].Restore.Count, Version: cluster.Regions[region].Restore.Version}
 }
 
 // RecordRestores declares that the streams belong to the history of cluster.
@@ -40,8 +42,8 @@ func (a *Archive) inferRestores() {
 	}
 }
 
-// recordDiskRestores records the history of a disk. The disk names only the last restore of its own region, which also tells whether it
-// predates the restore of the regions that were restored together with that one.
+// recordDiskRestores records the history of a disk, which names only the last restore of its own region. If a later one has fenced it, its
+// copies of the other streams may also have records that the later restores of their origins have discarded.
 func (m *Manifest) recordDiskRestores(cluster *config.Cluster, shard replica.SalvagedShard) {
 	if !shard.HasNodeRecord {
 		return
@@ -51,11 +53,11 @@ func (m *Manifest) recordDiskRestores(cluster *config.Cluster, shard replica.Sal
 		m.Restores = map[int]RestoreIdentity{shard.Region: own}
 		return
 	}
-	stored := RestoreIdentity{max(m.Restores[shard.Region].Count, replica.GetRestoreCount(shard.Term)), shard.RestoreVersion}
+	stored := RestoreIdentity{Count: max(m.Restores[shard.Region].Count, replica.GetRestoreCount(shard.Term)), Version: shard.RestoreVersion}
 	m.Restores = map[int]RestoreIdentity{}
 	for region := range cluster.Regions {
-		if other := GetRestoreIdentity(cluster, region); other.Version == own.Version && shard.RestoreVersion < own.Version {
-			m.Restores[region] = RestoreIdentity{Count: other.Count - 1, Version: shard.RestoreVersion}
+		if other := GetRestoreIdentity(cluster, region); other.Version > shard.RestoreVersion {
+			m.Restores[region] = RestoreIdentity{Count: other.Count - 1, Version: shard.RestoreVersion, IsInferred: true}
 		}
 	}
 	m.Restores[shard.Region] = stored
@@ -82,7 +84,7 @@ func newLineage(cluster *config.Cluster, origin int, sources []*Archive, hasPeer
 			return l, fmt.Errorf("archive %s follows the restore of %s at configuration version %d, which the configuration lacks; "+
 				"pass the newest cluster.json as --config, or omit the archive", source.Directory, cluster.Regions[origin].Name, identity.Version)
 		}
-		if isKnown {
+		if isKnown && !identity.IsInferred {
 			l.resumedCount = max(l.resumedCount, l.countRestores(source))
 		}
 	}
@@ -98,16 +100,27 @@ func (l *lineage) countRestores(source *Archive) uint64 {
 	return min(identity.Count, l.restore.Count-1)
 }
 
-// getKeptTimestamp returns the timestamp up to which the restores after source have kept its records.
-func (l *lineage) getKeptTimestamp(source *Archive) cut.Timestamp {
-	timestamp, periods := uint64(math.MaxUint64), l.restore.LostPeriods
-	for count := l.countRestores(source); count < l.resumedCount; count++ {
+// keptPrefix describes the part of a source's stream that the later restores have kept: up to its first marker with timestamp.
+type keptPrefix struct {
+	timestamp cut.Timestamp
+	// mayBeTrimmed means that a restore may also have dropped the later postings before that marker.
+	mayBeTrimmed bool
+}
+
+func (l *lineage) getKeptPrefix(source *Archive) keptPrefix {
+	kept, resumedCount, periods := keptPrefix{timestamp: math.MaxUint64}, l.resumedCount, l.restore.LostPeriods
+	// The fence of a region that is down ends its streams at once, since their rest may depend on another region's lost records.
+	if identity, isKnown := source.Restores[l.origin]; isKnown && identity.Version < l.restore.DownVersion {
+		resumedCount = l.restore.Count
+	}
+	for count := l.countRestores(source); count < resumedCount; count++ {
 		// A restore of the first release has left no period.
 		if laterCount := int(l.restore.Count - count); laterCount <= len(periods) {
-			timestamp = min(timestamp, periods[len(periods)-laterCount].After)
+			period := periods[len(periods)-laterCount]
+			kept = keptPrefix{min(kept.timestamp, period.After), kept.mayBeTrimmed || period.HistoryID != 0}
 		}
 	}
-	return timestamp
+	return kept
 }
 
 // CompareStream advances offset over the bytes of a stream that source has too. It returns stream.ErrFork at any that differ, even where

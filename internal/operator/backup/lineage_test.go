@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -20,7 +22,7 @@ func newRestoredCluster(timestamps ...uint64) *config.Cluster {
 	for _, timestamp := range timestamps {
 		cluster = cluster.NewSuccessor()
 		cluster.MarkRestored(0)
-		cluster.AddLostPeriod(0, config.LostPeriod{After: timestamp, Until: timestamp + 5}, time.Unix(0, 0))
+		cluster.AddLostPeriod(0, config.LostPeriod{After: timestamp, Until: timestamp + 5, HistoryID: cluster.Version}, time.Unix(0, 0))
 	}
 	return cluster
 }
@@ -76,7 +78,7 @@ func TestBackupThatContradictsItsHistoryIsAnError(t *testing.T) {
 
 func TestReplicaWithALaterEntryEndsTheStreamOfADeposedLeader(t *testing.T) {
 	deposed, successor := newSourceOfHistory(t, testCluster, 1, 1, 2, 3), newSourceOfHistory(t, testCluster, 2, 1, 2)
-	deposed.CompleteShards, successor.CompleteShards = []int{0}, []int{0}
+	deposed.CompleteShards, successor.CompleteShards, deposed.Shards[0].Committed = []int{0}, []int{0}, &successor.Shards[0].Streams[0]
 	records, _, err := gatherSources(t, testCluster, deposed, successor)
 	require.NoError(t, err)
 	require.Equal(t, encodeDeposits(1, 2), records)
@@ -112,4 +114,28 @@ func TestReportReachesBackToEarlierLostPeriods(t *testing.T) {
 	require.Equal(t, convertTimestamp(100), report.CompleteUntil)
 	require.Equal(t, convertTimestamp(300), report.HistoryUntil)
 	require.Equal(t, []LostPeriod{{convertTimestamp(100), convertTimestamp(105)}}, report.EarlierLostPeriods)
+}
+
+func TestUncommittedTailHidesNoCommittedRecords(t *testing.T) {
+	deposed, withoutLog := newSourceOfHistory(t, testCluster, 2, 1, 9), newSourceOfHistory(t, testCluster, 1, 1, 2, 3)
+	deposed.CompleteShards, deposed.Shards[0].Committed = []int{0}, &newArchive(t, 0, encodeDeposits(1)).Shards[0].Streams[0]
+	records, _, err := gatherSources(t, testCluster, deposed, withoutLog)
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1, 2, 3), records)
+}
+
+func TestSourceFromBeforeAFenceDoesNotExtendTheFencedStream(t *testing.T) {
+	fenced := testCluster.NewSuccessor()
+	fenced.MarkRestored(0)
+	fenced.AddLostPeriod(0, config.LostPeriod{After: 2, Until: 9}, time.Unix(0, 0))
+	fenced.Regions[0].Restore.DownVersion = fenced.Version
+	kept := encodeDeposits(1, 3)
+	kept = stream.Cursor{}.Advance(kept).AppendRecord(kept, postings.AppendMarker(nil, &cut.Cut{Number: 1, Vector: cut.Vector{2}}, 0, 1))
+	later := postings.Posting{Kind: postings.KindDeposit, Timestamp: 4, Amount: 4}
+	source := newArchive(t, 0, stream.Cursor{}.Advance(kept).AppendRecord(slices.Clone(kept), later.AppendTo(nil)))
+	source.RecordRestores(testCluster)
+	records, warnings, err := gatherSources(t, fenced, source)
+	require.NoError(t, err)
+	require.Equal(t, kept, records)
+	require.Len(t, warnings, 1)
 }

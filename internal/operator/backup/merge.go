@@ -28,6 +28,15 @@ func (g *Gatherer) sortSources(shard int, origin *lineage) []*Archive {
 func (g *Gatherer) mergeSources(shard, origin int) error {
 	gathered, summary, restores := &g.shards[shard], &g.Archive.Shards[shard].Streams[origin], g.getLineage(origin)
 	sources := g.sortSources(shard, restores)
+	// No uncommitted tail may hide committed records, such as those of a disk without its Raft log. The next loop reports the causes.
+	for _, source := range sources {
+		if source.getCopiedEnd(shard, origin) <= summary.End.Offset {
+			continue
+		}
+		if _, err := g.extendFromSource(source, sources, shard, origin, false); err != nil {
+			return err
+		}
+	}
 	// hasNewestLog means that the stream has a replica's whole Raft log, and so all that those after it in sources have committed.
 	hasNewestLog := false
 	for _, source := range sources {
@@ -40,12 +49,15 @@ func (g *Gatherer) mergeSources(shard, origin int) error {
 			cause = errors.New("a replica with a later Raft entry lacks it")
 		default:
 			var err error
-			if cause, err = g.extendFromSource(source, sources, shard, origin); err != nil {
+			if cause, err = g.extendFromSource(source, sources, shard, origin, true); err != nil {
 				return err
 			}
 		}
-		if errors.Is(cause, stream.ErrFork) && isCurrent && source.Cut != nil {
-			return fmt.Errorf("the backup %s contradicts another copy of that stream: %w; omit the one of the wrong history", source.getPath(shard, origin), cause)
+		committed := source.Shards[shard].Committed
+		isCommitted := source.Cut != nil || hasWholeLog && (committed == nil || summary.End.Offset < committed.End.Offset)
+		if errors.Is(cause, stream.ErrFork) && isCurrent && isCommitted {
+			return fmt.Errorf("%w: %s has committed records that differ from another copy: %w; repeat the restore without one of them",
+				ErrInconsistent, source.getPath(shard, origin), cause)
 		} else if cause != nil {
 			gathered.addWarning(fmt.Sprintf("the rest of %s is ignored: %v", source.getPath(shard, origin), cause))
 		}
@@ -55,7 +67,7 @@ func (g *Gatherer) mergeSources(shard, origin int) error {
 }
 
 // extendFromSource extends a stream from source, whose gaps it reads from others. cause says why it has left the rest, if it has.
-func (g *Gatherer) extendFromSource(source *Archive, others []*Archive, shard, origin int) (cause, _ error) {
+func (g *Gatherer) extendFromSource(source *Archive, others []*Archive, shard, origin int, includesUncommitted bool) (cause, _ error) {
 	gathered, summary := &g.shards[shard], &g.Archive.Shards[shard].Streams[origin]
 	committed, ownCommitted := gathered.getCommitted(origin, *summary), source.Shards[shard].Committed
 	if source.Region != origin {
@@ -64,20 +76,22 @@ func (g *Gatherer) extendFromSource(source *Archive, others []*Archive, shard, o
 	if ownCommitted != nil && ownCommitted.End.Offset > committed.End.Offset {
 		committed = *ownCommitted
 	}
-	keptTimestamp := g.getLineage(origin).getKeptTimestamp(source)
+	kept := g.getLineage(origin).getKeptPrefix(source)
 	// Several markers can have the kept timestamp, and only the first is sure to be kept.
-	isAtKeptMarker := summary.Marker.Vector[origin] >= keptTimestamp
+	isAtKeptMarker := summary.Marker.Vector[origin] >= kept.timestamp
 	limit, hasLimit := gathered.tailLimits[origin]
 	err := g.Archive.Extend(shard, origin, limitSource(source.getPatchedSource(others, shard, origin), func(offset uint64, payload []byte) bool {
 		switch {
 		case cause != nil:
-		case isAtKeptMarker || postings.GetTimestamp(payload) > keptTimestamp:
+		case !includesUncommitted && ownCommitted != nil && offset >= ownCommitted.End.Offset:
+			return false
+		case isAtKeptMarker || postings.GetTimestamp(payload) > kept.timestamp && (kept.mayBeTrimmed || postings.IsMarker(payload)):
 			cause = errors.New("it predates a restore, which may have discarded it")
 		case hasLimit && ownCommitted != nil && offset >= committed.End.Offset && limit.isReachedBy(payload):
 			gathered.addWarning(limit.formatWarning())
 			return false
 		default:
-			isAtKeptMarker = postings.IsMarker(payload) && postings.GetTimestamp(payload) == keptTimestamp
+			isAtKeptMarker = postings.IsMarker(payload) && postings.GetTimestamp(payload) == kept.timestamp
 		}
 		return cause == nil
 	}))

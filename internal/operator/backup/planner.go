@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/core/stream"
@@ -127,9 +128,15 @@ const maxMarkerAge = 3 * time.Second
 // NewFence returns the successor of cluster that records the restore from the gathered streams, and passes it to the builder.
 func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config.Cluster, error) {
 	next := cluster.NewSuccessor()
+	var historyID uint64
+	if len(p.PeerRegions) == 0 && next.GetClusterVersion() >= version.V5 {
+		historyID = next.StartHistory(stopTime)
+	}
 	for _, region := range p.ListFencedRegions() {
+		period := p.getLostPeriod(region, stopTime)
+		period.HistoryID = historyID
 		next.MarkRestored(region)
-		next.AddLostPeriod(region, p.getLostPeriod(region, stopTime), stopTime)
+		next.AddLostPeriod(region, period, stopTime)
 	}
 	for _, region := range p.DownRegions {
 		next.Regions[region].Restore.DownVersion = next.Version

@@ -13,8 +13,10 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/replica"
+	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -166,4 +168,64 @@ func TestFencedDiskWithoutAWriteAheadLogIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "fenced its region")
 	require.Zero(t, archive.GetSize())
 	require.ErrorIs(t, r.openArchive().Salvage(disk, r.cluster, "", nil, false), replica.ErrNodeUnknown)
+}
+
+// takeBackup returns a backup of us, with the identity of the present history.
+func (f sourceFixture) takeBackup() *backup.Archive {
+	archive := restoreRun{f.simulation, f.t}.newArchive()
+	require.NoError(f.t, archive.ForEachStream(func(shard, origin int) error {
+		_, err := restorePeers{f.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin})
+		return err
+	}))
+	archive.RecordRestores(f.cluster)
+	archive.AdvanceCut(archive.GetOldestMarker(regionUS))
+	return archive
+}
+
+// restoreAllRegions stops all nodes, and restores them from cluster and sources.
+func (f sourceFixture) restoreAllRegions(cluster *config.Cluster, sources ...*backup.Archive) {
+	for _, target := range f.nodes {
+		target.cutPower()
+	}
+	// The new history may repeat the Raft terms of a discarded one.
+	f.cluster = cluster
+	clear(f.termWinners)
+	planner := f.newRestorePlanner(restoreRun{f.simulation, f.t}.newArchive(), sources, []int{0, 1})
+	f.gatherAndFence(planner)
+	for index, home := range f.regions {
+		f.rebuildRegion(planner, index)
+		home.converter = server.NewConverter(f.cluster, index)
+	}
+	f.waitUntilRecovered()
+	for index := range f.regions {
+		f.openRegion(index)
+	}
+}
+
+func TestReturnToABackupFromBeforeARestoreFencesItsDisksAndTokens(t *testing.T) {
+	t.Parallel()
+	f := startSourceFixture(t)
+	archive, atBackup := f.takeBackup(), f.cluster
+	f.loseDisks(f.regions[regionUS].nodes...)
+	f.runFor(10 * time.Second)
+	f.restoreRegion(regionUS, nil)
+	f.waitUntilRecovered()
+	f.openRegion(regionUS)
+	lost := f.callNode(f.drawServer(regionUS), newBillRequest())
+	lostToken := f.regions[regionUS].converter.RenderWrite(newBillRequest(), lost).GetConsistencyToken()
+	target := f.drawServer(regionUS)
+	oldDisk := target.disk
+
+	f.restoreAllRegions(atBackup, archive)
+	f.requireBalances("1000", "0")
+	replacement := token.FindReplacement(f.loss.readAccount(1, ledgertest.Payer, lostToken).GetMessage())
+	require.NotEmpty(t, replacement)
+	require.Equal(t, wire.Code_OK, f.loss.readAccount(1, ledgertest.Payer, replacement).GetCode())
+	lookup := f.newRequest(lostToken)
+	lookup.Operation, lookup.Account, lookup.PaymentId = wire.Operation_GET_PAYMENT, ledgertest.Payer, "us.bill"
+	require.Equal(t, wire.Code_RESTORED, f.callNode(f.drawServer(regionUS), lookup).GetCode())
+
+	target.killProcess()
+	target.disk = oldDisk
+	require.ErrorContains(t, f.catchFailure(func() { target.startProcess(); f.runFor(5 * time.Second) }), "it is fenced")
 }

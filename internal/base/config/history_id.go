@@ -1,0 +1,91 @@
+package config
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/token"
+)
+
+// StartHistory modifies a result of NewSuccessor, before it records a restore that no region survives. It returns the LostPeriod.HistoryID.
+//
+// The configuration of such a restore may be older than restores that it discards, so the next Version and Restore.Count may have been
+// used. The version therefore jumps to restoreTime in Unix milliseconds, which fences the disks and nodes of every earlier history.
+func (c *Cluster) StartHistory(restoreTime time.Time) uint64 {
+	c.Version = max(c.Version, uint64(max(0, restoreTime.UnixMilli())))
+	return c.Version
+}
+
+// GetHistoryID returns that of the last restore of all regions, or 0. Consistency tokens, page tokens and cursors carry it.
+func (c *Cluster) GetHistoryID() uint64 {
+	for _, period := range slices.Backward(c.Regions[0].Restore.LostPeriods) {
+		if period.HistoryID != 0 {
+			return period.HistoryID
+		}
+	}
+	return 0
+}
+
+// AppendHistoryID returns the components of a consistency token, by region, followed by the history ID if the token has room for it. It may
+// modify the array of components.
+func (c *Cluster) AppendHistoryID(components []uint64) []uint64 {
+	if c.CountTokenComponents() == len(c.Regions) || !slices.ContainsFunc(components, func(component uint64) bool { return component != 0 }) {
+		return components
+	}
+	for len(components) < len(c.Regions) {
+		components = append(components, 0)
+	}
+	return append(components[:len(c.Regions)], c.GetHistoryID())
+}
+
+// CountTokenComponents returns the highest length of a consistency token.
+func (c *Cluster) CountTokenComponents() int {
+	if c.GetHistoryID() == 0 {
+		return len(c.Regions)
+	}
+	return min(len(c.Regions)+1, token.MaxComponents)
+}
+
+// AdoptToken modifies the components of a client's token, and returns them without the history ID. It replaces each that belongs to a
+// discarded history with one that DecodeToken reports as lost. The token shifts of that history are unknown, so they could make it look valid.
+func (c *Cluster) AdoptToken(components []uint64, readClock func() time.Time) []uint64 {
+	currentID := c.GetHistoryID()
+	if currentID == 0 {
+		return components
+	}
+	var historyID uint64
+	if len(components) > len(c.Regions) {
+		components, historyID = components[:len(c.Regions)], components[len(c.Regions)]
+	} else if len(c.Regions) == token.MaxComponents {
+		historyID = currentID
+	}
+	for region, component := range components {
+		restore := &c.Regions[region].Restore
+		timestamp, isLost := restore.DecodeToken(component)
+		if isLost || len(restore.LostPeriods) == 0 {
+			continue
+		}
+		last := restore.LostPeriods[len(restore.LostPeriods)-1]
+		// A client that merges tokens gives a component of a discarded history the present ID. One with more shifts lies years ahead.
+		isAhead := timestamp > last.Until+tokenShiftMargin/2 && timestamp > uint64(max(0, readClock().UnixNano()))+tokenShiftMargin/2
+		if isAhead || historyID != currentID && timestamp > restore.getSharedTimestamp(historyID) {
+			components[region] = restore.EncodeToken(last.After) + 1
+		}
+	}
+	return components
+}
+
+// getSharedTimestamp returns the timestamp up to which the present history has the writes of the one with historyID.
+func (r *Restore) getSharedTimestamp(historyID uint64) uint64 {
+	timestamp := uint64(math.MaxUint64)
+	for _, period := range slices.Backward(r.LostPeriods) {
+		if historyID != 0 && period.HistoryID == historyID {
+			break
+		}
+		if period.HistoryID != 0 {
+			timestamp = min(timestamp, period.After)
+		}
+	}
+	return timestamp
+}
