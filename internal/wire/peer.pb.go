@@ -1223,7 +1223,9 @@ type SegmentUpload struct {
 	// If set, the message is between regions, and has only a shard and is_reply besides.
 	Chunk *StreamChunk `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// From cluster version 5. If set, the leader asks a follower to read another's upload from the store, or the follower has.
-	Checked       *SegmentObjects `protobuf:"bytes,7,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checked *SegmentObjects `protobuf:"bytes,7,opt,name=checked,proto3" json:"checked,omitempty"`
+	// From cluster version 5. If set, the message has only a shard besides.
+	FilterChunk   *FilterChunk `protobuf:"bytes,8,opt,name=filter_chunk,json=filterChunk,proto3" json:"filter_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1302,100 @@ func (x *SegmentUpload) GetChecked() *SegmentObjects {
 	return nil
 }
 
+func (x *SegmentUpload) GetFilterChunk() *FilterChunk {
+	if x != nil {
+		return x.FilterChunk
+	}
+	return nil
+}
+
+// FilterChunk asks another replica of the group for its filter, while the store cannot supply the keys.
+type FilterChunk struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// Identifies the opening of the sender's filter. The reply to a request with another one, or for a run that is gone, has only this and runs.
+	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	// The state of the index.
+	Runs          []byte `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
+	RunId         uint64 `protobuf:"varint,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	FirstBlock    uint64 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	Blocks        []byte `protobuf:"bytes,6,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilterChunk) Reset() {
+	*x = FilterChunk{}
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilterChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilterChunk) ProtoMessage() {}
+
+func (x *FilterChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilterChunk.ProtoReflect.Descriptor instead.
+func (*FilterChunk) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FilterChunk) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *FilterChunk) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *FilterChunk) GetRuns() []byte {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *FilterChunk) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *FilterChunk) GetFirstBlock() uint64 {
+	if x != nil {
+		return x.FirstBlock
+	}
+	return 0
+}
+
+func (x *FilterChunk) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 // StreamChunk asks any replica for a part of a stream, to repair an archived object. The reply has data instead of a size.
 type StreamChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1313,7 +1409,7 @@ type StreamChunk struct {
 
 func (x *StreamChunk) Reset() {
 	*x = StreamChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1421,7 @@ func (x *StreamChunk) String() string {
 func (*StreamChunk) ProtoMessage() {}
 
 func (x *StreamChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1434,7 @@ func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
 func (*StreamChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamChunk) GetOrigin() uint32 {
@@ -1383,7 +1479,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1491,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1504,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1459,7 +1555,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1567,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1580,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1525,7 +1621,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1633,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1646,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1578,7 +1674,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1686,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1699,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -1635,7 +1731,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1743,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1756,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -1719,7 +1815,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1827,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1840,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -1793,7 +1889,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1901,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1914,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -1877,7 +1973,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1985,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1998,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -1966,7 +2062,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2074,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2087,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2083,7 +2179,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2191,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2204,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -2142,7 +2238,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2250,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2263,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -2211,7 +2307,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2319,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2332,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2366,7 +2462,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2474,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2487,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -2521,7 +2617,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2629,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2642,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -2631,7 +2727,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2739,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2752,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -2718,7 +2814,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2826,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2839,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -2806,7 +2902,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2914,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2927,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -2860,7 +2956,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2968,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2981,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -2921,7 +3017,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3029,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3042,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -2974,7 +3070,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3082,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3095,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -3144,14 +3240,23 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eimage_checksum\x18\x05 \x01(\x06R\rimageChecksum\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x06 \x01(\bR\tisDeleted\x12!\n" +
-	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\x82\x02\n" +
+	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\xc1\x02\n" +
 	"\rSegmentUpload\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bis_reply\x18\x03 \x01(\bR\aisReply\x127\n" +
 	"\aobjects\x18\x04 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x120\n" +
 	"\x05chunk\x18\x06 \x01(\v2\x1a.escrowdb.wire.StreamChunkR\x05chunk\x127\n" +
-	"\achecked\x18\a \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\acheckedJ\x04\b\x05\x10\x06\"e\n" +
+	"\achecked\x18\a \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\achecked\x12=\n" +
+	"\ffilter_chunk\x18\b \x01(\v2\x1a.escrowdb.wire.FilterChunkR\vfilterChunkJ\x04\b\x05\x10\x06\"\xa6\x01\n" +
+	"\vFilterChunk\x12\x19\n" +
+	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12\x12\n" +
+	"\x04runs\x18\x03 \x01(\fR\x04runs\x12\x15\n" +
+	"\x06run_id\x18\x04 \x01(\x04R\x05runId\x12\x1f\n" +
+	"\vfirst_block\x18\x05 \x01(\x04R\n" +
+	"firstBlock\x12\x16\n" +
+	"\x06blocks\x18\x06 \x01(\fR\x06blocks\"e\n" +
 	"\vStreamChunk\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -3317,7 +3422,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),              // 0: escrowdb.wire.Envelope
 	(*RelayFrame)(nil),            // 1: escrowdb.wire.RelayFrame
@@ -3330,109 +3435,111 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*SpeedReport)(nil),           // 8: escrowdb.wire.SpeedReport
 	(*LogChunk)(nil),              // 9: escrowdb.wire.LogChunk
 	(*SegmentUpload)(nil),         // 10: escrowdb.wire.SegmentUpload
-	(*StreamChunk)(nil),           // 11: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),            // 12: escrowdb.wire.BlockRange
-	(*Call)(nil),                  // 13: escrowdb.wire.Call
-	(*Reply)(nil),                 // 14: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 15: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 16: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 17: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 18: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 19: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 20: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 21: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 22: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 23: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),            // 24: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 25: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 26: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 27: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 28: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 29: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 30: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 31: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),          // 32: escrowdb.wire.DiskPosition
-	(*PlacementSummary)(nil),      // 33: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 34: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 35: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 36: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 37: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 38: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 39: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 40: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 41: escrowdb.wire.Request
-	(*Response)(nil),              // 42: escrowdb.wire.Response
-	(*Cursor)(nil),                // 43: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 44: escrowdb.wire.Cut
+	(*FilterChunk)(nil),           // 11: escrowdb.wire.FilterChunk
+	(*StreamChunk)(nil),           // 12: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 13: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 14: escrowdb.wire.Call
+	(*Reply)(nil),                 // 15: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 16: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 17: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 18: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 19: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 20: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 21: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 22: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 23: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 24: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),            // 25: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 26: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 27: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 28: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 29: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 30: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 31: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 32: escrowdb.wire.WitnessAnswer
+	(*DiskPosition)(nil),          // 33: escrowdb.wire.DiskPosition
+	(*PlacementSummary)(nil),      // 34: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 35: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 36: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 37: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 38: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 39: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 40: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 41: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 42: escrowdb.wire.Request
+	(*Response)(nil),              // 43: escrowdb.wire.Response
+	(*Cursor)(nil),                // 44: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 45: escrowdb.wire.Cut
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	32, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	33, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	4,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
 	7,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	13, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	14, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	15, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	16, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	17, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	18, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	19, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	20, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	22, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	23, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	14, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	15, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	16, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	17, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	18, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	19, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	20, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	21, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	23, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	24, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	9,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	9,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	30, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	31, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	31, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	32, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	6,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	33, // 18: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	33, // 19: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	34, // 20: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	35, // 21: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	34, // 18: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	34, // 19: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	35, // 20: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	36, // 21: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
 	5,  // 22: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	12, // 23: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	12, // 24: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	13, // 23: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	13, // 24: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	10, // 25: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	26, // 26: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	36, // 27: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	37, // 28: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	27, // 26: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	37, // 27: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	38, // 28: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
 	3,  // 29: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
 	2,  // 30: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
 	1,  // 31: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	38, // 32: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	39, // 33: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	39, // 32: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	40, // 33: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
 	8,  // 34: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	40, // 35: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	11, // 36: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	40, // 37: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	41, // 38: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	42, // 39: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	43, // 40: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	43, // 41: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	44, // 42: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	21, // 43: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	44, // 44: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	44, // 45: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	24, // 46: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	27, // 47: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	28, // 48: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	29, // 49: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	13, // 50: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	14, // 51: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	27, // 52: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	43, // 53: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	25, // 54: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	43, // 55: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	43, // 56: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	43, // 57: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	43, // 58: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	25, // 59: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	43, // 60: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	32, // 61: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	41, // 35: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	12, // 36: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	41, // 37: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	11, // 38: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	42, // 39: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	43, // 40: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	44, // 41: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	44, // 42: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	45, // 43: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	22, // 44: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	45, // 45: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	45, // 46: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	25, // 47: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	28, // 48: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	29, // 49: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	30, // 50: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	14, // 51: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	15, // 52: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	28, // 53: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	44, // 54: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	26, // 55: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	44, // 56: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	44, // 57: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	44, // 58: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	44, // 59: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	26, // 60: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	44, // 61: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	33, // 62: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -3444,14 +3551,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
