@@ -1783,11 +1783,13 @@ func (x *StagedNetChange) GetMarker() *Cut {
 
 // CreditStreamState holds both directions between a shard and one other shard.
 type CreditStreamState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Received      *Cursor                `protobuf:"bytes,2,opt,name=received,proto3" json:"received,omitempty"`
-	BacklogStart  *Cursor                `protobuf:"bytes,3,opt,name=backlog_start,json=backlogStart,proto3" json:"backlog_start,omitempty"`
-	Backlog       []byte                 `protobuf:"bytes,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Received     *Cursor                `protobuf:"bytes,2,opt,name=received,proto3" json:"received,omitempty"`
+	BacklogStart *Cursor                `protobuf:"bytes,3,opt,name=backlog_start,json=backlogStart,proto3" json:"backlog_start,omitempty"`
+	Backlog      []byte                 `protobuf:"bytes,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// Absent until a list is committed. Cluster version 5.
+	Watched       *WatchedKeys `protobuf:"bytes,5,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1850,6 +1852,58 @@ func (x *CreditStreamState) GetBacklog() []byte {
 	return nil
 }
 
+func (x *CreditStreamState) GetWatched() *WatchedKeys {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
+// WatchedKeys includes, in ascending order, every account that another shard's credit barrier may be watching.
+type WatchedKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []uint32               `protobuf:"varint,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchedKeys) Reset() {
+	*x = WatchedKeys{}
+	mi := &file_internal_wire_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchedKeys) ProtoMessage() {}
+
+func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchedKeys.ProtoReflect.Descriptor instead.
+func (*WatchedKeys) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *WatchedKeys) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Inflow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Currency      uint32                 `protobuf:"varint,1,opt,name=currency,proto3" json:"currency,omitempty"`
@@ -1861,7 +1915,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1927,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1940,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -1930,7 +1984,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +1996,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2009,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -2032,7 +2086,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2098,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2111,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -2096,7 +2150,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2162,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2175,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -2167,7 +2221,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2233,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2246,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -2248,7 +2302,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2314,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2327,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -2357,7 +2411,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2423,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2436,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -2412,7 +2466,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2478,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2491,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -2471,7 +2525,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2537,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2550,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -2516,7 +2570,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2582,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2595,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -2711,12 +2765,15 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0fnet_change_size\x18\x03 \x01(\x04R\rnetChangeSize\x120\n" +
 	"\btail_end\x18\x04 \x01(\v2\x15.escrowdb.wire.CursorR\atailEnd\x12\x16\n" +
 	"\x06latest\x18\x05 \x01(\x06R\x06latest\x12*\n" +
-	"\x06marker\x18\x06 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"\xb2\x01\n" +
+	"\x06marker\x18\x06 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"\xe8\x01\n" +
 	"\x11CreditStreamState\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\breceived\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\breceived\x12:\n" +
 	"\rbacklog_start\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\fbacklogStart\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\fR\abacklog\"J\n" +
+	"\abacklog\x18\x04 \x01(\fR\abacklog\x124\n" +
+	"\awatched\x18\x05 \x01(\v2\x1a.escrowdb.wire.WatchedKeysR\awatched\"!\n" +
+	"\vWatchedKeys\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"J\n" +
 	"\x06Inflow\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\rR\bcurrency\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x12R\x04high\x12\x10\n" +
@@ -2785,7 +2842,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),             // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                // 1: escrowdb.wire.Cut
@@ -2811,16 +2868,17 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*NettedRange)(nil),        // 21: escrowdb.wire.NettedRange
 	(*StagedNetChange)(nil),    // 22: escrowdb.wire.StagedNetChange
 	(*CreditStreamState)(nil),  // 23: escrowdb.wire.CreditStreamState
-	(*Inflow)(nil),             // 24: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),        // 25: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),            // 26: escrowdb.wire.LogFile
-	(*AccountImage)(nil),       // 27: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),       // 28: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),         // 29: escrowdb.wire.NodeRecord
-	(*Quarantine)(nil),         // 30: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),      // 31: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),       // 32: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),      // 33: escrowdb.wire.WitnessRecord
+	(*WatchedKeys)(nil),        // 24: escrowdb.wire.WatchedKeys
+	(*Inflow)(nil),             // 25: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),        // 26: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),            // 27: escrowdb.wire.LogFile
+	(*AccountImage)(nil),       // 28: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),       // 29: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),         // 30: escrowdb.wire.NodeRecord
+	(*Quarantine)(nil),         // 31: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),      // 32: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),       // 33: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),      // 34: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -2831,7 +2889,7 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 5: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
 	19, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
 	23, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	24, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	25, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
 	17, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
 	16, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
 	13, // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
@@ -2840,7 +2898,7 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	9,  // 14: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
 	11, // 15: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
 	10, // 16: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
-	27, // 17: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
+	28, // 17: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
 	15, // 18: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
 	14, // 19: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
 	18, // 20: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
@@ -2857,21 +2915,22 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 31: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
 	0,  // 32: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
 	0,  // 33: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	26, // 34: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	27, // 35: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	12, // 36: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
-	26, // 37: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
-	26, // 38: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	28, // 39: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	31, // 40: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	30, // 41: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	33, // 42: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	28, // 43: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	24, // 34: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
+	27, // 35: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	28, // 36: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	12, // 37: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	27, // 38: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	27, // 39: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	29, // 40: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	32, // 41: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	31, // 42: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	34, // 43: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	29, // 44: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -2885,7 +2944,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,4 +17,5 @@ adjustment or a plain capture whose hold is overdue by it (`shard/overdue.go`). 
 that was made after the restart with a timeout below the downtime. Such a region still dates payments early, and a hold that it makes has no `hold_deadline`.
 
 **Tests.** `TestHoldExpiresWhileItsShardHasNoQuorum`, `TestRestartedRegionConfirmsNoCaptureThatIsOverdueByItsClock` and
-`TestRestartedRegionWithAClockAheadExpiresNoHold`. The simulator now compares every capture with its `hold_deadline`, also after faults.
+`TestRestartedRegionWithAClockAheadExpiresNoHold`. The simulator now compares every capture with its `hold_deadline`, also after faults. That alone missed the planted bug
+`capture_ignores_downtime` in 150 seeds; the final outage of every fourth seed catches it.

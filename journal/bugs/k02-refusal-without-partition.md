@@ -17,4 +17,5 @@ scenario did that. It was replaced by one that starts one node of the region, an
 **Cost.** While any region has a shard without a leader, no region refuses for lack of funds on that shard; such debits get retryable errors.
 
 **Tests.** `TestPeerWithoutALeaderCausesNoRefusal` and `TestPeerWithoutAnyReplicaOfTheShardCausesNoRefusal` replace
-`TestPeerThatStaysWithoutALeaderBecomesUnreachable`, which asserted the bug. The simulator's silence monitor catches the planted bug `refuse_for_stalled_peer`.
+`TestPeerThatStaysWithoutALeaderBecomesUnreachable`, which asserted the bug. The simulator now excuses the refusal only while a region is silent. Its drawn faults are
+too short to catch the planted bug `refuse_for_stalled_peer` (150 seeds), so every fourth seed ends with an outage of 12 s, which catches it.

@@ -40,6 +40,7 @@ const (
 	commandHorizon     = 22
 	commandEvidence    = 23
 	commandSettlement  = 30
+	commandWatchList   = 35
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -151,6 +152,9 @@ func readBatch(reader *codec.Reader, senderCount int) (sender int, batch stream.
 // Apply executes the commands of one committed entry. After an error the Ledger must not be used.
 func (l *Ledger) Apply(entry []byte) error {
 	l.results, l.grants = l.results[:0], l.grants[:0]
+	if err := l.History.CheckCapacity(); err != nil {
+		return fmt.Errorf("shard %d: %w", l.options.Shard, err)
+	}
 	l.Index.StartApply()
 	defer l.Index.FinishApply()
 	for reader := codec.NewReader(entry); reader.HasMore(); {
@@ -230,6 +234,8 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		}
 	case commandTrimCredits:
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
+	case commandWatchList:
+		l.applyWatchList(reader)
 	case commandReplicate:
 		if origin, batch := l.unpacker.ReadBatch(reader, l.options.RegionCount); reader.Err() == nil {
 			return l.History.ReceivePostings(origin, batch)
@@ -323,6 +329,8 @@ type Result struct {
 	PayeeID []byte
 	// Author is the Posting.Author of a decided write.
 	Author []byte
+	// CrossRegion is the Posting.CrossRegion of a write that an earlier command has decided.
+	CrossRegion bool
 }
 
 // IsConfirmed reports whether the write is decided, and not refused.

@@ -51,7 +51,7 @@ func GetCommandVersion(command []byte) version.Number {
 		}
 		used.kind, used.nameEncoding = posting.Kind, postings.NameEncoding(command[1]>>postings.NameEncodingShift)
 		used.role, used.reason = posting.Role, postings.ToStoredReason(posting.Refusal)
-		if posting.HasHoldOption(^(postings.KeepOpen | postings.AllowExcess | postings.AllowMissing)) {
+		if posting.CrossRegion || posting.HasHoldOption(^(postings.KeepOpen | postings.AllowExcess | postings.AllowMissing)) {
 			return version.Latest
 		}
 		if len(posting.GetRightsRegions()) > 0 || posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {

@@ -55,6 +55,7 @@ func TestVersion4AllowsItsOwnCommands(t *testing.T) {
 	for reason := range pb.Reason_name {
 		requireVersion(reason <= 16, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Refusal: pb.Reason(reason)}))
 	}
+	requireVersion(false, encodeWrite(postings.Posting{Kind: postings.KindDeposit, PaymentName: postings.NewName([]byte("k")), CrossRegion: true}))
 }
 
 // applyLocalOnlyCommands applies local_only withdrawals of 61, 101 and 60, as 72d9fb2 encodes them, to an account with a local

@@ -19,6 +19,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // Options configures a Ledger.
@@ -102,6 +103,8 @@ type creditStream struct {
 	// backlog holds the credits to the other shard that it is not known to have committed, in timestamp order.
 	backlog  stream.Backlog
 	received stream.Cursor
+	// watched is nil until AppendWatchList has set it. It is replaced, not modified.
+	watched *wire.WatchedKeys
 }
 
 // GetClock returns the shard's hybrid logical clock. Every later posting of this shard has a higher timestamp.

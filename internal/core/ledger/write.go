@@ -50,7 +50,7 @@ func (l *Ledger) applyWrite(write *Write) error {
 
 // getResult returns the answer to a retry of the write p.
 func getRetryResult(p *postings.Posting) Result {
-	result := Result{Refusal: p.Refusal, Timestamp: p.Timestamp, HoldDeadline: p.GetAgreedDeadline(), Author: p.Author}
+	result := Result{Refusal: p.Refusal, Timestamp: p.Timestamp, HoldDeadline: p.GetAgreedDeadline(), Author: p.Author, CrossRegion: p.CrossRegion}
 	if p.Kind == postings.KindCapture && !p.IsRefused() {
 		result.PayeeID = p.GetProgress().PayeeID
 	}

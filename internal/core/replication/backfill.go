@@ -21,6 +21,8 @@ const (
 	backfillStepSize = 32 << 10
 	// backfillByteCost is the estimated CPU time in which a leader receives, logs, replicates and applies one byte of backfill.
 	backfillByteCost = 16 * time.Nanosecond
+	// saturatedStepInterval is the time between two steps while the shard is saturated. History reads and backups wait for the backfill.
+	saturatedStepInterval = 50 * time.Millisecond
 )
 
 // incomingBackfill is the receiver's side of the missing history of one origin.
@@ -130,11 +132,13 @@ func (r *Replicator) receiveBackfillBatch(peer, origin int, batch stream.Batch) 
 	return nil
 }
 
-// canProposeBackfill reports whether a batch is queued, and neither live commands nor net changes would wait for it.
+// canProposeBackfill reports whether a batch is queued, and no net change would wait for it. Live commands do
+// only once per saturatedStepInterval.
 func (r *Replicator) canProposeBackfill() bool {
 	for origin := range r.incoming {
 		if len(r.incoming[origin].backfill.queued) > 0 {
-			return !r.proposer.IsSaturated() && !r.IsCatchingUp() && !r.ledger.Accounts.IsFolding()
+			hasRoom := !r.proposer.IsSaturated() || r.turn.Now-r.backfillStepTime >= saturatedStepInterval
+			return hasRoom && !r.IsCatchingUp() && !r.ledger.Accounts.IsFolding()
 		}
 	}
 	return false
@@ -148,6 +152,7 @@ func (r *Replicator) proposeBackfillStep() (hasMore bool) {
 			size += r.proposeBackfill(r.lastOrigin)
 		}
 	}
+	r.backfillStepTime = r.turn.Now
 	// Followers apply whatever commits, so a leader is also charged for the followers on its node, whose leaders do the same.
 	replicaCount := min(r.turn.HostedShardCount, config.ReplicaCount)
 	r.turn.Backfill.ChargeDeferredWork(time.Duration(size*replicaCount) * backfillByteCost)

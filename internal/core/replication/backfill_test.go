@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -184,4 +185,21 @@ func TestBacklogOfOnlyMarkersIsSentPlain(t *testing.T) {
 		require.NoError(t, r.ledger.Apply(ledger.AppendCut(nil, &cut.Cut{Number: number, Vector: cut.Vector{origin: number}}, 2)))
 	}
 	require.False(t, r.needsNetChange(peer, origin))
+}
+
+func TestSaturatedShardStillProposesBackfill(t *testing.T) {
+	const peer, stepCount = 1, 20
+	r := newTestLeader(t)
+	batch := stream.Batch{Records: stream.Cursor{}.AppendRecord(nil, make([]byte, backfillStepSize))}
+	r.incoming[peer].backfill = incomingBackfill{queued: slices.Repeat([]stream.Batch{batch}, 10*stepCount), source: peer}
+	for !r.proposer.IsSaturated() {
+		open := r.proposer.OpenCommand()
+		open.Entry = ledger.AppendBackfill(open.Entry, peer, batch)
+	}
+	for range stepCount * saturatedStepInterval / timing.TickInterval {
+		r.turn.Now += timing.TickInterval
+		r.Tick()
+		r.turn.Backfill.RunSlice(r.turn.Now, r.turn.Tuning.BackgroundShare)
+	}
+	require.Len(t, r.incoming[peer].backfill.queued, 9*stepCount)
 }

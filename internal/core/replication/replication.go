@@ -50,6 +50,11 @@ type Replicator struct {
 	// needsReport means that a net change of this region has started since the last TickResult.
 	needsReport   bool
 	termStartTime time.Duration
+	// backfillStepTime is when backfill was last proposed.
+	backfillStepTime time.Duration
+	// cutTime is when the cut with cutNumber was first seen applied.
+	cutNumber uint64
+	cutTime   time.Duration
 }
 
 // linkFlow is the flow control of the link to one peer.
@@ -104,6 +109,7 @@ func New(sums *ReadySums, backfill *BackfillSender, group FollowerLister, links 
 		turn: sums.turn, shard: sums.ledger.GetShard(), ledger: sums.ledger, sums: sums, links: links, proposer: proposer,
 		backfill: backfill, group: group, incoming: make([]incomingStream, regionCount), outgoing: make([][]outgoingStream, regionCount),
 		flows: make([]linkFlow, regionCount), appliedNetChangeCount: sums.ledger.History.CountAppliedNetChanges(), termStartTime: sums.turn.Now,
+		cutNumber: sums.ledger.History.GetCut().Number, cutTime: sums.turn.Now,
 	}
 	for region := range regionCount {
 		cursor := sums.ledger.History.GetReceiveCursor(region)
@@ -210,7 +216,7 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 		if r.markUnreadable(peer, origin, status); origin == r.turn.Region {
 			continue
 		}
-		if incoming.source = r.chooseSource(origin); incoming.source == peer {
+		if incoming.source = r.chooseSource(origin); incoming.source == peer && !r.isStagingPaused(origin) {
 			status.SubscriptionMask |= 1 << origin
 			incoming.acknowledged = incoming.committed
 		}
@@ -219,6 +225,15 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 		}
 	}
 	r.grantBackfill(peer, status)
+}
+
+// cutStallTimeout is the time without a cut, twice that of an idle region, after which this region's cuts count as stopped.
+const cutStallTimeout = 2 * time.Second
+
+// isStagingPaused reports whether the shard takes no more of origin until its region's cuts resume, which they do without any
+// peer. The rest then arrives as a net change, and is not applied posting by posting.
+func (r *Replicator) isStagingPaused(origin int) bool {
+	return r.turn.Now-r.cutTime >= cutStallTimeout && r.ledger.History.GetStagedSize(origin) >= r.turn.Tuning.NetChangeThreshold
 }
 
 // getCatchUpStatus returns nil unless the shard is catching up with origin.
@@ -412,6 +427,9 @@ func (r *Replicator) receiveLiveBatch(origin int, batch stream.Batch) error {
 // ObserveApplied is called after each entry.
 func (r *Replicator) ObserveApplied() {
 	r.hasApplied = true
+	if number := r.ledger.History.GetCut().Number; number != r.cutNumber {
+		r.cutNumber, r.cutTime = number, r.turn.Now
+	}
 	for origin := range r.incoming {
 		if incoming := &r.incoming[origin]; origin != r.turn.Region {
 			r.followMissingHistory(origin)

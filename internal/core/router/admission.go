@@ -9,6 +9,8 @@ import (
 const (
 	// maxPendingCalls bounds the memory of the calls that a node has in flight.
 	maxPendingCalls = 1 << 17
+	// maxPendingCallsForReads leaves the rest to writes. Reads may wait for their whole timeout, as for the token of an unreachable region.
+	maxPendingCallsForReads = maxPendingCalls * 3 / 4
 	// minPendingCalls keeps a light load flowing when it is slow for another reason, such as a slow disk or a shared core.
 	minPendingCalls = 1 << 7
 	// maxPriorityCalls is the number of freezes and unfreezes in flight that need no admission. Further ones compete with other requests.

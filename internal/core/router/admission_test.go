@@ -127,3 +127,13 @@ func TestBulkOfFreezesCompetesBeyondItsReserve(t *testing.T) {
 		r.FailAll("the test ends the calls")
 	}
 }
+
+func TestBlockedReadsLeaveCallsForWrites(t *testing.T) {
+	r := newLeaderlessRouter(version.Latest)
+	for submitAndAnswer(r, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a"}, nil) == nil {
+		require.LessOrEqual(t, r.countPending(), maxPendingCalls)
+	}
+	for _, operation := range []wire.Operation{wire.Operation_DEPOSIT, wire.Operation_FREEZE} {
+		require.Nil(t, submitAndAnswer(r, &wire.Request{Operation: operation, Account: "us.a", PaymentId: "us.k"}, nil))
+	}
+}

@@ -23,12 +23,6 @@ const idleReportInterval = 150 * time.Millisecond
 // add to the queue of a coordinator that is behind (journal/overload.md).
 const promptReportCount = 4
 
-// minCutSize keeps a tiny Tuning.NetChangeThreshold from pacing the live stream.
-const minCutSize = 16 << 10
-
-// getCutSize returns the volume of one origin's staged records that one cut should apply at most.
-func getCutSize(tuning *turn.Tuning) uint64 { return max(2*tuning.NetChangeThreshold, minCutSize) }
-
 // cutTracker is a shard's side of the cut protocol: it reports to the coordinator, proposes the coordinator's cuts,
 // and holds the operations that wait for one.
 type cutTracker struct {
@@ -124,7 +118,7 @@ func (t *cutTracker) sendReport() {
 		report.Latest = append(report.Latest, t.ledger.History.GetLatest(origin))
 		report.SummaryTimestamps = append(report.SummaryTimestamps, t.ledger.History.GetSummaryTimestamp(origin))
 		report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.topology.RegionCount))
-		if limit := t.ledger.History.GetApplyLimit(origin, getCutSize(t.tuning)); limit > 0 && t.topology.ClusterVersion >= version.V5 {
+		if limit := t.ledger.History.GetApplyLimit(origin, t.tuning.CutSize); limit > 0 && t.topology.ClusterVersion >= version.V5 {
 			report.ApplyLimits = append(append(report.ApplyLimits, make([]uint64, origin-len(report.ApplyLimits))...), limit)
 		}
 	}

@@ -72,6 +72,8 @@ type Leader struct {
 	noticeTime time.Duration
 	sweepTimer timing.Timer
 	hasEnded   bool
+	// isHistoryFull is set by checkHistoryCapacity.
+	isHistoryFull bool
 
 	// Buffers that are reused between writes.
 	write        ledger.Write
@@ -162,6 +164,7 @@ func (l *Leader) handleTick() {
 	l.placer.Tick()
 	l.archiving.Tick(l.replication.GetReplicatedOffset())
 	l.updateClockLag()
+	l.checkHistoryCapacity()
 	l.expiry.handleTick(l.archiving.GetHorizon())
 	l.freezes.handleTick()
 	l.reader.Tick()

@@ -141,7 +141,7 @@ func (s *Replica) Tick() {
 	s.offerCopyStep()
 	s.runLedgerWork()
 	if s.Files.IsCurrent() {
-		s.turn.RecordFailure(archive.IgnoreMiss(s.History.IndexStagedRecords(getCutSize(&s.turn.Tuning))))
+		s.turn.RecordFailure(archive.IgnoreMiss(s.History.IndexStagedRecords(s.turn.Tuning.CutSize)))
 	}
 	s.audits.handleTick()
 	s.backfill.Tick()

@@ -27,6 +27,8 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 	case l.proposer.IsOverloaded():
 		l.turn.Counters["overload_rejections"]++
 		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.CountWrites())
+	case l.isHistoryFull:
+		l.rejectForFullHistory(operation)
 	case operation.Operation == wire.Operation_SET_HINT:
 		l.proposeHint(operation)
 	case operation.Replay.GetIsUnanswered():
@@ -109,6 +111,7 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, reserve int64) {
 	write := l.buildWrite(operation)
 	write.Refusal, write.Reserve, write.Answer = refusal, reserve, l.buildAnswer(operation.Request)
+	write.CrossRegion = l.turn.ClusterVersion >= version.V5 && write.Answer == nil && operation.PaymentId != "" && l.hasWaitedForPeer(operation)
 	if err := l.ledger.CollectEvidence(write, l.archiving.GetHorizon()); err != nil {
 		// The write starts over in a later turn, since the borrower may be the caller.
 		l.reader.AwaitArchive(err, func(error) {
@@ -143,6 +146,11 @@ func (l *Leader) proposeFirstAttempt(operation *call.Operation) {
 	l.proposeWrite(operation, refusal, l.borrower.GetReserve(operation))
 }
 
+// hasWaitedForPeer reports whether this or a recent attempt of a write has waited for another region.
+func (l *Leader) hasWaitedForPeer(operation *call.Operation) bool {
+	return operation.CrossRegion || !operation.LocalOnly && l.deferred.containsWrite(operation)
+}
+
 func releaseWatch(operation *call.Operation) {
 	if release := operation.ReleaseWatch; release != nil {
 		operation.ReleaseWatch = nil
@@ -170,7 +178,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	}
 	switch result.Outcome {
 	case ledger.Decided:
-		operation.CrossRegion = operation.CrossRegion || !operation.LocalOnly && l.deferred.containsWrite(operation)
+		operation.CrossRegion = result.CrossRegion || l.hasWaitedForPeer(operation)
 		response := &wire.Response{Reason: result.Refusal, Origin: uint32(l.turn.Region), Timestamp: result.Timestamp, ReplayOutcome: result.Replay}
 		if len(result.Author) > 0 {
 			response.TokenName, _ = postings.DecodeAuthor(result.Author)
@@ -234,6 +242,7 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 		(operation.Replay != nil && record.IsRefused() != (operation.Replay.Reason != pb.Reason_none)) {
 		return wire.NewFailure(wire.Code_CONFLICT, ""), nil
 	}
+	response.CrossRegion = record.CrossRegion && operation.IsWrite()
 	l.setPayeeShards(operation, record.GetPayees())
 	return response, nil
 }

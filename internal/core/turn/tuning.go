@@ -11,6 +11,8 @@ import (
 type Tuning struct {
 	// CutInterval is the least time between two cuts.
 	CutInterval time.Duration
+	// CutSize is about the most bytes of one origin's staged records that a cut applies on a shard.
+	CutSize uint64
 	// RoundInterval is the least time between two Raft rounds of a shard.
 	RoundInterval time.Duration
 	// LoadedRoundInterval, if set, is what RoundInterval grows to with the load. The node then also paces its clients. It is
@@ -63,6 +65,8 @@ type Tuning struct {
 	ScrubInterval time.Duration
 	// BackgroundShare is the fraction of its time that a node under load gives to background work.
 	BackgroundShare float64
+	// ArrivalLimit lowers the number of postings that a shard's leader takes for the capacity of its history.
+	ArrivalLimit uint64
 	// MemorySize is the number of bytes that the node may use. It limits the payee table.
 	MemorySize int
 	// RightsPolicy overrides the policy of the cluster file.
@@ -95,6 +99,7 @@ func (t Tuning) ApplyDefaults(shardCount int) Tuning {
 	t.SpeedPeriod = cmp.Or(t.SpeedPeriod, time.Second)
 	t.EnvelopeSize = cmp.Or(t.EnvelopeSize, 4<<20)
 	t.NetChangeThreshold = cmp.Or(t.NetChangeThreshold, 512<<10)
+	t.CutSize = cmp.Or(t.CutSize, 2<<20)
 	t.NetChangeAge = cmp.Or(t.NetChangeAge, 3*time.Second)
 	t.NetChangeBatchSize = cmp.Or(t.NetChangeBatchSize, 64<<10)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 8<<20)

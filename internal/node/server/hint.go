@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -16,6 +19,10 @@ const (
 )
 
 func (s *service) SetPlacementHint(ctx context.Context, message *pb.PlacementHint) (*pb.PlacementHint, error) {
+	// A hint has no ID. One that waited out a pause of this node would replace the hints that its client has sent since.
+	if timeout := getCallOptions(ctx).selectTimeout(ctx); measureSocketDelay(ctx) > timeout {
+		return nil, s.metrics.countRejection(status.Errorf(codes.DeadlineExceeded, "the hint waited in the node's socket for over its timeout of %v", timeout))
+	}
 	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertPlacementHint, s.converter.renderHint)
 }
 

@@ -85,5 +85,13 @@ func getReceiveTime(ctx context.Context) time.Time {
 	if !found || !address.connection.listener.isBusy() {
 		return time.Now()
 	}
-	return time.Now().Add(-measureTimeSinceReceive(address.connection.Conn))
+	return time.Now().Add(-measureSocketDelay(ctx))
+}
+
+// measureSocketDelay returns a lower bound on the time since the JSON request of ctx reached its socket, and 0 for any other call.
+func measureSocketDelay(ctx context.Context) time.Duration {
+	if address, found := ctx.Value(http.LocalAddrContextKey).(connectionAddress); found {
+		return measureTimeSinceReceive(address.connection.Conn)
+	}
+	return 0
 }

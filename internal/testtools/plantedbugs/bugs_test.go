@@ -23,6 +23,12 @@ var scenarioBugs = []plantedBug{
 	{"answer_peer_without_credit_round", "", []substitution{
 		{"core/shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
 	}},
+	{"count_own_stall_as_silence", "", []substitution{
+		{"core/link/link.go", "maxTickStep = directTimeout / 2", "maxTickStep = time.Hour"},
+	}},
+	{"answer_round_before_storing_it", "", []substitution{
+		{"core/shard/credit/exchange.go", "number > e.appliedEntryCount {", "number < 0 {"},
+	}},
 	{"read_before_watch_is_listed", "", []substitution{
 		{"core/shard/credit/barrier.go", "&watch{round: b.requestRound()}", "&watch{round: b.requestRound() - 1}"},
 	}},
@@ -30,7 +36,7 @@ var scenarioBugs = []plantedBug{
 		{"core/shard/credit/barrier.go", "shared.userCount--; shared.userCount == 0", "shared.userCount--; true"},
 	}},
 	{"new_source_watches_nothing", "", []substitution{
-		{"core/shard/credit/watch_list.go", " || w.adopted == nil", ""},
+		{"core/shard/credit/watch_list.go", " || w.adopted == nil && w.stored == nil", ""},
 	}},
 	{"adopt_round_from_before_the_term", "", []substitution{
 		{"core/shard/credit/watch_list.go", "round.SourceTerm < sourceTerm || ", ""},
@@ -172,13 +178,10 @@ var plantedBugs = []plantedBug{
 	{"refuse_without_barrier", "", []substitution{
 		{"core/shard/barrier/barrier.go", "b.peers[peer].coveredNonce >= ticket.nonce", "ticket.nonce != 0"},
 	}},
-	{"refuse_for_stalled_peer", "kill,pause", []substitution{
+	{"refuse_for_stalled_peer", "pause", []substitution{
 		{"core/link/link.go", "== peerSilent && t.getRunningTime() >= t.peers[region].detector.answerDeadline", "!= peerAlive"},
 	}},
-	{"count_own_stall_as_silence", "pause,slow_disk", []substitution{
-		{"core/link/link.go", "maxTickStep = directTimeout / 2", "maxTickStep = time.Hour"},
-	}},
-	{"capture_ignores_downtime", "clock_partition", []substitution{
+	{"capture_ignores_downtime", "pause", []substitution{
 		{"core/shard/write.go", "	case l.rejectIfOverdue(operation):\n", ""},
 		{"core/walltime/shard_clock.go", "if agreement.isFloorCurrent {", "if agreement.HasAgreedTime() {"},
 	}},

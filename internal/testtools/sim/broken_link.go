@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// brokenLinkSeedInterval selects the seeds that end with requireProgressWithBrokenLink.
+	// brokenLinkSeedInterval selects the seeds that end with requireProgressWithBrokenLink, and as many with checkAnswersInLongOutage.
 	brokenLinkSeedInterval = 4
 	brokenLinkDuration     = 30 * time.Second
 	// rerouteTimeout is the time from a link's failure after which every request must succeed.
@@ -67,6 +67,6 @@ func (s *simulation) requireSuccess(region int, operation *pb.Operation) {
 		result = blockingCluster{s}.Execute(region, []*pb.Operation{operation})[0]
 	}
 	if result.GetError() != nil || result.GetWrite().GetReason() != pb.Reason_none {
-		failRun("with one broken link, region %s answers {%v} with {%v}", s.cluster.Regions[region].Name, operation, result)
+		failRun("region %s, which must make progress, answers {%v} with {%v}", s.cluster.Regions[region].Name, operation, result)
 	}
 }

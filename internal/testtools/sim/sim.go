@@ -21,6 +21,9 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
+// smallCutSize makes the backlogs of drawn traffic take several cuts.
+const smallCutSize = 16 << 10
+
 // Options selects a run.
 type Options struct {
 	Seed uint64
@@ -162,6 +165,9 @@ func (s *simulation) catchFailure(run func()) (err error) {
 func (s *simulation) runPhases() {
 	s.scenario = drawScenario(s.random, s.options)
 	s.scenario.tuning.EnvelopeSize = s.options.EnvelopeSize
+	if s.options.Workload == nil {
+		s.scenario.tuning.CutSize = smallCutSize
+	}
 	hasStaticRights := s.useStaticRights()
 	s.selectClusterVersion()
 	s.selectRecreationDelay()
@@ -221,6 +227,8 @@ func (s *simulation) runFinalPhases(injector *injector) {
 		s.loseAndRestoreRegion()
 	case s.options.Seed%brokenLinkSeedInterval == 0 && slices.Contains(s.options.Faults, "partition"):
 		s.requireProgressWithBrokenLink()
+	case s.options.Seed%brokenLinkSeedInterval == 2 && slices.Contains(s.options.Faults, "pause"):
+		s.checkAnswersInLongOutage()
 	}
 }
 

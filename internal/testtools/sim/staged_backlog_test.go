@@ -21,6 +21,7 @@ func runCutOutage(t *testing.T, stoppedRegion, depositCount int) (maxTurnCount, 
 	require.NoError(t, err)
 	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, RegionCount: 2, RouteToLeaders: true}, func(s *scenario) {
 		s.cluster, s.tuning.NetChangeThreshold = newCluster(s.topology.Regions, 1, func() int { return 6 }), 8<<10
+		s.tuning.CutSize = smallCutSize
 	})
 	r.network.observe = nil
 	r.runFor(3 * time.Second)
@@ -49,4 +50,11 @@ func runCutOutage(t *testing.T, stoppedRegion, depositCount int) (maxTurnCount, 
 func TestBacklogOfAnOriginWithoutCutsIsAppliedInParts(t *testing.T) {
 	maxTurnCount, _ := runCutOutage(t, regionUS, 15_000)
 	require.Less(t, maxTurnCount, uint64(1500))
+}
+
+func TestRegionWithoutCutsStopsStagingAndTakesANetChange(t *testing.T) {
+	const depositCount = 15_000
+	maxTurnCount, netChangeCount := runCutOutage(t, regionEU, depositCount)
+	require.Less(t, maxTurnCount, uint64(depositCount/3))
+	require.Positive(t, netChangeCount)
 }

@@ -9,3 +9,5 @@ func (s *Store) GetNetChangeLogStart(origin int) uint64 {
 }
 
 func (s *Store) CountOlderRecords() int { return len(s.Archive.older) }
+
+func (s *Store) SetStreamEndOffset(origin int, offset uint64) { s.origins[origin].end.Offset = offset }

@@ -21,6 +21,11 @@ type stagedBlock struct {
 	hasMarker                  bool
 }
 
+// GetStagedSize returns the volume of the records of another origin from the first one that no applied cut covers.
+func (s *Store) GetStagedSize(origin int) uint64 {
+	return s.origins[origin].end.Offset - s.origins[origin].stagedOffset
+}
+
 // getIndexedEnd returns the offset of the first staged record of origin that no stagedBlock describes.
 func (s *Store) getIndexedEnd(origin int) uint64 {
 	if blocks := s.stagedBlocks[origin]; len(blocks) > 0 {

@@ -57,7 +57,8 @@ const (
 	DeclaredHashBit = 0x80
 )
 
-// Flags of an encoded posting. Each but flagLocalOnly and flagOpensFrozen announces an optional field.
+// Flags of an encoded posting. Each but flagLocalOnly and flagOpensFrozen announces an optional field. With a PaymentName,
+// which neither an opening nor its completion has, flagOpensFrozen stands for Posting.CrossRegion.
 const (
 	flagLocalOnly = 1 << iota
 	flagRefusal
@@ -81,6 +82,8 @@ type Posting struct {
 	LocalOnly bool
 	// OpensFrozen marks an opening that a freeze with the same timestamp follows. It has no effect of its own.
 	OpensFrozen bool
+	// CrossRegion marks a write with a PaymentName that waited for another region. It is not part of the body. Cluster version 5.
+	CrossRegion bool
 	// Role is set on the postings that result from a restore.
 	Role RepairRole
 	// Refusal is set on a refused payment, which has no effect and no Account.
@@ -121,7 +124,8 @@ func (p *Posting) AppendFields(buffer []byte, hasTimestamp bool) []byte {
 	buffer[kindIndex] |= byte(encoding) << NameEncodingShift
 	buffer = codec.AppendBytes(buffer, p.Detail)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
-	if !p.LocalOnly && !p.OpensFrozen && p.Role == 0 && !p.IsRefused() && len(p.AccountID)+len(p.Annotation)+len(p.Derived)+len(p.Author) == 0 {
+	if !p.LocalOnly && !p.OpensFrozen && !p.CrossRegion && p.Role == 0 && !p.IsRefused() &&
+		len(p.AccountID)+len(p.Annotation)+len(p.Derived)+len(p.Author) == 0 {
 		return buffer
 	}
 	buffer[kindIndex] |= hasFlagsBit
@@ -130,7 +134,7 @@ func (p *Posting) AppendFields(buffer []byte, hasTimestamp bool) []byte {
 	if p.LocalOnly {
 		buffer[flagsIndex] |= flagLocalOnly
 	}
-	if p.OpensFrozen {
+	if p.OpensFrozen || p.CrossRegion {
 		buffer[flagsIndex] |= flagOpensFrozen
 	}
 	if p.IsRefused() {
@@ -177,7 +181,10 @@ func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 	if first&hasFlagsBit != 0 {
 		flags = reader.ReadUint8()
 	}
-	p.LocalOnly, p.OpensFrozen = flags&flagLocalOnly != 0, flags&flagOpensFrozen != 0
+	if p.LocalOnly = flags&flagLocalOnly != 0; flags&flagOpensFrozen != 0 {
+		p.OpensFrozen = p.PaymentName.IsEqual(new(Name))
+		p.CrossRegion = !p.OpensFrozen
+	}
 	if flags&flagRefusal != 0 {
 		p.Refusal = ReadReason(reader)
 	}

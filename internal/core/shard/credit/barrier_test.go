@@ -22,9 +22,15 @@ import (
 //
 //	round term=N round=N source-term=N [watched]   delivers a round of shard 1, which may list its account
 //	lookup id=ID                                   answers a lookup of the newest transfer
+//	upgrade                                        commits version 5, from which the source stores the watch lists
 
 func (l *testLeader) enableBarrier() {
 	require.NoError(l.T, l.Ledger.Apply(ledger.AppendVersion(nil, version.V4)))
+}
+
+func (l *testLeader) upgradeCluster() {
+	l.Turn.ClusterVersion = version.V5
+	require.NoError(l.T, l.Ledger.Apply(ledger.AppendVersion(nil, version.V5)))
 }
 
 func (l *testLeader) readAccount() {

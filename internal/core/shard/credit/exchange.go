@@ -10,6 +10,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -25,6 +26,9 @@ var creditLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 1 << 20, Resen
 // maxCreditBacklog is the volume of uncommitted credits to one shard at which transfers to it are turned away.
 const maxCreditBacklog = 2 << 20
 
+// maxUntrimmedSize is the volume of acknowledged credits to one shard that is trimmed without a cut, since cuts may have stopped.
+const maxUntrimmedSize = 256 << 10
+
 // Exchange runs a shard's credit streams to and from the other shards of the region.
 type Exchange struct {
 	turn     Environment
@@ -37,6 +41,15 @@ type Exchange struct {
 	peers    []creditPeer
 	// sending lists the shards whose backlog is not empty, and receiving those that are owed an acknowledgement.
 	sending, receiving []int
+	// appliedEntryCount counts this term's entries. unansweredRounds wait for the one that stores their watched keys.
+	appliedEntryCount int
+	unansweredRounds  []unansweredRound
+	sweepTimer        timing.Timer
+}
+
+type unansweredRound struct {
+	entryNumber int
+	answer      func()
 }
 
 type creditPeer struct {
@@ -68,6 +81,7 @@ func NewExchange(environment Environment, messages *outbox.Outbox, state *ledger
 		backlog := state.GetCreditBacklog(shard)
 		start := backlog.GetStart().Offset
 		exchange.peers[shard] = creditPeer{sender: stream.NewSender(start), trimmed: start, proposed: state.GetCreditCursor(shard)}
+		exchange.peers[shard].watches.stored = state.GetWatchList(shard)
 		if len(backlog.Records) > 0 {
 			exchange.markSending(shard)
 		}
@@ -192,14 +206,31 @@ func (e *Exchange) ReceiveRound(round *wire.CreditRound, own *Barrier) {
 	if watchedAll {
 		e.releaseUnwatched(shard)
 	}
-	e.log.Read(func() {
+	answer := func() {
 		if envelope := e.getEnvelope(shard, own.CanCarryAnswer(shard)); envelope != nil {
 			envelope.CreditEnds = append(envelope.CreditEnds, &wire.CreditEnd{
 				FromShard: uint32(e.shard), ToShard: round.ToShard, Term: round.Term, Round: round.Round,
 				Offset: e.ledger.GetCreditBacklog(shard).GetEnd().Offset,
 			})
 		}
-	})
+	}
+	// The answer puts the round's watches into effect, so the next leader must know them by then.
+	e.storeWatchList(shard)
+	if number := e.peers[shard].watches.storeEntryNumber; number > e.appliedEntryCount {
+		e.unansweredRounds = append(e.unansweredRounds, unansweredRound{number, answer})
+	} else {
+		e.log.Read(answer)
+	}
+}
+
+// storeWatchList proposes the adopted list of shard if that is due.
+func (e *Exchange) storeWatchList(shard int) {
+	if watches := &e.peers[shard].watches; e.ledger.GetVersion() >= version.V5 && watches.isStoreDue(e.turn.Now) {
+		watches.stored, watches.storeTime = &wire.WatchedKeys{Keys: watches.adopted.WatchedKeys}, e.turn.Now
+		open := e.proposer.OpenCommand()
+		open.Entry = ledger.AppendWatchList(open.Entry, shard, watches.stored.Keys)
+		watches.storeEntryNumber = e.appliedEntryCount + e.proposer.CountEntries()
+	}
 }
 
 // ResendCredits repeats what is in flight to shard, which has a new leader.
@@ -272,6 +303,13 @@ func (e *Exchange) sendAck(shard int, gapPass uint32) {
 
 // ObserveApplied sends the credits and the acknowledgements that the last entry has produced.
 func (e *Exchange) ObserveApplied() {
+	e.appliedEntryCount++
+	e.unansweredRounds = slices.DeleteFunc(e.unansweredRounds, func(round unansweredRound) bool {
+		if round.entryNumber <= e.appliedEntryCount {
+			e.log.Read(round.answer)
+		}
+		return round.entryNumber <= e.appliedEntryCount
+	})
 	for _, shard := range e.sending {
 		e.sendBatches(shard)
 	}
@@ -285,11 +323,21 @@ func (e *Exchange) ObserveApplied() {
 	})
 }
 
-// Tick drops expired confirmations, and probes silent shards.
+// Tick drops expired confirmations, probes silent shards, and shrinks the replicated backlogs and watch lists.
 func (e *Exchange) Tick() {
+	needsTrim := false
 	for _, shard := range e.sending {
 		e.releaseWaiters(shard)
 		e.sendBatches(shard)
+		needsTrim = needsTrim || e.peers[shard].sender.GetAcknowledged() > e.peers[shard].trimmed+maxUntrimmedSize
+	}
+	if needsTrim {
+		e.ProposeTrims()
+	}
+	if e.sweepTimer.TryFire(e.turn.Now, storedKeyLifetime) {
+		for shard := range e.peers {
+			e.storeWatchList(shard)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -30,6 +31,7 @@ const localAccountID, peerAccountID, peerShard = "us.alice", "us.bob", 1
 // barrier_test.go has the commands of the credit barrier.
 func TestScenarios(t *testing.T) {
 	shardtest.RunScenarios(t, 2, func(s *shardtest.Scenario) shardtest.Component {
+		s.Turn.ClusterVersion = version.V4
 		l := &testLeader{Scenario: s, peer: s.OpenLedger(0, peerShard)}
 		l.outgoing = []stream.Cursor{s.Ledger.GetCreditBacklog(peerShard).GetStart()}
 		l.incoming = []stream.Cursor{l.peer.GetCreditBacklog(0).GetStart()}
@@ -53,7 +55,7 @@ func TestScenarios(t *testing.T) {
 					l.exchange.ResendCredits(peerShard)
 				},
 				"enable": l.enableBarrier, "read": l.readAccount, "watch": l.watchAccount, "release": l.releaseWatch, "end": l.receiveEnd,
-				"check": l.checkAccount, "round": l.receiveRound, "lookup": l.lookUpTransfer,
+				"check": l.checkAccount, "round": l.receiveRound, "lookup": l.lookUpTransfer, "upgrade": l.upgradeCluster,
 			},
 		}
 	})

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"slices"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -10,15 +11,38 @@ import (
 // UnknownKey stands for a payee whose key has not been resolved. It counts as watched.
 const UnknownKey = ^postings.AccountKey(0)
 
+const storedKeyLifetime = time.Second
+
 // watchList is a source's copy of the accounts that another shard's Barrier watches. The zero value watches all.
 type watchList struct {
 	// adopted is the newest round of the newest term.
 	adopted *wire.CreditRound
+	// stored is the newest list that the shard has proposed, or nil. It includes the keys of every round that any of its leaders has
+	// answered, as far as those are still watched, so it stands in for the first round of a term.
+	stored *wire.WatchedKeys
+	// storeEntryNumber is the number in this term of the entry with stored, or 0 if it is older. storeTime is when it was proposed.
+	storeEntryNumber int
+	storeTime        time.Duration
 }
 
 func (w *watchList) isWatched(key postings.AccountKey) bool {
-	_, found := slices.BinarySearch(w.adopted.GetWatchedKeys(), uint32(key))
-	return found || w.adopted == nil || key == UnknownKey
+	keys := w.stored.GetKeys()
+	if w.adopted != nil {
+		keys = w.adopted.WatchedKeys
+	}
+	_, found := slices.BinarySearch(keys, uint32(key))
+	return found || w.adopted == nil && w.stored == nil || key == UnknownKey
+}
+
+// isStoreDue reports whether the adopted list must replace the stored one. A key that is no longer watched stays for storedKeyLifetime,
+// so that an account which is read continuously causes few commands.
+func (w *watchList) isStoreDue(now time.Duration) bool {
+	isMissing := func(key uint32) bool {
+		_, found := slices.BinarySearch(w.stored.Keys, key)
+		return !found
+	}
+	return w.adopted != nil && (w.stored == nil || slices.ContainsFunc(w.adopted.WatchedKeys, isMissing) ||
+		len(w.stored.Keys) > len(w.adopted.WatchedKeys) && now-w.storeTime >= storedKeyLifetime)
 }
 
 // adoptRound reports whether round may be answered by the source's leader of sourceTerm.

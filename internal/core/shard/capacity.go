@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// These are fractions of the history's capacity. At the peak rate on four shards, the alarm comes half a year before the rejections.
+// The rest is for other regions' postings, expiries and markers.
+const historyAlarmFraction, historyFullFraction = 0.5, 15.0 / 16
+
+// checkHistoryCapacity runs at every tick.
+func (l *Leader) checkHistoryCapacity() {
+	fraction := l.ledger.History.GetUsedFraction(cmp.Or(l.turn.Tuning.ArrivalLimit, history.MaxArrivalCount))
+	if l.isHistoryFull = fraction >= historyFullFraction; fraction >= historyAlarmFraction {
+		l.turn.RaiseAlarm(fmt.Sprintf("shard %d has used %d%% of its history's capacity, and takes no new write from %.0f%% on",
+			l.shard, int(100*fraction), 100*historyFullFraction))
+	}
+}
+
+// rejectForFullHistory still answers the retry of a decided write.
+func (l *Leader) rejectForFullHistory(operation *call.Operation) {
+	if operation.Operation == wire.Operation_SET_HINT || !l.replyFromHistory(operation) {
+		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the history of shard %d is full; see the alarms of its leader", l.shard)
+	}
+}

@@ -1,0 +1,21 @@
+# Healthy shards applied their whole staged backlog in one turn
+
+**Found by** a model that did not write the code, pausing one shard under load. After its return, a healthy shard took no deposit for 5 s at 8 million staged
+postings, in the same region or in any other.
+
+**Cause.** Without cuts, streams kept flowing and were staged. The planner divided only backlogs of up to 2 s, so one cut read and applied all of it.
+
+**Fix.** A shard whose own region has had no cut for 2 s stops subscribing once it has staged the threshold of a net change. It then catches up as after a partition.
+
+A shard that has staged over 2 MiB of an origin reports the timestamp up to which the next cut should go, and the planner obeys the lowest (cluster version 5).
+The stream of an origin without cuts has no markers, so each part would scan the whole backlog for late credits. A volatile index of each block's timestamps avoids that.
+
+**Not built.** Steps of a fixed duration would make a long, nearly empty backlog slow. An origin without cuts could also hold its postings back, so that they are
+netted. But the copy in other regions is what survives if that region fails completely.
+
+**What remains.** The backlog of an origin without cuts is staged on disk without a bound, and is replayed, so convergence can take over 5 s. If another shard
+has a net change for the same period, no cut can divide that, and the backlog is still applied at once.
+
+**Cost.** Replication is limited to about 2 MiB per origin, shard and round of a cut. A region without cuts holds fewer copies of the others' newest payments.
+
+**Tests.** `TestBacklogOfAnOriginWithoutCutsIsAppliedInParts` and `TestRegionWithoutCutsStopsStagingAndTakesANetChange`. Drawn runs of the simulator use parts of 16 KiB.
