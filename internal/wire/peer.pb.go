@@ -36,21 +36,25 @@ type Envelope struct {
 	Calls        []*Call        `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies      []*Reply       `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The receiver's calls that the sender is still serving, which need not be repeated yet.
-	RunningCallIds       []uint64         `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
-	LeaderNotices        []*LeaderNotice  `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
-	CreditBatches        []*CreditBatch   `protobuf:"bytes,8,rep,name=credit_batches,json=creditBatches,proto3" json:"credit_batches,omitempty"`
-	CreditAcks           []*CreditAck     `protobuf:"bytes,9,rep,name=credit_acks,json=creditAcks,proto3" json:"credit_acks,omitempty"`
-	CreditRounds         []*CreditRound   `protobuf:"bytes,17,rep,name=credit_rounds,json=creditRounds,proto3" json:"credit_rounds,omitempty"`
-	CreditEnds           []*CreditEnd     `protobuf:"bytes,18,rep,name=credit_ends,json=creditEnds,proto3" json:"credit_ends,omitempty"`
-	ShardReports         []*ShardReport   `protobuf:"bytes,10,rep,name=shard_reports,json=shardReports,proto3" json:"shard_reports,omitempty"`
-	CutBatches           []*CutBatch      `protobuf:"bytes,11,rep,name=cut_batches,json=cutBatches,proto3" json:"cut_batches,omitempty"`
-	RegionMessages       []*RegionMessage `protobuf:"bytes,12,rep,name=region_messages,json=regionMessages,proto3" json:"region_messages,omitempty"`
-	LogRequests          []*LogChunk      `protobuf:"bytes,13,rep,name=log_requests,json=logRequests,proto3" json:"log_requests,omitempty"`
-	LogChunks            []*LogChunk      `protobuf:"bytes,14,rep,name=log_chunks,json=logChunks,proto3" json:"log_chunks,omitempty"`
-	WitnessQuery         *WitnessQuery    `protobuf:"bytes,15,opt,name=witness_query,json=witnessQuery,proto3" json:"witness_query,omitempty"`
-	WitnessAnswer        *WitnessAnswer   `protobuf:"bytes,16,opt,name=witness_answer,json=witnessAnswer,proto3" json:"witness_answer,omitempty"`
-	Fingerprints         []*Fingerprint   `protobuf:"bytes,30,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
-	ConfigurationVersion uint64           `protobuf:"varint,20,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	RunningCallIds []uint64         `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
+	LeaderNotices  []*LeaderNotice  `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
+	CreditBatches  []*CreditBatch   `protobuf:"bytes,8,rep,name=credit_batches,json=creditBatches,proto3" json:"credit_batches,omitempty"`
+	CreditAcks     []*CreditAck     `protobuf:"bytes,9,rep,name=credit_acks,json=creditAcks,proto3" json:"credit_acks,omitempty"`
+	CreditRounds   []*CreditRound   `protobuf:"bytes,17,rep,name=credit_rounds,json=creditRounds,proto3" json:"credit_rounds,omitempty"`
+	CreditEnds     []*CreditEnd     `protobuf:"bytes,18,rep,name=credit_ends,json=creditEnds,proto3" json:"credit_ends,omitempty"`
+	ShardReports   []*ShardReport   `protobuf:"bytes,10,rep,name=shard_reports,json=shardReports,proto3" json:"shard_reports,omitempty"`
+	CutBatches     []*CutBatch      `protobuf:"bytes,11,rep,name=cut_batches,json=cutBatches,proto3" json:"cut_batches,omitempty"`
+	RegionMessages []*RegionMessage `protobuf:"bytes,12,rep,name=region_messages,json=regionMessages,proto3" json:"region_messages,omitempty"`
+	LogRequests    []*LogChunk      `protobuf:"bytes,13,rep,name=log_requests,json=logRequests,proto3" json:"log_requests,omitempty"`
+	LogChunks      []*LogChunk      `protobuf:"bytes,14,rep,name=log_chunks,json=logChunks,proto3" json:"log_chunks,omitempty"`
+	WitnessQuery   *WitnessQuery    `protobuf:"bytes,15,opt,name=witness_query,json=witnessQuery,proto3" json:"witness_query,omitempty"`
+	WitnessAnswer  *WitnessAnswer   `protobuf:"bytes,16,opt,name=witness_answer,json=witnessAnswer,proto3" json:"witness_answer,omitempty"`
+	// Cluster version 5.
+	RollbackNotice *RollbackNotice `protobuf:"bytes,130,opt,name=rollback_notice,json=rollbackNotice,proto3" json:"rollback_notice,omitempty"`
+	// The nonce of the receiver's rollback_notice. The sender runs, and a witness in another region has not exposed it.
+	RefutedRollbackNonce uint64         `protobuf:"fixed64,131,opt,name=refuted_rollback_nonce,json=refutedRollbackNonce,proto3" json:"refuted_rollback_nonce,omitempty"`
+	Fingerprints         []*Fingerprint `protobuf:"bytes,30,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	ConfigurationVersion uint64         `protobuf:"varint,20,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// The sender's cluster file, for a receiver with another digest.
 	Configuration       []byte `protobuf:"bytes,21,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	ConfigurationDigest uint64 `protobuf:"fixed64,40,opt,name=configuration_digest,json=configurationDigest,proto3" json:"configuration_digest,omitempty"`
@@ -252,6 +256,20 @@ func (x *Envelope) GetWitnessAnswer() *WitnessAnswer {
 		return x.WitnessAnswer
 	}
 	return nil
+}
+
+func (x *Envelope) GetRollbackNotice() *RollbackNotice {
+	if x != nil {
+		return x.RollbackNotice
+	}
+	return nil
+}
+
+func (x *Envelope) GetRefutedRollbackNonce() uint64 {
+	if x != nil {
+		return x.RefutedRollbackNonce
+	}
+	return 0
 }
 
 func (x *Envelope) GetFingerprints() []*Fingerprint {
@@ -3063,7 +3081,9 @@ type WitnessAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Absent if the witness has no record.
-	Record        *DiskPosition `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	Record *DiskPosition `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// The witness's own disk is unproven, so record can expose a disk, but not yet vouch for it. Cluster version 5.
+	IsProvisional bool `protobuf:"varint,3,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3112,11 +3132,72 @@ func (x *WitnessAnswer) GetRecord() *DiskPosition {
 	return nil
 }
 
+func (x *WitnessAnswer) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+// RollbackNotice tells a node of the region that the sender's previous disk was rolled back, so the receiver's may be too.
+type RollbackNotice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// That of the previous disk.
+	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollbackNotice) Reset() {
+	*x = RollbackNotice{}
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackNotice) ProtoMessage() {}
+
+func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
+func (*RollbackNotice) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RollbackNotice) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RollbackNotice) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x97\x13\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x97\x14\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -3142,7 +3223,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"log_chunks\x18\x0e \x03(\v2\x17.escrowdb.wire.LogChunkR\tlogChunks\x12@\n" +
 	"\rwitness_query\x18\x0f \x01(\v2\x1b.escrowdb.wire.WitnessQueryR\fwitnessQuery\x12C\n" +
-	"\x0ewitness_answer\x18\x10 \x01(\v2\x1c.escrowdb.wire.WitnessAnswerR\rwitnessAnswer\x12>\n" +
+	"\x0ewitness_answer\x18\x10 \x01(\v2\x1c.escrowdb.wire.WitnessAnswerR\rwitnessAnswer\x12G\n" +
+	"\x0frollback_notice\x18\x82\x01 \x01(\v2\x1d.escrowdb.wire.RollbackNoticeR\x0erollbackNotice\x125\n" +
+	"\x16refuted_rollback_nonce\x18\x83\x01 \x01(\x06R\x14refutedRollbackNonce\x12>\n" +
 	"\ffingerprints\x18\x1e \x03(\v2\x1a.escrowdb.wire.FingerprintR\ffingerprints\x123\n" +
 	"\x15configuration_version\x18\x14 \x01(\x04R\x14configurationVersion\x12$\n" +
 	"\rconfiguration\x18\x15 \x01(\fR\rconfiguration\x121\n" +
@@ -3405,10 +3488,14 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bpriority\x18\x03 \x01(\x06R\bpriority\"M\n" +
 	"\fWitnessQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
-	"\x0fnew_incarnation\x18\x02 \x01(\x04R\x0enewIncarnation\"Z\n" +
+	"\x0fnew_incarnation\x18\x02 \x01(\x04R\x0enewIncarnation\"\x81\x01\n" +
 	"\rWitnessAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
-	"\x06record\x18\x02 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x06recordB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\x06record\x18\x02 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x06record\x12%\n" +
+	"\x0eis_provisional\x18\x03 \x01(\bR\risProvisional\"H\n" +
+	"\x0eRollbackNotice\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnationB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -3422,7 +3509,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),              // 0: escrowdb.wire.Envelope
 	(*RelayFrame)(nil),            // 1: escrowdb.wire.RelayFrame
@@ -3457,22 +3544,23 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*BorrowRequest)(nil),         // 30: escrowdb.wire.BorrowRequest
 	(*WitnessQuery)(nil),          // 31: escrowdb.wire.WitnessQuery
 	(*WitnessAnswer)(nil),         // 32: escrowdb.wire.WitnessAnswer
-	(*DiskPosition)(nil),          // 33: escrowdb.wire.DiskPosition
-	(*PlacementSummary)(nil),      // 34: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 35: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 36: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 37: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 38: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 39: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 40: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 41: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 42: escrowdb.wire.Request
-	(*Response)(nil),              // 43: escrowdb.wire.Response
-	(*Cursor)(nil),                // 44: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 45: escrowdb.wire.Cut
+	(*RollbackNotice)(nil),        // 33: escrowdb.wire.RollbackNotice
+	(*DiskPosition)(nil),          // 34: escrowdb.wire.DiskPosition
+	(*PlacementSummary)(nil),      // 35: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 36: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 37: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 38: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 39: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 40: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 41: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 42: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 43: escrowdb.wire.Request
+	(*Response)(nil),              // 44: escrowdb.wire.Response
+	(*Cursor)(nil),                // 45: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 46: escrowdb.wire.Cut
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	33, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	34, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	4,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
 	7,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
 	14, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
@@ -3489,57 +3577,58 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	9,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
 	31, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
 	32, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	6,  // 17: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	34, // 18: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	34, // 19: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	35, // 20: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	36, // 21: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	5,  // 22: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	13, // 23: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	13, // 24: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	10, // 25: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	27, // 26: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	37, // 27: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	38, // 28: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	3,  // 29: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	2,  // 30: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	1,  // 31: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	39, // 32: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	40, // 33: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	8,  // 34: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	41, // 35: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	12, // 36: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	41, // 37: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	11, // 38: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	42, // 39: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	43, // 40: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	44, // 41: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	44, // 42: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	45, // 43: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	22, // 44: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	45, // 45: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	45, // 46: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	25, // 47: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	28, // 48: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	29, // 49: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	30, // 50: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	14, // 51: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	15, // 52: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	28, // 53: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	44, // 54: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	26, // 55: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	44, // 56: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	44, // 57: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	44, // 58: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	44, // 59: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	26, // 60: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	44, // 61: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	33, // 62: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	33, // 17: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	6,  // 18: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	35, // 19: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	35, // 20: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	36, // 21: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	37, // 22: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	5,  // 23: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	13, // 24: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	13, // 25: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	10, // 26: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	27, // 27: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	38, // 28: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	39, // 29: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	3,  // 30: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	2,  // 31: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	1,  // 32: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	40, // 33: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	41, // 34: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	8,  // 35: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	42, // 36: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	12, // 37: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	42, // 38: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	11, // 39: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	43, // 40: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	44, // 41: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	45, // 42: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	45, // 43: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	46, // 44: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	22, // 45: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	46, // 46: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	46, // 47: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	25, // 48: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	28, // 49: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	29, // 50: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	30, // 51: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	14, // 52: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	15, // 53: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	28, // 54: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	45, // 55: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	26, // 56: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	45, // 57: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	45, // 58: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	45, // 59: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	45, // 60: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	26, // 61: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	45, // 62: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	34, // 63: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -3558,7 +3647,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

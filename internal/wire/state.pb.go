@@ -2295,9 +2295,15 @@ type NodeRecord struct {
 	// The number of replicas that this disk has discarded for a rebuild.
 	RebuildCount uint64 `protobuf:"varint,20,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
 	// The rebuilds whose new replica has not been created yet.
-	Quarantines   []*Quarantine `protobuf:"bytes,21,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quarantines []*Quarantine `protobuf:"bytes,21,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
+	// The sender and the incarnation of each RollbackNotice that keeps this disk out of Raft. Cluster version 5.
+	RollbackNotices []*WitnessRecord `protobuf:"bytes,30,rep,name=rollback_notices,json=rollbackNotices,proto3" json:"rollback_notices,omitempty"`
+	// Cluster version 5.
+	WitnessedStarts []*WitnessedStarts `protobuf:"bytes,31,rep,name=witnessed_starts,json=witnessedStarts,proto3" json:"witnessed_starts,omitempty"`
+	// The ends of the starts before those in starts that witnessed_starts names.
+	RetainedStarts []*DiskPosition `protobuf:"bytes,32,rep,name=retained_starts,json=retainedStarts,proto3" json:"retained_starts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -2400,6 +2406,90 @@ func (x *NodeRecord) GetQuarantines() []*Quarantine {
 	return nil
 }
 
+func (x *NodeRecord) GetRollbackNotices() []*WitnessRecord {
+	if x != nil {
+		return x.RollbackNotices
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetWitnessedStarts() []*WitnessedStarts {
+	if x != nil {
+		return x.WitnessedStarts
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetRetainedStarts() []*DiskPosition {
+	if x != nil {
+		return x.RetainedStarts
+	}
+	return nil
+}
+
+// WitnessedStarts names the starts of a disk that the record of one witness can be of.
+type WitnessedStarts struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Witness uint32                 `protobuf:"varint,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The start in the witness's last answer.
+	ReportedStartNumber uint64 `protobuf:"varint,2,opt,name=reported_start_number,json=reportedStartNumber,proto3" json:"reported_start_number,omitempty"`
+	// The start that received that answer, and may have announced its position.
+	ReceivingStartNumber uint64 `protobuf:"varint,3,opt,name=receiving_start_number,json=receivingStartNumber,proto3" json:"receiving_start_number,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *WitnessedStarts) Reset() {
+	*x = WitnessedStarts{}
+	mi := &file_internal_wire_state_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedStarts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedStarts) ProtoMessage() {}
+
+func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedStarts.ProtoReflect.Descriptor instead.
+func (*WitnessedStarts) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *WitnessedStarts) GetWitness() uint32 {
+	if x != nil {
+		return x.Witness
+	}
+	return 0
+}
+
+func (x *WitnessedStarts) GetReportedStartNumber() uint64 {
+	if x != nil {
+		return x.ReportedStartNumber
+	}
+	return 0
+}
+
+func (x *WitnessedStarts) GetReceivingStartNumber() uint64 {
+	if x != nil {
+		return x.ReceivingStartNumber
+	}
+	return 0
+}
+
 type Quarantine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2411,7 +2501,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2513,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2526,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -2466,7 +2556,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2568,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2581,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -2525,7 +2615,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2627,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2640,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -2570,7 +2660,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2672,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2685,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -2802,7 +2892,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
 	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xb6\x03\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x90\x05\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -2815,7 +2905,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x15configuration_version\x18\a \x01(\x04R\x14configurationVersion\x12'\n" +
 	"\x0frestore_version\x18\b \x01(\x04R\x0erestoreVersion\x12#\n" +
 	"\rrebuild_count\x18\x14 \x01(\x04R\frebuildCount\x12;\n" +
-	"\vquarantines\x18\x15 \x03(\v2\x19.escrowdb.wire.QuarantineR\vquarantines\":\n" +
+	"\vquarantines\x18\x15 \x03(\v2\x19.escrowdb.wire.QuarantineR\vquarantines\x12G\n" +
+	"\x10rollback_notices\x18\x1e \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\x0frollbackNotices\x12I\n" +
+	"\x10witnessed_starts\x18\x1f \x03(\v2\x1e.escrowdb.wire.WitnessedStartsR\x0fwitnessedStarts\x12D\n" +
+	"\x0fretained_starts\x18  \x03(\v2\x1b.escrowdb.wire.DiskPositionR\x0eretainedStarts\"\x95\x01\n" +
+	"\x0fWitnessedStarts\x12\x18\n" +
+	"\awitness\x18\x01 \x01(\rR\awitness\x122\n" +
+	"\x15reported_start_number\x18\x02 \x01(\x04R\x13reportedStartNumber\x124\n" +
+	"\x16receiving_start_number\x18\x03 \x01(\x04R\x14receivingStartNumber\":\n" +
 	"\n" +
 	"Quarantine\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -2842,7 +2939,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),             // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                // 1: escrowdb.wire.Cut
@@ -2875,10 +2972,11 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*AccountImage)(nil),       // 28: escrowdb.wire.AccountImage
 	(*DiskPosition)(nil),       // 29: escrowdb.wire.DiskPosition
 	(*NodeRecord)(nil),         // 30: escrowdb.wire.NodeRecord
-	(*Quarantine)(nil),         // 31: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),      // 32: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),       // 33: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),      // 34: escrowdb.wire.WitnessRecord
+	(*WitnessedStarts)(nil),    // 31: escrowdb.wire.WitnessedStarts
+	(*Quarantine)(nil),         // 32: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),      // 33: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),       // 34: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),      // 35: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -2922,15 +3020,18 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	27, // 38: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
 	27, // 39: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
 	29, // 40: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	32, // 41: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	31, // 42: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	34, // 43: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	29, // 44: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	33, // 41: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	32, // 42: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	35, // 43: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.WitnessRecord
+	31, // 44: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
+	29, // 45: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
+	35, // 46: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	29, // 47: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -2944,7 +3045,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
