@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/replica"
 )
 
 // quarantinePrefix starts the name of each subdirectory with the files of an unusable disk.
@@ -50,7 +51,7 @@ func lockDataDirectory(path string) (*dataDirectory, error) {
 
 func (d *dataDirectory) unlock() { _ = d.handle.Close() }
 
-// quarantineFiles moves every file into a new subdirectory and returns its path. It deletes nothing.
+// quarantineFiles moves every file but the record of an exposure into a new subdirectory and returns its path. It deletes nothing.
 func (d *dataDirectory) quarantineFiles() (string, error) {
 	incompletePath := filepath.Join(d.path, incompleteQuarantineName)
 	if err := os.MkdirAll(incompletePath, 0o700); err != nil {
@@ -64,7 +65,7 @@ func (d *dataDirectory) quarantineFiles() (string, error) {
 		return "", err
 	}
 	for _, entry := range entries {
-		if !entry.IsDir() {
+		if !entry.IsDir() && !replica.IsExposureFile(entry.Name()) {
 			if err := os.Rename(filepath.Join(d.path, entry.Name()), filepath.Join(incompletePath, entry.Name())); err != nil {
 				return "", err
 			}

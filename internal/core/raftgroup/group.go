@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -160,6 +161,12 @@ func (g *Group) Receive(encoded *wire.RaftMessage) {
 		g.speed.receiveReport(getNodeID(encoded.From), encoded.Speed, g.now)
 	}
 	message := decodeMessage(encoded)
+	// A heartbeat commits only what this replica has acknowledged. Raft would panic.
+	if lastIndex, _ := g.log.LastIndex(); message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= g.GetTerm() && message.GetCommit() > lastIndex {
+		g.Node.Fail(fmt.Errorf("%w: the log of group %d ends at entry %d, but this node has acknowledged entry %d",
+			storage.ErrCorrupt, g.Group, lastIndex, message.GetCommit()))
+		return
+	}
 	if g.observeMessage(message); message.GetType() == raftpb.MsgSnap && g.beginTransfer(message) {
 		return
 	}

@@ -165,3 +165,19 @@ func TestBacklogOfHeartbeatResponsesCausesOneAppend(t *testing.T) {
 	follower.isIsolated = false
 	c.runUntil(func() bool { return string(follower.state) == "missed" })
 }
+
+func TestHeartbeatPastTheLogFailsTheNode(t *testing.T) {
+	c := startCluster(t)
+	leader, follower := c.nodes[0].group, c.nodes[1].group
+	recorder := &failureRecorder{Node: follower.Node}
+	follower.Node = recorder
+	follower.Receive(&wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), From: leader.id, To: follower.id, Term: leader.GetTerm(), Commit: 100})
+	require.ErrorIs(t, recorder.failure, storage.ErrCorrupt)
+}
+
+type failureRecorder struct {
+	Node
+	failure error
+}
+
+func (r *failureRecorder) Fail(err error) { r.failure = err }

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/coordinator"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
 	"woodhaven.example/escrowdb/internal/core/shard"
@@ -33,6 +35,7 @@ type startup struct {
 	vouched, running bool
 	// isLoaded means that all shards of this start have loaded their images and replayed their histories.
 	isLoaded bool
+	exposure exposure
 }
 
 func (h *Host) beginStartup(records map[uint32][][]byte) error {
@@ -56,7 +59,10 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 	h.startup.beginTime, h.startup.firstSequence = h.Now, h.disk.wal.GetSequence()
 	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts,
 		h.disk.wal.GetSequence(), h.Random, h.Now)
-	return nil
+	if h.startup.check.RetainedStarts = h.disk.record.RetainedStarts; h.startup.check.HasIncarnation() {
+		h.disk.storeNodeRecord()
+	}
+	return h.loadExposure()
 }
 
 // openStateMachine appends a replica that has not started to h.replicas, unless its files are damaged.
@@ -81,13 +87,15 @@ func (h *Host) openStateMachine(group int) error {
 
 func (h *Host) tickStartup() {
 	startup := &h.startup
-	if !startup.vouched && (startup.check.IsVouched(h.Now) || (h.options.SkipWitnessCheck && startup.check.HasIncarnation())) {
+	if !startup.vouched && h.canBeginStart() {
 		startup.vouched = true
-		h.disk.record.Starts = startup.check.BeginStart()
+		h.RecordFailure(h.clearExposure())
+		witness.SetStarts(h.disk.record, startup.check.BeginStart())
 		h.disk.storeNodeRecord()
 		h.disk.wal.AfterSync(func() { h.RecordFailure(h.startReplicas()) })
 	}
 	h.continueLoading()
+	h.tickRollbackNotices()
 	if h.Now < startup.sendTime {
 		return
 	}
@@ -96,7 +104,15 @@ func (h *Host) tickStartup() {
 	})
 	if !startup.running {
 		startup.sendTime = h.Now + queryInterval
-		if h.Now-startup.beginTime > timing.AlarmDelay {
+		leaderlessGroups := h.listGroupsBlockingNewDisk()
+		for _, group := range leaderlessGroups {
+			h.requestLeaderNotice(group)
+		}
+		switch {
+		case h.Now-startup.beginTime <= timing.AlarmDelay:
+		case len(leaderlessGroups) > 0:
+			h.RaiseAlarm("the disk is empty, and the node waits until its groups have leaders")
+		default:
 			h.RaiseAlarm("no witness has vouched for the disk")
 		}
 		return
@@ -106,6 +122,32 @@ func (h *Host) tickStartup() {
 	for _, witness := range startup.witnesses {
 		h.outbox.GetEnvelope(witness, false)
 	}
+}
+
+// canBeginStart reports whether the disk has passed its check. An empty one picks its incarnation on the way.
+func (h *Host) canBeginStart() bool {
+	check := h.startup.check
+	if h.isDiskSuspect() || h.isReportingRollback() && !h.startup.exposure.isRefuted || len(h.listGroupsBlockingNewDisk()) > 0 {
+		return false
+	}
+	return check.IsVouched(h.Now) || h.options.SkipWitnessCheck && check.HasIncarnation()
+}
+
+// listGroupsBlockingNewDisk returns the groups without a leader that keep an empty disk from picking an incarnation. It could not join
+// them, and the incarnation would invalidate the node's previous disk, which they may need. A node without replicas waits for the coordinator.
+func (h *Host) listGroupsBlockingNewDisk() (groups []int) {
+	if h.startup.check.HasIncarnation() {
+		return nil
+	}
+	for group, placement := range h.Placement[h.Region] {
+		if slices.Contains(placement, h.Node) {
+			groups = append(groups, group)
+		}
+	}
+	if len(groups) == 0 {
+		groups = []int{h.GetCoordinatorGroup()}
+	}
+	return slices.DeleteFunc(groups, h.HasLeader)
 }
 
 // continueLoading loads the shards while the node waits for its witnesses, and detects the end of the load.
@@ -137,15 +179,21 @@ func (h *Host) startReplicas() (err error) {
 	return err
 }
 
-// requestLeaderNotices sends a notice of term 0 to the replicas of each group whose leader is unknown. The leader answers with its
-// own, so that the calls which this node has accepted do not wait for a periodic one.
+// requestLeaderNotices asks for the leaders that are unknown, so that the calls which this node has accepted do not wait for a periodic notice.
 func (h *Host) requestLeaderNotices() {
-	for group, placement := range h.Placement[h.Region] {
-		for _, node := range placement {
-			if h.Leaders[group].Term == 0 && node != h.Node {
-				envelope := h.outbox.GetEnvelope(node, false)
-				envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: uint32(group)})
-			}
+	for group := range h.Placement[h.Region] {
+		if h.Leaders[group].Term == 0 {
+			h.requestLeaderNotice(group)
+		}
+	}
+}
+
+// requestLeaderNotice sends a notice of term 0 to the replicas of group. The leader answers with its own.
+func (h *Host) requestLeaderNotice(group int) {
+	for _, node := range h.Placement[h.Region][group] {
+		if node != h.Node {
+			envelope := h.outbox.GetEnvelope(node, false)
+			envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: uint32(group)})
 		}
 	}
 }
@@ -183,11 +231,13 @@ func (h *Host) getDiskPosition() *wire.DiskPosition {
 	}
 }
 
+// receiveWitnessMessages also removes the Raft messages of envelope that this disk must not act on.
 func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelope) {
 	if query := envelope.WitnessQuery; query != nil {
 		table := h.disk.witnessTable
 		table.Observe(from, &wire.DiskPosition{Incarnation: query.NewIncarnation})
 		answer := &wire.WitnessAnswer{Nonce: query.Nonce, Record: table.GetRecord(from)}
+		answer.IsProvisional = h.ClusterVersion >= version.V5 && (!h.startup.check.CanVouch(h.Now) || h.isDiskSuspect())
 		send := func() { h.outbox.GetEnvelope(from, false).WitnessAnswer = answer }
 		if query.NewIncarnation == 0 {
 			send()
@@ -199,7 +249,20 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 	if answer := envelope.WitnessAnswer; answer != nil {
 		if err := h.startup.check.ReceiveAnswer(from, answer); err != nil {
 			h.Counters["stale_disks_detected"]++
-			h.RecordFailure(fmt.Errorf("%w: %w", ErrDiskUnusable, err))
+			h.RecordFailure(errors.Join(fmt.Errorf("%w: %w", ErrDiskUnusable, err), h.storeExposure(from)))
+		} else if h.ClusterVersion >= version.V5 && h.startup.check.RecordWitnessedStarts(h.disk.record, from, answer) && h.startup.vouched {
+			h.disk.storeNodeRecord()
 		}
+	}
+	if h.Err == nil {
+		h.receiveRollbackMessages(from, envelope)
+	}
+	// A witness that has not answered may yet expose the disk.
+	isAwaitingAnswer := h.startup.check.IsAwaitingAnswer(from)
+	if isAwaitingAnswer || h.isDiskSuspect() || h.Err != nil {
+		envelope.RaftMessages = nil
+	}
+	if isAwaitingAnswer && envelope.WitnessQuery != nil {
+		h.outbox.GetEnvelope(from, false).WitnessQuery = h.startup.check.NewQuery()
 	}
 }

@@ -18,10 +18,15 @@ const (
 	maxStarts = 64
 	// An incarnation is a generation, which orders a node's disks, and random bits, so that none is ever reused.
 	incarnationRandomBits = 32
+	// openSequence is the end of a start until the next opening of the disk has fixed it.
+	openSequence = 1<<64 - 1
 )
 
 // Check is a starting node's comparison of its disk with its witnesses' records.
 type Check struct {
+	// RetainedStarts is that of the disk's NodeRecord.
+	RetainedStarts []*wire.DiskPosition
+
 	self      config.NodeID
 	witnesses []config.NodeID
 	// groups is the placement of each group that the node hosts.
@@ -39,18 +44,23 @@ type Check struct {
 	startTime time.Duration
 	// vouches has an entry for each witness that has answered: true if its record matches the disk.
 	vouches map[config.NodeID]bool
+	// provisional has the witnesses whose own disk was unproven at their last answer.
+	provisional     map[config.NodeID]bool
+	hasRemoteAnswer bool
+	isStarted       bool
 }
 
-// NewCheck starts the check of a disk with the given history of starts, whose log ends at sequence.
+// NewCheck starts the check of a disk with the given history of starts, whose log ends at sequence. It fixes the end of the last start
+// in starts. The caller must store them in the log's next frame, or a later check would count the frames of this wait for that start.
 func NewCheck(self config.NodeID, witnesses []config.NodeID, groups [][]config.NodeID, starts []*wire.DiskPosition,
 	sequence uint64, random *rand.Rand, now time.Duration,
 ) *Check {
-	if len(starts) > 0 {
+	if len(starts) > 0 && starts[len(starts)-1].Sequence == openSequence {
 		starts[len(starts)-1].Sequence = sequence
 	}
 	return &Check{
 		self: self, witnesses: witnesses, groups: groups, random: random, starts: starts, isNewDisk: len(starts) == 0,
-		nonce: random.Uint64(), startTime: now, vouches: map[config.NodeID]bool{},
+		nonce: random.Uint64(), startTime: now, vouches: map[config.NodeID]bool{}, provisional: map[config.NodeID]bool{},
 	}
 }
 
@@ -59,14 +69,20 @@ func (c *Check) SetWitnesses(witnesses []config.NodeID, groups [][]config.NodeID
 	c.witnesses, c.groups = witnesses, groups
 }
 
-// VisitQueries calls send with a query for each witness that has not answered.
-func (c *Check) VisitQueries(send func(witness config.NodeID, query *wire.WitnessQuery)) {
+// NewQuery returns the question to a witness.
+func (c *Check) NewQuery() *wire.WitnessQuery {
 	query := &wire.WitnessQuery{Nonce: c.nonce}
 	if c.isNewDisk && len(c.starts) > 0 {
 		query.NewIncarnation = c.starts[0].Incarnation
 	}
+	return query
+}
+
+// VisitQueries calls send with a query for each witness that has not answered, or whose vouch is still provisional.
+func (c *Check) VisitQueries(send func(witness config.NodeID, query *wire.WitnessQuery)) {
+	query := c.NewQuery()
 	for _, witness := range c.witnesses {
-		if _, answered := c.vouches[witness]; !answered {
+		if hasVouched, answered := c.vouches[witness]; !answered || hasVouched && c.provisional[witness] && !c.isStarted {
 			send(witness, query)
 		}
 	}
@@ -78,16 +94,18 @@ func (c *Check) ReceiveAnswer(witness config.NodeID, answer *wire.WitnessAnswer)
 		return nil
 	}
 	record := answer.Record
-	c.vouches[witness] = false
+	c.vouches[witness], c.provisional[witness] = false, answer.IsProvisional
+	c.hasRemoteAnswer = c.hasRemoteAnswer || witness.Region() != c.self.Region()
 	c.highestIncarnation = max(c.highestIncarnation, record.GetIncarnation())
 	if len(c.starts) == 0 || record.GetIncarnation() < c.starts[0].Incarnation {
 		return nil
 	}
 	if record.Incarnation == c.starts[0].Incarnation {
-		if record.StartNumber < c.starts[0].StartNumber {
+		isRetained := slices.ContainsFunc(c.RetainedStarts, func(start *wire.DiskPosition) bool { return start.StartNumber == record.StartNumber })
+		if record.StartNumber < c.starts[0].StartNumber && !isRetained {
 			return nil
 		}
-		for _, start := range c.starts {
+		for _, start := range slices.Concat(c.RetainedStarts, c.starts) {
 			if start.StartNumber == record.StartNumber && start.StartId == record.StartId && start.Sequence >= record.Sequence {
 				c.vouches[witness] = true
 				return nil
@@ -104,10 +122,20 @@ func (c *Check) IsAwaitingAnswer(node config.NodeID) bool {
 	return !answered && slices.Contains(c.witnesses, node)
 }
 
+// HasRemoteAnswer reports whether a witness in another region has answered.
+func (c *Check) HasRemoteAnswer() bool { return c.hasRemoteAnswer }
+
+// GetHighestIncarnation returns the highest incarnation that any witness has reported.
+func (c *Check) GetHighestIncarnation() uint64 { return c.highestIncarnation }
+
+// isInGracePeriod counts remote witnesses too: those in the region may have been rolled back together with this node.
+func (c *Check) isInGracePeriod(now time.Duration) bool {
+	return now-c.startTime < gracePeriod && slices.ContainsFunc(c.witnesses, c.IsAwaitingAnswer)
+}
+
 // IsVouched reports whether the node may take part in Raft.
 func (c *Check) IsVouched(now time.Duration) bool {
-	// Remote witnesses count too: those in the region may have been rolled back together with this node.
-	if now-c.startTime < gracePeriod && slices.ContainsFunc(c.witnesses, c.IsAwaitingAnswer) {
+	if c.isInGracePeriod(now) {
 		return false
 	}
 	if len(c.starts) == 0 {
@@ -116,13 +144,25 @@ func (c *Check) IsVouched(now time.Duration) bool {
 		}
 		return false
 	}
+	final := maps.Clone(c.vouches)
+	maps.DeleteFunc(final, func(witness config.NodeID, _ bool) bool { return c.provisional[witness] })
+	return c.hasEnoughVouches(final)
+}
+
+// CanVouch reports whether this node's records may vouch for others. Unlike IsVouched it counts provisional vouches, so that
+// nodes which start together do not wait for each other. A disk that was empty has no records that a rollback could have outdated.
+func (c *Check) CanVouch(now time.Duration) bool {
+	return c.isStarted || c.isNewDisk || !c.isInGracePeriod(now) && c.hasEnoughVouches(c.vouches)
+}
+
+func (c *Check) hasEnoughVouches(vouches map[config.NodeID]bool) bool {
 	for _, placement := range c.groups {
-		if !c.isVouchedForGroup(placement) {
+		if !isVouchedForGroup(placement, vouches) {
 			return false
 		}
 	}
 	// A node without replicas may receive some later, or may have lost them in a rollback.
-	return slices.Contains(slices.Collect(maps.Values(c.vouches)), true)
+	return slices.Contains(slices.Collect(maps.Values(vouches)), true)
 }
 
 // pickIncarnation starts the second round for an empty disk, in which the witnesses record its incarnation. Without
@@ -137,9 +177,9 @@ func (c *Check) pickIncarnation(now time.Duration) {
 // isVouchedForGroup requires matching records from the group's peers, or from one witness outside the group. One peer is not
 // enough, since the node may have formed a majority with the other. During a move, placement has more peers, and one may be
 // missing: the others either intersect every majority that includes this node, or include a node that is not a voter.
-func (c *Check) isVouchedForGroup(placement []config.NodeID) bool {
+func isVouchedForGroup(placement []config.NodeID, vouches map[config.NodeID]bool) bool {
 	peerCount := 0
-	for witness, hasVouched := range c.vouches {
+	for witness, hasVouched := range vouches {
 		if hasVouched {
 			if !slices.Contains(placement, witness) {
 				return true
@@ -159,8 +199,8 @@ func (c *Check) BeginStart() []*wire.DiskPosition {
 	previous := c.starts[len(c.starts)-1]
 	current := &wire.DiskPosition{
 		Incarnation: previous.Incarnation, StartNumber: previous.StartNumber + 1, StartId: c.random.Uint64(),
-		Sequence: 1<<64 - 1,
+		Sequence: openSequence,
 	}
-	c.starts = append(c.starts[max(0, len(c.starts)-maxStarts+1):], current)
+	c.starts, c.isStarted = append(c.starts[max(0, len(c.starts)-maxStarts+1):], current), true
 	return c.starts
 }

@@ -56,7 +56,7 @@ func TestRecordIsComparedWithDisk(t *testing.T) {
 		"later disk":               {newPosition(6, 0, 0, 0), true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			check := startCheck(newPosition(5, 3, 33, 50), newPosition(5, 4, 44, 0))
+			check := startCheck(newPosition(5, 3, 33, 50), newPosition(5, 4, 44, openSequence))
 			require.Equal(t, testCase.isStale, sendAnswers(check, testCase.record, allWitnesses...) != nil)
 			require.Equal(t, testCase.isVouched, check.IsVouched(time.Hour))
 		})
@@ -74,7 +74,7 @@ func TestVouchingNeedsAllPeersOrOneOutsider(t *testing.T) {
 		{[]config.NodeID{localWitness}, true},
 		{[]config.NodeID{remoteWitness}, true},
 	} {
-		check := startCheck(newPosition(1, 1, 11, 0))
+		check := startCheck(newPosition(1, 1, 11, openSequence))
 		require.NoError(t, sendAnswers(check, newPosition(1, 1, 11, 100), testCase.witnesses...))
 		require.Equal(t, testCase.expected, check.IsVouched(gracePeriod), "%v", testCase.witnesses)
 	}
@@ -87,7 +87,7 @@ func TestVouchingDuringMoveToleratesOneLostPeer(t *testing.T) {
 		peerCount, lostCount int
 		expected             bool
 	}{{3, 0, true}, {3, 1, true}, {3, 2, false}, {4, 1, true}, {4, 2, false}} {
-		check, groupPeers := startCheck(newPosition(1, 1, 11, 0)), peers[:testCase.peerCount]
+		check, groupPeers := startCheck(newPosition(1, 1, 11, openSequence)), peers[:testCase.peerCount]
 		check.SetWitnesses(groupPeers, [][]config.NodeID{append(slices.Clone(groupPeers), self)})
 		require.NoError(t, sendAnswers(check, nil, groupPeers[:testCase.lostCount]...))
 		require.NoError(t, sendAnswers(check, newPosition(1, 1, 11, 100), groupPeers[testCase.lostCount:]...))
@@ -97,7 +97,7 @@ func TestVouchingDuringMoveToleratesOneLostPeer(t *testing.T) {
 
 // The local witnesses may have been rolled back together with the node.
 func TestStartWaitsForRemoteWitness(t *testing.T) {
-	check := startCheck(newPosition(1, 1, 11, 0))
+	check := startCheck(newPosition(1, 1, 11, openSequence))
 	require.NoError(t, sendAnswers(check, newPosition(1, 1, 11, 100), firstPeer, secondPeer, localWitness))
 	require.False(t, check.IsVouched(gracePeriod-1))
 	require.True(t, check.IsVouched(gracePeriod))
@@ -110,7 +110,7 @@ func TestStartWaitsForRemoteWitness(t *testing.T) {
 }
 
 func TestAnswerToAnotherStartIsIgnored(t *testing.T) {
-	check := startCheck(newPosition(1, 1, 11, 0))
+	check := startCheck(newPosition(1, 1, 11, openSequence))
 	require.NoError(t, check.ReceiveAnswer(localWitness, &wire.WitnessAnswer{Nonce: check.nonce + 1, Record: newPosition(1, 1, 11, 100)}))
 	require.False(t, check.IsVouched(time.Hour))
 }
@@ -143,6 +143,48 @@ func TestTableKeepsHighestPositionOfRegisteredNodes(t *testing.T) {
 	require.Nil(t, restored.GetRecord(secondPeer))
 }
 
+func TestEndOfLastStartIsFixedOnce(t *testing.T) {
+	starts := []*wire.DiskPosition{newPosition(1, 1, 11, openSequence)}
+	startCheck(starts...)
+	check := NewCheck(self, allWitnesses, nil, starts, 200, rand.New(rand.NewPCG(1, 2)), 0)
+	require.Error(t, sendAnswers(check, newPosition(1, 1, 11, 101), localWitness), "frames 101 to 200 belong to no start")
+}
+
+func TestProvisionalVouchCountsOnlyForVouchingForOthers(t *testing.T) {
+	check := startCheck(newPosition(1, 1, 11, openSequence))
+	require.False(t, check.CanVouch(gracePeriod))
+	answer := &wire.WitnessAnswer{Nonce: check.nonce, Record: newPosition(1, 1, 11, 100), IsProvisional: true}
+	require.NoError(t, check.ReceiveAnswer(localWitness, answer))
+	require.False(t, check.CanVouch(gracePeriod-1), "a silent witness may yet expose this disk")
+	require.True(t, check.CanVouch(gracePeriod))
+	require.False(t, check.IsVouched(gracePeriod))
+	require.NoError(t, sendAnswers(check, answer.Record, localWitness))
+	require.True(t, check.IsVouched(gracePeriod), "the witness must be asked again")
+}
+
+func TestStartThatWitnessCanNameIsRetained(t *testing.T) {
+	record, random := &wire.NodeRecord{Starts: []*wire.DiskPosition{newPosition(1, 0, 0, 0)}}, rand.New(rand.NewPCG(1, 2))
+	openDisk := func(sequence uint64) *Check {
+		check := NewCheck(self, allWitnesses, nil, record.Starts, sequence, random, 0)
+		check.RetainedStarts = record.RetainedStarts
+		return check
+	}
+	check := openDisk(0)
+	require.True(t, check.RecordWitnessedStarts(record, localWitness, &wire.WitnessAnswer{Nonce: check.nonce, Record: record.Starts[0]}))
+	SetStarts(record, check.BeginStart())
+	startID := record.Starts[1].StartId
+	for index := range uint64(3 * maxStarts) {
+		SetStarts(record, openDisk(100+index).BeginStart())
+	}
+	require.Len(t, record.RetainedStarts, 2)
+	for _, position := range []*wire.DiskPosition{newPosition(1, 0, 0, 0), newPosition(1, 1, startID, 100)} {
+		check = openDisk(1000)
+		require.NoError(t, sendAnswers(check, position, localWitness))
+		require.True(t, check.IsVouched(gracePeriod))
+	}
+	require.Error(t, sendAnswers(openDisk(1000), newPosition(1, 1, startID, 101), localWitness))
+}
+
 func TestWitnessesIncludePeersAndOtherRegions(t *testing.T) {
 	cluster := configtest.NewCluster(8, 9, 3, "us", "eu", "sa")
 	groups := cluster.PlaceGroups(0)
@@ -150,7 +192,10 @@ func TestWitnessesIncludePeersAndOtherRegions(t *testing.T) {
 		witnesses := NewAssignment(cluster, [][][]config.NodeID{groups}).ListWitnesses(placement[0])
 		require.NotContains(t, witnesses, placement[0])
 		require.Subset(t, witnesses, placement[1:])
-		require.Len(t, slices.DeleteFunc(witnesses, func(node config.NodeID) bool { return node.Region() == 0 }), remoteWitnessCount)
+		for _, member := range placement {
+			require.Subset(t, witnesses, []config.NodeID{config.NewNodeID(1, member.Index()), config.NewNodeID(2, member.Index())})
+		}
+		require.Len(t, slices.DeleteFunc(witnesses, func(node config.NodeID) bool { return node.Region() == 0 }), remoteWitnessCount*len(placement))
 	}
 }
 

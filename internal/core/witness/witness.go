@@ -22,7 +22,8 @@ func GetFirstIncarnation(restoreCount uint64) uint64 {
 }
 
 // Each node also has this many witnesses that share no group with it by design: its successors in the region's list,
-// and one node in each of the following regions.
+// and its counterpart in each of the following regions. The counterparts of its group peers and of the dedicated witnesses count
+// too, so that one reachable node exposes all replicas of a group that were rolled back together.
 const (
 	localWitnessCount  = 3
 	remoteWitnessCount = 2
@@ -59,13 +60,17 @@ func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Ass
 // ListWitnesses returns the witnesses of node, sorted.
 func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
 	witnesses, nodes := slices.Concat(a.groupPeers[node], a.dedicated[node.Region()]), a.nodes[node.Region()]
+	slices.Sort(witnesses)
+	witnesses = append(slices.Compact(witnesses), node)
+	for _, local := range slices.Clone(witnesses) {
+		for distance := 1; distance <= min(remoteWitnessCount, len(a.nodes)-1); distance++ {
+			remote := a.nodes[(node.Region()+distance)%len(a.nodes)]
+			witnesses = append(witnesses, remote[local.Index()%len(remote)])
+		}
+	}
 	position, _ := slices.BinarySearch(nodes, node)
 	for distance := range localWitnessCount + 1 {
 		witnesses = append(witnesses, nodes[(position+distance)%len(nodes)])
-	}
-	for distance := 1; distance <= min(remoteWitnessCount, len(a.nodes)-1); distance++ {
-		remote := a.nodes[(node.Region()+distance)%len(a.nodes)]
-		witnesses = append(witnesses, remote[node.Index()%len(remote)])
 	}
 	slices.Sort(witnesses)
 	return slices.DeleteFunc(slices.Compact(witnesses), func(witness config.NodeID) bool { return witness == node })

@@ -66,6 +66,8 @@ type node struct {
 	laneStalls   [storage.LaneCount]laneStall
 	// isCorrupt means that the disk has a damaged byte, which the node may not have read yet.
 	isCorrupt bool
+	// isRolledBack lets the node discard its disk although it is not its region's damagedNode.
+	isRolledBack bool
 }
 
 // process is one life of a Host. It is the Host's driver, clock, network and scheduler.
@@ -190,8 +192,23 @@ func (n *node) stopGracefully(stopped func()) {
 }
 
 func (n *node) replaceDisk(disk *memfs.FS) {
-	n.disk, n.isCorrupt = disk, false
+	n.disk, n.isCorrupt, n.isRolledBack = disk, false, false
 	n.s.regions[n.id.Region()].damagedNode = n
+}
+
+// quarantineDisk keeps only the files that the production driver keeps.
+func (n *node) quarantineDisk() {
+	emptied := memfs.New()
+	names, err := n.disk.List()
+	for _, name := range names {
+		if replica.IsExposureFile(name) {
+			err = errors.Join(err, storage.WriteFile(emptied, name, nil))
+		}
+	}
+	if err != nil {
+		failRun("quarantine the disk of %s: %w", n.name, err)
+	}
+	n.replaceDisk(emptied)
 }
 
 func (n *node) collectCounters() {
@@ -218,11 +235,11 @@ func (p *process) handleError(err error) {
 	p.closeHost()
 	switch {
 	case errors.Is(err, replica.ErrDiskUnusable) || errors.Is(err, storage.ErrCorrupt):
-		if s.regions[p.id.Region()].damagedNode != p.node {
+		if s.regions[p.id.Region()].damagedNode != p.node && !p.isRolledBack {
 			failRun("%s discarded an undamaged disk: %w", p.name, err)
 		}
 		s.counters["sim_discarded_disks"]++
-		p.replaceDisk(memfs.New())
+		p.quarantineDisk()
 		s.scheduleAfter(time.Millisecond, p.startProcess)
 	case errors.Is(err, replica.ErrRemoved) && p.isAbsent:
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, memfs.ErrInjected):
