@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"regexp"
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -77,4 +80,20 @@ func TestExpectedCountIsDecimal(t *testing.T) {
 	flags := newImportCommand().Flags()
 	require.NoError(t, flags.Set("expect-count", "00000010"))
 	require.Equal(t, "10", flags.Lookup("expect-count").Value.String())
+}
+
+func TestFlagWhoseHelpGivesZeroAMeaningAcceptsIt(t *testing.T) {
+	var names []string
+	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		commands[0].Flags().VisitAll(func(flag *pflag.Flag) {
+			if zeroFlagTexts[getFlagKind(flag)] != "" && regexp.MustCompile(`[;,] 0 `).MatchString(flag.Usage) {
+				names = append(names, flag.Name)
+			}
+		})
+	}
+	require.Contains(t, names, "recreate-after")
+	require.Subset(t, flagsWithValidZero, names)
+
+	_, err := runCommandLine(t, "node --config missing.json --name us-1 --data-dir unused --recreate-after 0")
+	require.ErrorContains(t, err, "missing.json")
 }

@@ -49,6 +49,23 @@ func lockDataDirectory(path string) (*dataDirectory, error) {
 	return &dataDirectory{path: path, handle: handle}, nil
 }
 
+// renewLock creates and locks the directory again if it has been deleted or replaced.
+func (d *dataDirectory) renewLock() error {
+	locked, err := d.handle.Stat()
+	if err != nil {
+		return err
+	}
+	if current, err := os.Stat(d.path); err == nil && os.SameFile(locked, current) {
+		return nil
+	}
+	renewed, err := lockDataDirectory(d.path)
+	if err == nil {
+		d.unlock()
+		d.handle = renewed.handle
+	}
+	return err
+}
+
 func (d *dataDirectory) unlock() { _ = d.handle.Close() }
 
 // quarantineFiles moves every file but the record of an exposure into a new subdirectory and returns its path. It deletes nothing.

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
+	"syscall"
 )
 
 // WriteFile atomically and durably replaces name with data, a format version and a checksum. It blocks.
@@ -71,6 +73,23 @@ func readFull(file File, name string, buffer []byte, offset int64) error {
 	default:
 		return fmt.Errorf("read %s at offset %d: %w", name, offset, err)
 	}
+}
+
+// readIntactBlocks is readFull, but leaves zeros for each block that the device cannot read, and returns the offsets of those.
+func readIntactBlocks(file File, name string, buffer []byte, offset int64) (unreadableOffsets []int64, err error) {
+	if err := readFull(file, name, buffer, offset); !errors.Is(err, syscall.EIO) {
+		return nil, err
+	}
+	for block := range slices.Chunk(buffer, blockSize) {
+		if err := readFull(file, name, block, offset); errors.Is(err, syscall.EIO) {
+			clear(block)
+			unreadableOffsets = append(unreadableOffsets, offset)
+		} else if err != nil {
+			return nil, err
+		}
+		offset += blockSize
+	}
+	return unreadableOffsets, nil
 }
 
 // openRequired opens a file that durable state refers to, and returns its size. A missing file, or one below

@@ -38,6 +38,10 @@ type Log struct {
 	file      File   // set by LaneHistory for a new log; the event loop uses it only after a write has finished
 	laneFile  File   // the file of LaneHistory, which RestoreFile replaces earlier than file
 	blocks    []byte // encoding buffer, owned by LaneHistory
+	laneSize  int64  // the least size of laneFile unless another program has truncated it, owned by LaneHistory
+	fileCopy  fileCopy
+	// truncations holds the results of writeBlocks until TakeTruncations.
+	truncations []*DamageError
 
 	active extent   // the chunk that Append fills
 	sealed []extent // full chunks before active, oldest first
@@ -102,7 +106,7 @@ func OpenLog(fs FS, s Scheduler, name string, state LogState) (*Log, error) {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
-	l.file, l.laneFile, l.isDirectorySynced = file, file, true
+	l.file, l.laneFile, l.laneSize, l.isDirectorySynced = file, file, expectedSize, true
 	l.Append(state.Tail)
 	return l, nil
 }
@@ -155,8 +159,16 @@ func (l *Log) writeFullBlocks() {
 	}
 	l.scheduledLength = end
 	data := l.active.getRange(start, end)
-	l.scheduler.Schedule(LaneHistory, func() error { return l.writeBlocks(start/logBlockPayloadSize, data) }, func() {
-		l.writtenLength = end
+	var truncation *DamageError
+	l.scheduler.Schedule(LaneHistory, func() (err error) {
+		if truncation, err = l.findTruncation(); err != nil {
+			return err
+		}
+		return l.writeBlocks(start/logBlockPayloadSize, data)
+	}, func() {
+		if l.writtenLength = end; truncation != nil {
+			l.truncations = append(l.truncations, truncation)
+		}
 		for len(l.sealed) > 0 && l.sealed[0].getEnd() <= end && l.sealed[0].getEnd()+recentLogBytes <= l.GetLength() {
 			l.sealed[0] = extent{}
 			l.sealed = l.sealed[1:]
@@ -173,6 +185,7 @@ func (l *Log) writeBlocks(firstBlock uint64, data []byte) error {
 		putTrailer(block, l.seed+uint32(firstBlock)+uint32(index))
 	}
 	_, err := l.laneFile.WriteAt(l.blocks, int64(firstBlock)*blockSize)
+	l.laneSize = int64(firstBlock)*blockSize + int64(size)
 	return err
 }
 
@@ -226,7 +239,7 @@ func (l *Log) Sync(done func(LogState)) {
 func (l *Log) Close() {
 	if !l.isClosed {
 		l.isClosed = true
-		l.scheduler.Schedule(LaneHistory, func() error { return l.laneFile.Close() }, nil)
+		l.scheduler.Schedule(LaneHistory, func() error { return errors.Join(l.laneFile.Close(), l.fileCopy.close()) }, nil)
 	}
 }
 

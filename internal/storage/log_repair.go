@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 )
 
@@ -12,6 +11,9 @@ import (
 
 // getLogFileSize returns the size of the full blocks of a log of length bytes.
 func getLogFileSize(length uint64) int64 { return int64(length / logBlockPayloadSize * blockSize) }
+
+// GetFileSize returns the size of the blocks that the state covers.
+func (s LogState) GetFileSize() int64 { return getLogFileSize(s.Length) }
 
 // CopyBlocks returns the log's full blocks from start to end, written or not. With an error, it returns the blocks
 // before the one that failed.
@@ -82,41 +84,47 @@ func ReplaceLogBlocks(fs FS, name string, start int64, blocks []byte) error {
 	return errors.Join(writeDurably(file, blocks, start), file.Close(), fs.SyncDirectory())
 }
 
-// restoreStepSize bounds the time for which RestoreFile delays the other work of LaneHistory.
-const restoreStepSize = 1 << 20
-
-// RestoreFile copies the log's open file, which has been deleted or replaced, to its name. The log stays usable meanwhile,
-// continues in the copy, and then calls done. It needs no peer, since the open file may be the last copy.
-func (l *Log) RestoreFile(done func()) {
-	if !l.isRestoring {
-		l.isRestoring = true
-		l.scheduleRestoreStep(getLogFileSize(l.start), done)
+// findTruncation must precede each write, which would give a truncated file its full size again. It runs on LaneHistory.
+func (l *Log) findTruncation() (*DamageError, error) {
+	size, err := l.laneFile.Size()
+	if err != nil || size >= l.laneSize {
+		return nil, err
 	}
+	return FindDamage(newTruncationError(l.name, size, l.laneSize)), nil
 }
 
-func (l *Log) scheduleRestoreStep(offset int64, done func()) {
-	var restored File
-	l.scheduler.Schedule(LaneHistory, func() error {
-		buffer := make([]byte, restoreStepSize)
-		count, err := l.laneFile.ReadAt(buffer, offset)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
+// TakeTruncations returns the ranges that writes have found cut off since the last call. The file's size no longer shows them.
+func (l *Log) TakeTruncations() (damages []*DamageError) {
+	for _, damage := range l.truncations {
+		if damage.Start = max(damage.Start, l.GetFileStart()); damage.Start < damage.End {
+			damages = append(damages, damage)
 		}
-		if err := ReplaceLogBlocks(l.fs, l.name, offset, buffer[:count]); err != nil || count == len(buffer) {
-			return err
+	}
+	l.truncations = nil
+	return damages
+}
+
+// FindLogDamages returns each run of damaged blocks from start to end in the file of the log name. It blocks.
+func FindLogDamages(fs FS, name string, start, end int64) (damages []*DamageError, err error) {
+	file, err := fs.Open(name)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	block := make([]byte, blockSize)
+	for offset := start; offset < end; offset += blockSize {
+		err := readBlocks(file, name, getNameSeed(name), block, uint64(offset/blockSize), blockSize)
+		switch damage := FindDamage(err); {
+		case err == nil:
+		case damage == nil:
+			return nil, err
+		case len(damages) > 0 && damages[len(damages)-1].End == offset:
+			damages[len(damages)-1].End = damage.End
+		default:
+			damages = append(damages, damage)
 		}
-		if restored, err = l.fs.Open(l.name); err == nil {
-			l.laneFile = restored
-		}
-		return err
-	}, func() {
-		switch {
-		case restored != nil:
-			l.scheduler.Schedule(LaneHistory, l.file.Close, nil)
-			l.file, l.isRestoring = restored, false
-			done()
-		case !l.isClosed:
-			l.scheduleRestoreStep(offset+restoreStepSize, done)
-		}
-	})
+	}
+	return damages, nil
 }

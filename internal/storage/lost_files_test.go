@@ -188,3 +188,60 @@ func TestLostRunsAndLogsAreFoundWithoutReadingBlocks(t *testing.T) {
 		}
 	})
 }
+
+// openFilledLog returns a log with several steps of a copy in its file, and that file's content.
+func openFilledLog(t *testing.T, fs storage.FS, scheduler storage.Scheduler, runAll func() error) (*storage.Log, []byte) {
+	log, err := storage.OpenLog(fs, scheduler, "log", storage.LogState{})
+	require.NoError(t, err)
+	log.Append(generateBytes(rand.New(rand.NewPCG(1, 1)), 5<<20))
+	log.Sync(func(storage.LogState) {})
+	require.NoError(t, runAll())
+	return log, readWholeFile(t, fs, "log")
+}
+
+func TestScopeRestoresDeletedLogBeforeClosingIt(t *testing.T) {
+	for _, isNoticed := range []bool{false, true} {
+		runLosses(t, map[string]fileLoss{"delete": deleteFile, "replace": replaceFile}, func(t *testing.T, fs storage.FS, loss fileLoss) {
+			scheduler := new(memfs.Scheduler)
+			scope := storage.NewScope(fs, scheduler)
+			log, expected := openFilledLog(t, scope, scope, scheduler.RunAll)
+			if loss(t, fs, "log", nil); isNoticed {
+				log.RestoreFile(func() {})
+			}
+			isStopped := false
+			scope.Stop([]*storage.Log{log}, func() { isStopped = true })
+			require.NoError(t, scheduler.RunAll())
+			require.True(t, isStopped)
+			require.True(t, bytes.Equal(expected, readWholeFile(t, fs, "log")))
+		})
+	}
+}
+
+func TestRestoreStartsAgainIfItsCopyIsDeleted(t *testing.T) {
+	fs, scheduler, random := memfs.New(), new(memfs.Scheduler), rand.New(rand.NewPCG(1, 1))
+	log, expected := openFilledLog(t, fs, scheduler, scheduler.RunAll)
+	require.NoError(t, fs.Remove("log"))
+	log.RestoreFile(func() {})
+	for fs.Remove("log") != nil {
+		require.NoError(t, scheduler.RunRandom(random))
+	}
+	require.True(t, log.IsRestoring())
+	require.NoError(t, scheduler.RunAll())
+	require.False(t, log.IsRestoring())
+	require.True(t, bytes.Equal(expected, readWholeFile(t, fs, "log")))
+}
+
+func TestWriteReportsTruncationThatItHides(t *testing.T) {
+	fs, scheduler := createOSFS(t), new(memfs.Scheduler)
+	log, content := openFilledLog(t, fs, scheduler, scheduler.RunAll)
+	require.Empty(t, log.TakeTruncations())
+	truncateFile(t, fs, "log", 3*blockSize+1)
+	log.Append(make([]byte, 2*blockSize))
+	log.Sync(func(storage.LogState) {})
+	require.NoError(t, scheduler.RunAll())
+	require.NoError(t, log.AppendRanges(nil)[0].CheckFile(fs))
+	damages := log.TakeTruncations()
+	require.Len(t, damages, 1)
+	require.Equal(t, []int64{3 * blockSize, int64(len(content))}, []int64{damages[0].Start, damages[0].End})
+	require.Empty(t, log.TakeTruncations())
+}

@@ -14,7 +14,14 @@ import (
 
 // OSFS is an FS on a directory of the operating system. It is safe for concurrent use.
 type OSFS struct {
-	directory *rawio.File
+	// OnNewDirectory, if set, is called before the first use of a directory that replaces a deleted one. No calls overlap.
+	OnNewDirectory func() error
+
+	path string
+	// directories ends with the current directory. The earlier ones stay open until Close, since a sync may still use them.
+	directoryMutex sync.Mutex
+	directories    []*rawio.File
+	directoryID    FileID
 
 	mutex sync.Mutex
 	files map[*osFile]struct{} // nil after Close
@@ -22,14 +29,48 @@ type OSFS struct {
 
 // NewOSFS opens directory, creating it if necessary.
 func NewOSFS(directory string) (*OSFS, error) {
-	if err := createDirectory(filepath.Clean(directory)); err != nil {
+	fs := &OSFS{path: directory, files: map[*osFile]struct{}{}}
+	if _, err := fs.openDirectory(); err != nil {
 		return nil, err
 	}
-	handle, err := rawio.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY)
+	return fs, nil
+}
+
+// openDirectory returns the directory at fs.path. It creates one if that has been deleted, so that the open files can be copied to it.
+func (fs *OSFS) openDirectory() (*rawio.File, error) {
+	fs.directoryMutex.Lock()
+	defer fs.directoryMutex.Unlock()
+	if fs.isClosed() {
+		return nil, fmt.Errorf("open %s: %w", fs.path, os.ErrClosed)
+	}
+	info, err := rawio.GetInfo(fs.path)
+	switch {
+	case err == nil && fs.directoryID == info.Inode:
+		return fs.directories[len(fs.directories)-1], nil
+	case err == nil || errors.Is(err, os.ErrNotExist):
+		err = createDirectory(filepath.Clean(fs.path))
+	}
+	if err == nil && fs.OnNewDirectory != nil {
+		err = fs.OnNewDirectory()
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &OSFS{directory: handle, files: map[*osFile]struct{}{}}, nil
+	handle, err := rawio.OpenFile(fs.path, os.O_RDONLY|syscall.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	if info, err = handle.GetInfo(); err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	fs.directories, fs.directoryID = append(fs.directories, handle), info.Inode
+	return handle, nil
+}
+
+func (fs *OSFS) isClosed() bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.files == nil
 }
 
 // createDirectory durably creates path and its missing parents.
@@ -52,6 +93,9 @@ func createDirectory(path string) error {
 
 // Create implements FS.
 func (fs *OSFS) Create(name string) (File, error) {
+	if _, err := fs.openDirectory(); err != nil {
+		return nil, err
+	}
 	return fs.openFile(name, os.O_CREATE|os.O_TRUNC)
 }
 
@@ -109,7 +153,10 @@ func (fs *OSFS) Remove(name string) error {
 
 // List implements FS. It omits subdirectories, such as lost+found.
 func (fs *OSFS) List() ([]string, error) {
-	names, err := rawio.ListDirectory(fs.directory.Name())
+	if _, err := fs.openDirectory(); err != nil {
+		return nil, err
+	}
+	names, err := rawio.ListDirectory(fs.path)
 	return slices.DeleteFunc(names, func(name string) bool {
 		info, err := rawio.GetInfo(fs.getPath(name))
 		return err == nil && info.IsDirectory
@@ -118,17 +165,25 @@ func (fs *OSFS) List() ([]string, error) {
 
 // SyncDirectory implements FS.
 func (fs *OSFS) SyncDirectory() error {
-	return fs.directory.Sync()
+	directory, err := fs.openDirectory()
+	if err != nil {
+		return err
+	}
+	return directory.Sync()
 }
 
 // Close closes the directory and every file that is still open. Later calls do nothing.
-func (fs *OSFS) Close() error {
+func (fs *OSFS) Close() (err error) {
+	fs.directoryMutex.Lock()
+	defer fs.directoryMutex.Unlock()
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if fs.files == nil {
 		return nil
 	}
-	err := fs.directory.Close()
+	for _, directory := range fs.directories {
+		err = errors.Join(err, directory.Close())
+	}
 	for file := range fs.files {
 		err = errors.Join(err, file.closeHandle())
 	}
@@ -137,7 +192,7 @@ func (fs *OSFS) Close() error {
 }
 
 func (fs *OSFS) getPath(name string) string {
-	return filepath.Join(fs.directory.Name(), name)
+	return filepath.Join(fs.path, name)
 }
 
 type osFile struct {

@@ -15,6 +15,8 @@ type Scope struct {
 
 	scheduler Scheduler
 	isStopped bool
+	keptLogs  []*Log
+	onStopped []func()
 
 	mutex sync.Mutex // Files are opened and closed on the lanes too.
 	files map[*scopedFile]struct{}
@@ -61,11 +63,27 @@ func (s *Scope) scheduleReader(work func() error, done func()) {
 	})
 }
 
-// Stop drops all later work and completions. It calls stopped once the scheduled work has ended and the files are closed.
-func (s *Scope) Stop(stopped func()) {
-	s.isStopped = true
-	s.scheduler.Schedule(LaneHistory, func() error { return nil }, func() { s.scheduler.Schedule(LaneBulk, s.closeFiles, stopped) })
+// Stop drops all later work and completions. It calls stopped once the scheduled work has ended and the files are closed. Before that, it restores
+// the files of keptLogs that have been deleted or replaced. A second call waits for the first.
+func (s *Scope) Stop(keptLogs []*Log, stopped func()) {
+	if s.onStopped = append(s.onStopped, stopped); len(s.onStopped) > 1 {
+		return
+	}
+	s.isStopped, s.keptLogs = true, keptLogs
+	RestoreLogFiles(s.scheduler, keptLogs, func() {
+		s.keptLogs = nil
+		s.scheduler.Schedule(LaneBulk, s.closeFiles, func() {
+			callbacks := s.onStopped
+			s.onStopped = nil
+			for _, callback := range callbacks {
+				callback()
+			}
+		})
+	})
 }
+
+// ListKeptLogs returns the argument of Stop until the files of those logs are restored.
+func (s *Scope) ListKeptLogs() []*Log { return s.keptLogs }
 
 func (s *Scope) closeFiles() (err error) {
 	s.mutex.Lock()

@@ -55,6 +55,8 @@ type WAL struct {
 	isPreparing   bool
 
 	correctedBitCount int
+	// damagedFileCount is the number of calls of SupersedeFile that have not finished.
+	damagedFileCount int
 }
 
 type syncWaiter struct {

@@ -111,15 +111,21 @@ func readCorrectedManifest(fs FS) ([]byte, error) {
 // CountCorrectedBits returns the number of flipped bits that OpenWAL has corrected in the segments.
 func (w *WAL) CountCorrectedBits() int { return w.correctedBitCount }
 
-// SupersedeFile makes recovery independent of the damaged file name, and then calls done. It returns false if that is no
+// SupersedeFile makes recovery independent of the damaged file name, and then calls superseded. It returns false if that is no
 // file of the WAL. A damaged segment gets a successor, and is removed once the caller has acted on GetStaleKeys. It is
 // never recreated, since recovery would take an empty newest segment for a shorter log.
-func (w *WAL) SupersedeFile(name string, done func()) bool {
+func (w *WAL) SupersedeFile(name string, superseded func()) bool {
+	done := func() {
+		w.damagedFileCount--
+		superseded()
+	}
 	hasName := func(s *segment) bool { return s.getName() == name }
 	switch liveIndex, spareIndex := slices.IndexFunc(w.live, hasName), slices.IndexFunc(w.spares, hasName); {
 	case name == walManifestName:
 		manifest := encodeManifest(w.manifest)
 		w.scheduler.Schedule(LaneBulk, func() error { return WriteFile(w.fs, walManifestName, manifest) }, done)
+	case liveIndex >= 0 && w.live[liveIndex].isDamaged():
+		return true
 	case liveIndex >= 0:
 		w.live[liveIndex].onSuperseded = done
 	case spareIndex >= 0:
@@ -129,9 +135,13 @@ func (w *WAL) SupersedeFile(name string, done func()) bool {
 	default:
 		return false
 	}
+	w.damagedFileCount++
 	w.prepareSpare()
 	return true
 }
+
+// CountDamagedFiles returns the number of files that are not superseded yet. Until then, a restart may lose the WAL.
+func (w *WAL) CountDamagedFiles() int { return w.damagedFileCount }
 
 // listDamagedKeys returns, sorted, the keys whose recovery needs a damaged segment, once an intact one can take their records.
 func (w *WAL) listDamagedKeys() (keys []uint32) {

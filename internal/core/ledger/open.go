@@ -43,14 +43,23 @@ func OpenWithoutReplay(options Options, state, files []byte, damaged checkpoint.
 // CopyClosedBlocks is history.Store.CopyBlocks for a shard that is not open. It covers the history of the checkpoint that has
 // the given files.
 func CopyClosedBlocks(options Options, files []byte, name string, start, end int64) ([]byte, error) {
+	state, err := FindLogState(options, files, name)
+	if err != nil || state.IsBlockDeleted(start) || state.Length == 0 {
+		return nil, err
+	}
+	return storage.CopyClosedLogBlocks(options.FS, name, state.Length, start, end)
+}
+
+// FindLogState returns the state of the history log in the file name, at the checkpoint that has the given files. Any other name is empty.
+func FindLogState(options Options, files []byte, name string) (storage.LogState, error) {
 	stored := new(wire.LedgerFiles)
 	if err := stored.UnmarshalVT(files); err != nil {
-		return nil, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
+		return storage.LogState{}, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
 	}
 	for index, log := range stored.Logs {
-		if name == history.GetLogFileName(options.Shard, options.RegionCount, index) && !checkpoint.DecodeLogFile(log).IsBlockDeleted(start) {
-			return storage.CopyClosedLogBlocks(options.FS, name, log.Length, start, end)
+		if name == history.GetLogFileName(options.Shard, options.RegionCount, index) {
+			return checkpoint.DecodeLogFile(log), nil
 		}
 	}
-	return nil, nil
+	return storage.LogState{}, nil
 }

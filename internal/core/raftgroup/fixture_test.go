@@ -40,7 +40,7 @@ type testNode struct {
 	state        []byte
 	counters     map[string]int
 
-	isLeading, isIsolated, isStalled, isStopping bool
+	isLeading, isIsolated, isStalled, isStopping, isUnreadyToLead bool
 	// otherLedCount is the number of other groups that the node leads.
 	otherLedCount int
 
@@ -179,7 +179,7 @@ func (n *testNode) RestoreState(state []byte) error {
 }
 
 func (n *testNode) EncodeState() []byte                               { return []byte(string(n.state)) }
-func (n *testNode) IsReadyToLead() bool                               { return true }
+func (n *testNode) IsReadyToLead() bool                               { return !n.isUnreadyToLead }
 func (n *testNode) CanApply() bool                                    { return true }
 func (n *testNode) IsBacklogged() bool                                { return false }
 func (n *testNode) SyncFiles(done func([]byte, func()))               { done(nil, func() {}) }

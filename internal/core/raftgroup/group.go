@@ -401,6 +401,8 @@ func (g *Group) GetStatus() Status {
 		status.Role = "leader"
 	case !g.isVoter(g.id):
 		status.Role = "learner"
+	case !g.machine.IsReadyToLead():
+		status.Role = "recovering"
 	case g.state.RaftState == raft.StateFollower:
 		status.Role = "follower"
 	}

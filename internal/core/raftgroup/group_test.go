@@ -181,3 +181,10 @@ type failureRecorder struct {
 }
 
 func (r *failureRecorder) Fail(err error) { r.failure = err }
+
+func TestReplicaThatCannotLeadIsRecovering(t *testing.T) {
+	follower := startCluster(t).nodes[1]
+	require.Equal(t, "follower", follower.group.GetStatus().Role)
+	follower.isUnreadyToLead = true
+	require.Equal(t, "recovering", follower.group.GetStatus().Role)
+}

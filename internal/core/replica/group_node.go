@@ -29,12 +29,15 @@ type groupNode struct {
 
 	// leaderEligibleUntil says, by node index, until when a node of this region counts as able to lead.
 	leaderEligibleUntil []time.Duration
-	isStopping          bool
+	// lastReceiveTimes has, by node index, the time of the last envelope from a node of this region that needed no relay.
+	lastReceiveTimes []time.Duration
+	isStopping       bool
 }
 
 // setNodeCount takes the number of nodes in the region, which never decreases.
 func (n *groupNode) setNodeCount(nodeCount int) {
 	n.leaderEligibleUntil = append(n.leaderEligibleUntil, make([]time.Duration, nodeCount-len(n.leaderEligibleUntil))...)
+	n.lastReceiveTimes = append(n.lastReceiveTimes, make([]time.Duration, nodeCount-len(n.lastReceiveTimes))...)
 }
 
 // observeEligibility takes the field can_lead of an envelope from a node of this region.
@@ -42,6 +45,12 @@ func (n *groupNode) observeEligibility(from config.NodeID, canLead bool) {
 	n.leaderEligibleUntil[from.Index()] = 0
 	if canLead {
 		n.leaderEligibleUntil[from.Index()] = n.clock.Now + leaderEligibilityTimeout
+	}
+}
+
+func (n *groupNode) observeArrival(from config.NodeID) {
+	if from.Region() == n.topology.Region && from.Index() < len(n.lastReceiveTimes) {
+		n.lastReceiveTimes[from.Index()] = n.clock.Now
 	}
 }
 

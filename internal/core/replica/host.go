@@ -130,12 +130,14 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 		return
 	}
 	h.Now = h.options.Clock.Elapsed()
+	h.groupNode.observeArrival(from)
 	from, payload, found := h.network.Receive(from, payload)
 	if !found {
 		return
 	}
 	for _, proxied := range h.receiveEnvelope(from, payload).GetProxiedEnvelopes() {
 		if h.outbox.ReceiveProxied(from, proxied) {
+			h.groupNode.observeArrival(config.NodeID(proxied.Source))
 			h.receiveEnvelope(config.NodeID(proxied.Source), proxied.Payload)
 		}
 	}

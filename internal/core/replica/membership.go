@@ -147,7 +147,7 @@ func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
 	h.closeShard(group)
 	h.cancelRepair(group)
 	state.deletionCount++
-	state.scopes[group].Stop(func() {
+	state.scopes[group].Stop(nil, func() {
 		h.disk.wal.AfterSync(func() {
 			h.removeShardFiles(func(shard int) bool { return shard == group })
 			state.deletionCount--

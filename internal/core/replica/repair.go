@@ -21,7 +21,8 @@ import (
 const (
 	// A suspended replica waits for a peer's blocks before it tries to run without them. The wait grows with the age of the damage,
 	// up to maxRepairWait.
-	maxRepairWait = 10 * time.Second
+	maxRepairWait  = 10 * time.Second
+	damageScanSize = 16 << 20
 )
 
 // repairState is the state with which a node repairs damaged files (journal/disk-repair.md).
@@ -43,6 +44,8 @@ type suspendedReplica struct {
 	suspendTime time.Duration
 	// isClosed means that its files are closed and stored is durable.
 	isClosed bool
+	// scanCount is the number of running calls of scanForDamage.
+	scanCount int
 }
 
 func (h *Host) newRepairState() repairState {
@@ -135,15 +138,18 @@ func (h *Host) suspendForRepair(damage *storage.DamageError) {
 			stored, err = running.GetGroup().Suspend()
 			h.RecordFailure(err)
 		}
+		logs := h.listHistoryLogs(shard)
 		h.closeShard(shard)
 		h.replicas = slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica == running })
-		h.closeSuspended(shard, &suspendedReplica{stored: stored})
+		h.closeSuspended(shard, &suspendedReplica{stored: stored}, logs)
 	}
 	h.logDamage(damage)
 	switch suspended := h.repair.suspended[shard]; {
 	case suspended == nil: // The replica has been deleted in this turn.
 	case kind == checkpoint.FileHistory:
-		h.repair.fetcher.AddDamage(shard, damage, h.Now)
+		if h.repair.fetcher.AddDamage(shard, damage, h.Now) {
+			h.scanForDamage(shard, suspended, damage.Name, damage.End)
+		}
 	case kind == checkpoint.FileIndex && !suspended.damaged.Index:
 		h.Counters["index_rebuilds"]++
 		suspended.damaged.Index = true
@@ -158,12 +164,81 @@ func (h *Host) suspendForRepair(damage *storage.DamageError) {
 	}
 }
 
+// scanForDamage adds the damage from start on to the repairs, until damageScanSize bytes in a row are intact. A reader stops at the first
+// damaged block, so each further one would cost another suspension and replay.
+func (h *Host) scanForDamage(shard int, suspended *suspendedReplica, name string, start int64) {
+	_, files := suspended.stored.GetCheckpoint()
+	state, err := ledger.FindLogState(h.getLedgerOptions(shard), files, name)
+	end := min(state.GetFileSize(), start+damageScanSize)
+	if h.RecordFailure(err); start >= end {
+		return
+	}
+	var damages []*storage.DamageError
+	suspended.scanCount++
+	h.options.Scheduler.Schedule(storage.LaneBulk, func() (err error) {
+		damages, err = storage.FindLogDamages(h.options.FS, name, start, end)
+		return err
+	}, func() {
+		if suspended.scanCount--; h.repair.suspended[shard] == suspended && len(damages) > 0 {
+			for _, damage := range damages {
+				h.repair.fetcher.AddDamage(shard, damage, h.Now)
+			}
+			h.scanForDamage(shard, suspended, name, end)
+		}
+	})
+}
+
+// listHistoryLogs returns the history logs of shard that are open.
+func (h *Host) listHistoryLogs(shard int) (logs []*storage.Log) {
+	if running := h.shards[shard]; running != nil {
+		for index := range running.History.CountLogs() {
+			logs = append(logs, running.History.GetLog(index).File)
+		}
+	} else if scope := h.membership.scopes[shard]; scope != nil {
+		logs = scope.ListKeptLogs()
+	}
+	return logs
+}
+
+// RestoreDeletedFiles copies each open history log that has been deleted or replaced to its name. A driver calls it after the
+// scheduler has stopped, and before it closes the files, which may be the last copies. It blocks, and may be repeated after an error.
+func (h *Host) RestoreDeletedFiles() error {
+	scheduler := new(storage.InlineScheduler)
+	for shard := range h.shards {
+		storage.RestoreLogFiles(scheduler, h.listHistoryLogs(shard), func() {})
+	}
+	return scheduler.RunAll()
+}
+
+// countPendingRepairs returns the number of files and ranges that a restart of this node or of a peer could find missing.
+func (h *Host) countPendingRepairs() int {
+	count := h.repair.fetcher.CountPending() + h.disk.wal.CountDamagedFiles()
+	for shard := range h.shards {
+		for _, log := range h.listHistoryLogs(shard) {
+			if log.IsRestoring() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (h *Host) repairTruncatedLogs() {
+	for shard := range h.shards {
+		for _, log := range h.listHistoryLogs(shard) {
+			for _, damage := range log.TakeTruncations() {
+				h.repairInPlace(damage)
+			}
+		}
+	}
+}
+
 // closeSuspended closes the files of a replica that has stopped, or has failed to open.
-func (h *Host) closeSuspended(shard int, suspended *suspendedReplica) {
+func (h *Host) closeSuspended(shard int, suspended *suspendedReplica, historyLogs []*storage.Log) {
 	h.Counters["replica_suspensions"]++
 	h.repair.suspended[shard], suspended.suspendTime, suspended.isClosed = suspended, h.Now, false
 	// Opening removes the files that only an older checkpoint needs, so the newest must be durable first.
-	h.membership.scopes[shard].Stop(func() { h.disk.wal.AfterSync(func() { suspended.isClosed = true }) })
+	h.membership.scopes[shard].Stop(historyLogs, func() { h.disk.wal.AfterSync(func() { suspended.isClosed = true }) })
 }
 
 // openShard opens the ledger of a replica. If its files are damaged, it suspends the replica and returns nil.
@@ -181,7 +256,7 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 		err = archive.IgnoreMiss(opened.Files.FinishReplay())
 	}
 	if damage := turn.FindShardDamage(err); damage != nil {
-		h.closeSuspended(shard, suspended)
+		h.closeSuspended(shard, suspended, nil)
 		h.suspendForRepair(damage)
 		return nil, nil
 	}
@@ -208,6 +283,7 @@ func (h *Host) isSuspended(group uint32) bool {
 func (h *Host) offerScrubStep() {
 	if h.repair.scrubber.IsDue(h.Now) {
 		h.Background.OfferStep(func() bool {
+			h.repairTruncatedLogs()
 			h.repair.scrubber.HandleTick(h.Now)
 			return false
 		})
@@ -220,7 +296,7 @@ func (h *Host) tickRepair() {
 		if isPending && h.Now-detectionTime > timing.AlarmDelay {
 			h.RaiseAlarm(fmt.Sprintf("file %s is damaged, and its repair from another replica has not finished", name))
 		}
-		if suspended == nil || !suspended.isClosed {
+		if suspended == nil || !suspended.isClosed || suspended.scanCount > 0 {
 			continue
 		}
 		if wait := min(max(suspended.suspendTime-detectionTime, timing.ReplyTimeout), maxRepairWait); !isPending || h.Now >= suspended.suspendTime+wait {

@@ -113,7 +113,7 @@ func (h *Host) tickStartup() {
 		case len(leaderlessGroups) > 0:
 			h.RaiseAlarm("the disk is empty, and the node waits until its groups have leaders")
 		default:
-			h.RaiseAlarm("no witness has vouched for the disk")
+			h.RaiseAlarm("no witness has vouched for the disk; start the other nodes, or see --skip-witness-check if they have lost theirs")
 		}
 		return
 	}

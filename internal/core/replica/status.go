@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/recreation"
@@ -16,7 +18,7 @@ func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
 func (h *Host) getStatus() *pb.NodeStatus {
 	status := &pb.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
-		Ready:    h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping,
+		Ready:    h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.isDiskSuspect(),
 		Counters: h.GetCounters(), ShardCount: uint32(h.ShardCount), Closed: h.Cluster.IsClosed(h.Region),
 		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
 		RevokedCertificates: h.Cluster.RevokedCertificates,
@@ -26,7 +28,8 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		ClusterVersion: h.ClusterVersion,
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
-	status.Counters["pending_repairs"] = uint64(h.repair.fetcher.CountPending())
+	status.Counters["pending_repairs"] = uint64(h.countPendingRepairs())
+	status.Counters["silent_peers"] = uint64(h.countSilentPeers())
 	status.Counters["dead_replicas"] = uint64(h.membership.recreation.missingCount)
 	status.Counters["recreating_groups"] = uint64(recreation.CountRecreatingGroups(h.membership.groups))
 	status.Counters["configuration_digest"] = h.membership.digest >> 32 // A metric is a float64.
@@ -101,4 +104,20 @@ func (h *Host) countMismatches() (count uint64) {
 		}
 	}
 	return count
+}
+
+// countSilentPeers returns the number of nodes that share a group with this one, but could form no majority with it, or only through a relay. Peers witness each
+// other, so two followers also exchange a message in every LocalResendInterval.
+func (h *Host) countSilentPeers() int {
+	silentPeers := map[config.NodeID]bool{}
+	for _, placement := range h.Placement[h.Region] {
+		targets := placement[:config.ReplicaCount]
+		for _, peer := range targets {
+			isSilent := h.startup.check.IsAwaitingAnswer(peer) || h.Now-h.groupNode.lastReceiveTimes[peer.Index()] > timing.ReplyTimeout
+			if isSilent && peer != h.Node && slices.Contains(targets, h.Node) {
+				silentPeers[peer] = true
+			}
+		}
+	}
+	return len(silentPeers)
 }

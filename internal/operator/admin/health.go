@@ -9,13 +9,14 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 )
 
-// HealthCheck decides from successive statuses whether a region is healthy: every active node is ready, and every
-// group has exactly its target replicas as voters, each past an index that the leader reported during the check.
+// HealthCheck decides from successive statuses whether a region is healthy: every active node is ready and has intact files, and every
+// group has exactly its target replicas as voters, each past an index that the leader reported during the check. They can all lead, hear
+// each other, and have equal states.
 // Any one node of a healthy region may stop.
 type HealthCheck struct {
 	Cluster *config.Cluster
 	Region  int
-	// AllowsDraining exempts the groups that have yet to leave a draining node.
+	// AllowsDraining exempts the groups that have yet to leave a draining node, and the differences and silences that such a node can cause.
 	AllowsDraining bool
 
 	targetIndexes map[int]uint64
@@ -25,7 +26,7 @@ type HealthCheck struct {
 
 // FindUnmetCondition returns why the region is not healthy, or "". statuses lacks the nodes that did not answer.
 func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) string {
-	region := &c.Cluster.Regions[c.Region]
+	region, silentPeerCondition := &c.Cluster.Regions[c.Region], ""
 	for _, node := range region.Nodes {
 		switch status := statuses[node.Name]; {
 		case node.Witness || node.State != "":
@@ -36,6 +37,13 @@ func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) str
 			return node.Name + " does not answer"
 		case status.GetMembershipVersion() < region.Version || !status.GetReady():
 			return fmt.Sprintf("%s is not ready with membership version %d; alarms: %q", node.Name, region.Version, status.GetAlarms())
+		case status.GetCounters()["pending_repairs"] > 0:
+			return fmt.Sprintf("%s is still repairing damaged files: pending_repairs is %d", node.Name, status.GetCounters()["pending_repairs"])
+		case c.AllowsDraining:
+		case status.GetCounters()["replica_mismatches"] > 0:
+			return fmt.Sprintf("%s has a replica that differs from another; alarms: %q", node.Name, status.GetAlarms())
+		case status.GetCounters()["silent_peers"] > 0:
+			silentPeerCondition = fmt.Sprintf("%s receives no messages from %d of its Raft peers", node.Name, status.GetCounters()["silent_peers"])
 		}
 	}
 	if c.targetIndexes == nil {
@@ -52,7 +60,7 @@ func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) str
 	if len(unmetConditions) > 1 {
 		return fmt.Sprintf("%s (and %d more groups)", unmetConditions[0], len(unmetConditions)-1)
 	}
-	return append(unmetConditions, "")[0]
+	return append(unmetConditions, silentPeerCondition)[0]
 }
 
 func (c *HealthCheck) findUnmetGroupCondition(index int, group config.Group, statuses map[string]*pb.NodeStatus) string {
@@ -119,6 +127,9 @@ func (o *Operator) fetchStatusesAndErrors(ctx context.Context, region int) (map[
 	for name, answer := range callNodes(ctx, o, o.listServingNodes(region), func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
 		return node.GetStatus(ctx, &pb.GetStatusRequest{})
 	}) {
+		if answer.err == nil && answer.result.GetName() != name {
+			answer.err = fmt.Errorf("the node at that address is %q; list each node's own address in the endpoints file", answer.result.GetName())
+		}
 		if answer.err == nil {
 			statuses[name] = answer.result
 		} else {

@@ -224,6 +224,9 @@ func (p *process) isAlive() bool { return p.process == p }
 func (p *process) closeHost() {
 	if p.host != nil {
 		p.host.Close()
+		if err := p.host.RestoreDeletedFiles(); err != nil {
+			p.s.logger.Warn("cannot copy deleted history", "node", p.name, "error", err)
+		}
 	}
 	p.killProcess()
 }
