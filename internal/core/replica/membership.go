@@ -43,6 +43,7 @@ func (h *Host) adoptCluster() error {
 	h.groupNode.setNodeCount(len(cluster.Regions[h.Region].Nodes))
 	assignment := witness.NewAssignment(cluster, h.Placement)
 	h.startup.witnesses, h.startup.sendTime = assignment.ListWitnesses(h.Node), 0
+	h.startup.counterparts = assignment.ListCounterparts(h.Node)
 	for node := range cluster.IterateNodes() {
 		if slices.Contains(assignment.ListWitnesses(node), h.Node) {
 			h.disk.witnessTable.Register(node)

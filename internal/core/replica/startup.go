@@ -19,13 +19,17 @@ import (
 const (
 	// queryInterval is how often a starting node repeats its questions to silent witnesses.
 	queryInterval = 50 * time.Millisecond
+	// secondaryInterval is how often a node announces its position to its secondary witnesses.
+	secondaryInterval = time.Second
 )
 
 // startup is the state of a node's start: its disk is checked against its witnesses, the start is stored, and only
 // then do its replicas run.
 type startup struct {
-	witnesses []config.NodeID
-	check     *witness.Check
+	witnesses      []config.NodeID
+	counterparts   []config.NodeID
+	secondaryTimer timing.Timer
+	check          *witness.Check
 	// firstSequence is the sequence number of the write-ahead log at this start.
 	firstSequence uint64
 	beginTime     time.Duration
@@ -119,9 +123,17 @@ func (h *Host) tickStartup() {
 	}
 	// An empty envelope announces the disk position.
 	startup.sendTime = h.Now + timing.LocalResendInterval
+	isSecondaryDue := startup.secondaryTimer.TryFire(h.Now, secondaryInterval)
 	for _, witness := range startup.witnesses {
-		h.outbox.GetEnvelope(witness, false)
+		if isSecondaryDue || !h.isSecondaryWitness(witness) {
+			h.outbox.GetEnvelope(witness, false)
+		}
 	}
+}
+
+// isSecondaryWitness reports whether witness is the counterpart of a peer, not of this node. Its record may be too old to vouch.
+func (h *Host) isSecondaryWitness(witness config.NodeID) bool {
+	return witness.Region() != h.Region && !slices.Contains(h.startup.counterparts, witness)
 }
 
 // canBeginStart reports whether the disk has passed its check. An empty one picks its incarnation on the way.
@@ -237,7 +249,7 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 		table := h.disk.witnessTable
 		table.Observe(from, &wire.DiskPosition{Incarnation: query.NewIncarnation})
 		answer := &wire.WitnessAnswer{Nonce: query.Nonce, Record: table.GetRecord(from)}
-		answer.IsProvisional = h.ClusterVersion >= version.V5 && (!h.startup.check.CanVouch(h.Now) || h.isDiskSuspect())
+		answer.IsProvisional = h.ClusterVersion >= version.V5 && !h.startup.check.CanVouch(h.Now)
 		send := func() { h.outbox.GetEnvelope(from, false).WitnessAnswer = answer }
 		if query.NewIncarnation == 0 {
 			send()
@@ -247,6 +259,7 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 		}
 	}
 	if answer := envelope.WitnessAnswer; answer != nil {
+		answer.IsProvisional = answer.IsProvisional || h.isSecondaryWitness(from)
 		if err := h.startup.check.ReceiveAnswer(from, answer); err != nil {
 			h.Counters["stale_disks_detected"]++
 			h.RecordFailure(errors.Join(fmt.Errorf("%w: %w", ErrDiskUnusable, err), h.storeExposure(from)))

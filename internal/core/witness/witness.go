@@ -63,10 +63,7 @@ func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
 	slices.Sort(witnesses)
 	witnesses = append(slices.Compact(witnesses), node)
 	for _, local := range slices.Clone(witnesses) {
-		for distance := 1; distance <= min(remoteWitnessCount, len(a.nodes)-1); distance++ {
-			remote := a.nodes[(node.Region()+distance)%len(a.nodes)]
-			witnesses = append(witnesses, remote[local.Index()%len(remote)])
-		}
+		witnesses = append(witnesses, a.ListCounterparts(local)...)
 	}
 	position, _ := slices.BinarySearch(nodes, node)
 	for distance := range localWitnessCount + 1 {
@@ -74,6 +71,15 @@ func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
 	}
 	slices.Sort(witnesses)
 	return slices.DeleteFunc(slices.Compact(witnesses), func(witness config.NodeID) bool { return witness == node })
+}
+
+// ListCounterparts returns the remote witnesses that follow node closely enough to vouch for it. Its other remote witnesses only expose it.
+func (a *Assignment) ListCounterparts(node config.NodeID) (counterparts []config.NodeID) {
+	for distance := 1; distance <= min(remoteWitnessCount, len(a.nodes)-1); distance++ {
+		remote := a.nodes[(node.Region()+distance)%len(a.nodes)]
+		counterparts = append(counterparts, remote[node.Index()%len(remote)])
+	}
+	return counterparts
 }
 
 func comparePositions(a, b *wire.DiskPosition) int {
