@@ -160,9 +160,12 @@ func newReplaceCommand() *cobra.Command {
 		Use: "replace OLD NEW", Short: "Add node NEW, by default in the zone of OLD, and remove OLD, which may be down",
 		Args: requireArgumentCount(2), Annotations: movingAnnotations,
 	}, func(ctx context.Context, s *adminSession, arguments []string) error {
-		id, err := s.findNodeInRegion(arguments[0])
+		id, err := s.findNodeToRemove(arguments[0])
 		if err != nil {
 			return err
+		}
+		if _, isAdded := s.Cluster.FindNode(arguments[1]); !isAdded && s.Cluster.GetNode(id).State == config.NodeRemoved {
+			return fmt.Errorf("OLD is %q, which has been removed; to add %s, use cluster add", arguments[0], arguments[1])
 		}
 		if arguments[0] == arguments[1] {
 			return fmt.Errorf("OLD and NEW are both %q; to replace only the disk, start the node on an empty data directory", arguments[0])
@@ -170,6 +173,9 @@ func newReplaceCommand() *cobra.Command {
 		old := s.Cluster.GetNode(id)
 		added.node.Name, added.node.Zone, added.node.Witness = arguments[1], cmp.Or(added.node.Zone, old.Zone), old.Witness
 		if err := added.addNode(ctx, s, id.Region()); err != nil {
+			return err
+		}
+		if err := s.WaitForNode(ctx, id.Region(), arguments[1]); err != nil {
 			return err
 		}
 		return removeNode(ctx, s, arguments)
@@ -207,7 +213,7 @@ func newRemoveCommand() *cobra.Command {
 }
 
 func removeNode(ctx context.Context, s *adminSession, arguments []string) error {
-	id, err := s.findNodeInRegion(arguments[0])
+	id, err := s.findNodeToRemove(arguments[0])
 	if err == nil {
 		err = s.RemoveNode(ctx, id, s.moveLimit)
 	}
@@ -219,6 +225,17 @@ func removeNode(ctx context.Context, s *adminSession, arguments []string) error 
 		s.logger.Printf("Removed %s. Its process and its data directory are no longer needed.", arguments[0])
 	}
 	return s.reportHealthy(id.Region(), err)
+}
+
+// findNodeToRemove is findNodeInRegion, which also finds a removed node, so that an interrupted command can be repeated.
+func (s *adminSession) findNodeToRemove(name string) (config.NodeID, error) {
+	for regionIndex, region := range s.Cluster.Regions {
+		index := slices.IndexFunc(region.Nodes, func(node config.Node) bool { return node.Name == name && node.State == config.NodeRemoved })
+		if index >= 0 && (region.Name == s.region || s.region == "" && s.Cluster.CountNodesNamed(name) == 1) {
+			return config.NewNodeID(regionIndex, index), nil
+		}
+	}
+	return s.findNodeInRegion(name)
 }
 
 // findNodeInRegion is FindNode, which also checks the node against --region if that is set.

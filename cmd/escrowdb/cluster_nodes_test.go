@@ -13,6 +13,8 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/operator/admin"
 )
 
 func TestAddNodeUpdatesLocalFiles(t *testing.T) {
@@ -80,5 +82,18 @@ func TestListCurrentEndpoints(t *testing.T) {
 	proxied := client.NodeEndpoint{Name: "kept", GRPC: "127.0.0.9:7200"}
 	for _, listed := range [][]client.NodeEndpoint{nil, {kept}, {proxied, removed}} {
 		require.Equal(t, listed, listCurrentEndpoints(listed, region))
+	}
+}
+
+func TestRepeatedRemovalFindsTheTombstone(t *testing.T) {
+	cluster := configtest.NewCluster(1, 4, 3, "us", "eu")
+	removed := config.NewNodeID(1, 3)
+	cluster.GetNode(removed).State = config.NodeRemoved
+	for _, region := range []string{"", "eu"} {
+		session := &adminSession{Operator: &admin.Operator{Cluster: cluster}}
+		session.region = region
+		id, err := session.findNodeToRemove("eu-4")
+		require.NoError(t, err)
+		require.Equal(t, removed, id)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // FormatWAL durably creates an empty WAL, replacing any existing one. It blocks.
@@ -63,6 +64,16 @@ func (w *WAL) recoverState(checkRecords func(map[uint32][][]byte) error) (map[ui
 		w.sequence--
 	}
 	records, err := w.replayFrames(frames)
+	if err == nil {
+		err = w.checkUnreadableBlocks(contents, frames[w.sequence].firstSequence)
+	}
+	if err != nil {
+		for _, loaded := range w.live {
+			if failure := confirmUnreadable(w.fs, loaded.getName(), loaded.unreadableOffsets); failure != nil {
+				return nil, failure
+			}
+		}
+	}
 	if err == nil && checkRecords != nil {
 		err = checkRecords(records)
 	}
@@ -88,6 +99,9 @@ func (w *WAL) recoverState(checkRecords func(map[uint32][][]byte) error) (map[ui
 
 func readManifest(fs FS) ([]manifestEntry, error) {
 	data, err := readCorrectedManifest(fs)
+	if errors.Is(err, syscall.EIO) {
+		return nil, cmp.Or(confirmUnreadable(fs, walManifestName, []int64{0}), newCorruptError("%v", err))
+	}
 	if errors.Is(err, os.ErrNotExist) {
 		names, listErr := fs.List()
 		if listErr != nil {
@@ -120,10 +134,13 @@ func (w *WAL) loadSegment(entry manifestEntry, frames map[uint64]frame) ([]byte,
 	}
 	// After a process crash, the page cache can hold a frame that was never synced.
 	content, err := readAll(file, entry.getName())
+	loaded := newSegment(entry)
+	if errors.Is(err, syscall.EIO) && len(content) > 0 {
+		content, err = loaded.readAroundErrors(w.fs, len(content))
+	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return nil, err
 	}
-	loaded := newSegment(entry)
 	loaded.size, loaded.durableSize = int64(len(content)), int64(len(content))
 	loaded.correctedBits = correctFrames(content, loaded.seed)
 	w.correctedBitCount += len(loaded.correctedBits)
@@ -174,7 +191,7 @@ func (w *WAL) replayFrames(frames map[uint64]frame) (map[uint32][][]byte, error)
 }
 
 // prepareForWriting opens the segment and durably zeroes every block that claims a sequence above lastSequence, valid
-// or not. Otherwise sectors of a later torn write could complete the dropped frame.
+// or not. Otherwise sectors of a later torn write could complete the dropped frame. It also zeroes the unreadable blocks, which the device then remaps.
 func (s *segment) prepareForWriting(fs FS, content []byte, lastSequence uint64) error {
 	file, err := fs.OpenDirect(s.getName())
 	if err != nil {
@@ -186,7 +203,8 @@ func (s *segment) prepareForWriting(fs FS, content []byte, lastSequence uint64) 
 			return false
 		}
 		header, _ := decodeFrameHeader(content[offset:])
-		return header.sequence > lastSequence
+		_, isUnreadable := slices.BinarySearch(s.unreadableOffsets, int64(offset))
+		return header.sequence > lastSequence || isUnreadable
 	}
 	for start := 0; start < len(content); start += blockSize {
 		end := start

@@ -68,6 +68,8 @@ type segment struct {
 	onSuperseded func()
 	// correctedBits lists the bits that recovery has corrected.
 	correctedBits []int
+	// unreadableOffsets lists, sorted, the blocks that recovery could not read.
+	unreadableOffsets []int64
 }
 
 func newSegment(entry manifestEntry) *segment {

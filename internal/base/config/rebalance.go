@@ -11,11 +11,12 @@ type Move struct {
 // PlanMoves modifies a result of NewRegionSuccessor: it starts at most limit moves, each in another group, and returns them.
 // It first empties draining nodes, and then evens out the shard replicas. A replica moves only for one of these
 // reasons, and the coordinator only for the first. A group that is still moving gets a move only to leave a draining
-// node, which redirects a move whose target has failed.
-func (c *Cluster) PlanMoves(regionIndex, limit int) (moves []Move) {
+// node, which redirects a move whose target has failed. With silentNodes, it only empties draining nodes, and neither
+// changes a group with a target replica on a silent node nor moves a replica to one.
+func (c *Cluster) PlanMoves(regionIndex, limit int, silentNodes ...string) (moves []Move) {
 	region := &c.Regions[regionIndex]
 	for len(moves) < limit {
-		move, found := region.findBestMove(c.ShardCount, moves)
+		move, found := region.findBestMove(c.ShardCount, moves, silentNodes)
 		if !found {
 			break
 		}
@@ -47,7 +48,7 @@ func (r *Region) CanMove(group Group, moved Replica, to int, indexes map[string]
 	return target.acceptsReplicas() && target.Name != moved.Node && !slices.ContainsFunc(group.Replicas, sharesZone)
 }
 
-func (r *Region) findBestMove(shardCount int, planned []Move) (best Move, found bool) {
+func (r *Region) findBestMove(shardCount int, planned []Move, silentNodes []string) (best Move, found bool) {
 	indexes, loads := r.IndexNodesByName(), make([]int, len(r.Nodes))
 	for _, group := range r.Groups[:shardCount] {
 		for _, replica := range group.Replicas {
@@ -57,7 +58,7 @@ func (r *Region) findBestMove(shardCount int, planned []Move) (best Move, found 
 	// The gain of a move is the difference in load, which must exceed 1 for the move to improve the balance.
 	bestGain, drainingBonus := 1, 2*len(r.Groups)
 	for groupIndex, group := range r.Groups {
-		if slices.ContainsFunc(planned, func(move Move) bool { return move.Group == groupIndex }) {
+		if slices.ContainsFunc(planned, func(move Move) bool { return move.Group == groupIndex }) || group.HasTargetOn(silentNodes) {
 			continue
 		}
 		for _, replica := range group.Replicas {
@@ -65,11 +66,11 @@ func (r *Region) findBestMove(shardCount int, planned []Move) (best Move, found 
 			load := loads[from]
 			if r.Nodes[from].State == NodeDraining {
 				load += drainingBonus
-			} else if groupIndex == shardCount || len(group.Departing) > 0 {
+			} else if groupIndex == shardCount || len(group.Departing) > 0 || len(silentNodes) > 0 {
 				continue
 			}
 			for to, target := range r.Nodes {
-				if load-loads[to] > bestGain && r.CanMove(group, replica, to, indexes) {
+				if load-loads[to] > bestGain && r.CanMove(group, replica, to, indexes) && !slices.Contains(silentNodes, target.Name) {
 					best, bestGain, found = Move{Group: groupIndex, From: replica.Node, To: target.Name}, load-loads[to], true
 				}
 			}
@@ -86,11 +87,16 @@ func (r *Region) HasDrainingTarget(group Group) bool {
 	})
 }
 
-// FinishMoves deletes the departing replicas of each group without a draining target, and reports whether there were
+// HasTargetOn reports whether a target replica of the group is on one of nodes.
+func (g *Group) HasTargetOn(nodes []string) bool {
+	return slices.ContainsFunc(g.Replicas, func(replica Replica) bool { return slices.Contains(nodes, replica.Node) })
+}
+
+// FinishMoves deletes the departing replicas of each group without a draining or silent target, and reports whether there were
 // any. Those groups must have committed their target membership.
-func (r *Region) FinishMoves() (finished bool) {
+func (r *Region) FinishMoves(silentNodes ...string) (finished bool) {
 	for index, group := range r.Groups {
-		if len(group.Departing) > 0 && !r.HasDrainingTarget(group) {
+		if len(group.Departing) > 0 && !r.HasDrainingTarget(group) && !group.HasTargetOn(silentNodes) {
 			r.Groups[index].FinishMove()
 			finished = true
 		}

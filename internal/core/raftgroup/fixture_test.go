@@ -43,6 +43,9 @@ type testNode struct {
 	isLeading, isIsolated, isStalled, isStopping, isUnreadyToLead bool
 	// otherLedCount is the number of other groups that the node leads.
 	otherLedCount int
+	// syncTime is the duration of a sync. syncingWrites run at syncEnd.
+	syncTime, syncEnd time.Duration
+	syncingWrites     []func()
 
 	outbox map[config.NodeID]*wire.Envelope
 	// records is what a restart recovers. pendingWrites run at the next sync.
@@ -101,8 +104,10 @@ func (c *testCluster) commitEntry(leader *testNode, entry string) {
 }
 
 func (n *testNode) runTurn() {
-	if writes := n.pendingWrites; !n.isStalled {
-		n.pendingWrites = nil
+	if writes := n.pendingWrites; !n.isStalled && n.cluster.now >= n.syncEnd {
+		if n.pendingWrites = nil; n.syncTime > 0 {
+			writes, n.syncingWrites, n.syncEnd = n.syncingWrites, writes, n.cluster.now+n.syncTime
+		}
 		for _, write := range writes {
 			write()
 		}

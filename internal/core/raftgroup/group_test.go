@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -187,4 +188,36 @@ func TestReplicaThatCannotLeadIsRecovering(t *testing.T) {
 	require.Equal(t, "follower", follower.group.GetStatus().Role)
 	follower.isUnreadyToLead = true
 	require.Equal(t, "recovering", follower.group.GetStatus().Role)
+}
+
+// proposeUntil proposes an entry at every tick until condition holds.
+func (c *testCluster) proposeUntil(leader *testNode, condition func() bool) {
+	c.runUntil(func() bool {
+		leader.group.Propose([]byte("a"))
+		return condition()
+	})
+}
+
+func TestLearnerWithSlowDiskIsPromotedUnderLoad(t *testing.T) {
+	c := startCluster(t)
+	leader, emptied := c.nodes[0], c.nodes[2]
+	emptied.records, emptied.incarnation, emptied.syncTime = nil, 2, 300*time.Millisecond
+	emptied.restart()
+	leader.group.CheckpointBytes = 1 << 30
+	c.proposeUntil(leader, func() bool { return leader.group.isVoter(emptied.group.id) })
+}
+
+func TestSlowFollowerDoesNotDelayRemovalOfDepartingVoter(t *testing.T) {
+	c := startCluster(t)
+	leader := c.nodes[0]
+	c.nodes[1].syncTime, leader.group.CheckpointBytes = 700*time.Millisecond, 1<<30
+	start := c.now
+	c.proposeUntil(leader, func() bool { return c.now > start+time.Second })
+	added := &testNode{cluster: c, id: 3, incarnation: 1, counters: map[string]int{}}
+	c.nodes = append(c.nodes, added)
+	added.restart()
+	for _, node := range c.nodes {
+		node.group.Placement = []config.NodeID{0, 1, 3}
+	}
+	c.proposeUntil(leader, func() bool { return leader.group.GetStatus().IsPlaced })
 }

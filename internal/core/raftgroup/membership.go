@@ -19,6 +19,8 @@ const (
 	slowDiskTimeout = 600 * time.Millisecond
 	// preferredLeaderDelay is how long the preferred leader must have been eligible to lead before it gets leadership back.
 	preferredLeaderDelay = 2 * time.Second
+	// catchUpRound is the time that a replica has to reach one commit index. An entry waits for two syncs, of under 1 s each unless the disk is stalled.
+	catchUpRound = 3 * time.Second
 )
 
 // membershipState is a leader's volatile state for supervising its followers.
@@ -27,6 +29,10 @@ type membershipState struct {
 	snapshotTime  time.Duration
 	// previousCommit is the commit index at the previous heartbeat. A follower that has reached it is caught up.
 	previousCommit uint64
+	// roundCommit is the commit index at the start of this catchUpRound. A change of membership needs only that, since a slow disk never
+	// reaches previousCommit while the others commit.
+	roundCommit uint64
+	roundTimer  timing.Timer
 	// currentFollowers lists the other voters of the placement that had caught up then, and were able to lead.
 	currentFollowers []config.NodeID
 	// slowFor is how long this replica has not been caught up, and preferredFor how long the preferred leader has been.
@@ -45,12 +51,17 @@ func (g *Group) Stop() { g.stopped = true }
 // superviseFollowers runs on the leader at every heartbeat.
 func (g *Group) superviseFollowers() {
 	state := &g.membership
-	var caughtUp, awaitingSnapshot []uint64
+	if state.roundTimer.TryFire(g.now, catchUpRound) {
+		state.roundCommit = g.log.hardState.GetCommit()
+	}
+	var caughtUp, following, awaitingSnapshot []uint64
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progress.State == tracker.StateSnapshot {
 			awaitingSnapshot = append(awaitingSnapshot, id)
 		} else if progress.Match >= state.previousCommit && state.previousCommit > 0 {
 			caughtUp = append(caughtUp, id)
+		} else if progress.Match >= state.roundCommit && state.roundCommit > 0 && progress.RecentActive {
+			following = append(following, id)
 		}
 	})
 	state.previousCommit = g.log.hardState.GetCommit()
@@ -63,7 +74,7 @@ func (g *Group) superviseFollowers() {
 		}
 	}
 
-	if change := g.planMembershipChange(caughtUp); change != nil && g.leading && !state.changePending {
+	if change := g.planMembershipChange(slices.Concat(caughtUp, following)); change != nil && g.leading && !state.changePending {
 		state.changePending = g.raft.ProposeConfChange(change) == nil
 	}
 	g.balanceLeadership(caughtUp)

@@ -18,6 +18,9 @@ type HealthCheck struct {
 	Region  int
 	// AllowsDraining exempts the groups that have yet to leave a draining node, and the differences and silences that such a node can cause.
 	AllowsDraining bool
+	// AllowsSilence exempts the active nodes that do not answer, and SilentNodes then lists them. Their groups are exempt only with AllowsDraining.
+	AllowsSilence bool
+	SilentNodes   []string
 
 	targetIndexes map[int]uint64
 	// statusErrors holds the errors of the latest GetStatus calls, by node name.
@@ -27,9 +30,12 @@ type HealthCheck struct {
 // FindUnmetCondition returns why the region is not healthy, or "". statuses lacks the nodes that did not answer.
 func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) string {
 	region, silentPeerCondition := &c.Cluster.Regions[c.Region], ""
+	c.SilentNodes = nil
 	for _, node := range region.Nodes {
 		switch status := statuses[node.Name]; {
 		case node.Witness || node.State != "":
+		case status == nil && c.AllowsSilence:
+			c.SilentNodes = append(c.SilentNodes, node.Name)
 		case status == nil:
 			if err := c.statusErrors[node.Name]; err != nil {
 				return fmt.Sprintf("%s does not answer: %v", node.Name, err)
@@ -51,7 +57,7 @@ func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) str
 	}
 	var unmetConditions []string
 	for index, group := range c.Cluster.GetGroups(c.Region) {
-		if !c.AllowsDraining || !region.HasDrainingTarget(group) {
+		if isExempt := c.AllowsDraining && (region.HasDrainingTarget(group) || group.HasTargetOn(c.SilentNodes)); !isExempt {
 			if unmetCondition := c.findUnmetGroupCondition(index, group, statuses); unmetCondition != "" {
 				unmetConditions = append(unmetConditions, c.Cluster.GetGroupName(index)+" "+unmetCondition)
 			}
@@ -99,20 +105,23 @@ func (o *Operator) WaitUntilHealthy(ctx context.Context, region int) error {
 }
 
 func (o *Operator) waitForCheck(ctx context.Context, check *HealthCheck) error {
-	return o.waitUntil(ctx, func() (string, error) {
-		statuses, statusErrors := o.fetchStatusesAndErrors(ctx, check.Region)
-		check.statusErrors = statusErrors
-		// The coordinator changes the placement by itself while it re-creates replicas.
-		for _, status := range statuses {
-			if status.GetMembershipVersion() > check.Cluster.Regions[check.Region].Version {
-				if err := o.fetchConfigurations(ctx); err != nil {
-					return "", err
-				}
-				check.Cluster, check.targetIndexes = o.Cluster, nil
+	return o.waitUntil(ctx, func() (string, error) { return o.runCheck(ctx, check) })
+}
+
+// runCheck returns the unmet condition of check under the current statuses.
+func (o *Operator) runCheck(ctx context.Context, check *HealthCheck) (string, error) {
+	statuses, statusErrors := o.fetchStatusesAndErrors(ctx, check.Region)
+	check.statusErrors = statusErrors
+	// The coordinator changes the placement by itself while it re-creates replicas.
+	for _, status := range statuses {
+		if status.GetMembershipVersion() > check.Cluster.Regions[check.Region].Version {
+			if err := o.fetchConfigurations(ctx); err != nil {
+				return "", err
 			}
+			check.Cluster, check.targetIndexes = o.Cluster, nil
 		}
-		return check.FindUnmetCondition(statuses), nil
-	})
+	}
+	return check.FindUnmetCondition(statuses), nil
 }
 
 // FetchStatuses returns the statuses of the region's nodes that answer, by name.

@@ -22,12 +22,12 @@ func (o *Operator) SetNodeState(ctx context.Context, id config.NodeID, state con
 }
 
 // PlanStep returns the next configuration of a rebalance and its new moves, or nil at the end. The region must pass a
-// HealthCheck with AllowsDraining under cluster.
-func PlanStep(cluster *config.Cluster, region, moveLimit int) (*config.Cluster, []config.Move) {
+// HealthCheck with AllowsDraining under cluster, whose SilentNodes are silentNodes.
+func PlanStep(cluster *config.Cluster, region, moveLimit int, silentNodes ...string) (*config.Cluster, []config.Move) {
 	next := cluster.NewRegionSuccessor(region)
-	finished := next.Regions[region].FinishMoves()
-	moves := next.PlanMoves(region, moveLimit)
-	if len(moves) == 0 && !next.BalanceLeaders(region) && !finished {
+	finished := next.Regions[region].FinishMoves(silentNodes...)
+	moves := next.PlanMoves(region, moveLimit, silentNodes...)
+	if len(moves) == 0 && (len(silentNodes) > 0 || !next.BalanceLeaders(region)) && !finished {
 		return nil, nil
 	}
 	return next, moves
@@ -36,16 +36,41 @@ func PlanStep(cluster *config.Cluster, region, moveLimit int) (*config.Cluster, 
 // Rebalance empties the region's draining nodes and evens out replicas and leaders, moveLimit replicas at a time.
 // The region is healthy when it returns.
 func (o *Operator) Rebalance(ctx context.Context, region, moveLimit int) error {
+	return o.moveReplicas(ctx, region, moveLimit, false)
+}
+
+// waitForStep returns the result of PlanStep once the region is ready for it. If the remaining steps need a silent node, it keeps waiting.
+func (o *Operator) waitForStep(ctx context.Context, check *HealthCheck, moveLimit int) (next *config.Cluster, moves []config.Move, err error) {
+	err = o.waitUntil(ctx, func() (string, error) {
+		if unmetCondition, err := o.runCheck(ctx, check); err != nil || unmetCondition != "" {
+			return unmetCondition, err
+		}
+		next, moves = PlanStep(o.Cluster, check.Region, moveLimit, check.SilentNodes...)
+		if next == nil && len(check.SilentNodes) > 0 && slices.ContainsFunc(o.Cluster.GetGroups(check.Region), func(group config.Group) bool {
+			return group.HasTargetOn(check.SilentNodes) || o.Cluster.Regions[check.Region].HasDrainingTarget(group)
+		}) {
+			name := check.SilentNodes[0]
+			return fmt.Sprintf("%s does not answer; start it, or drain it too: %v", name, check.statusErrors[name]), nil
+		}
+		return "", nil
+	})
+	return next, moves, err
+}
+
+// moveReplicas is Rebalance. With allowsSilence, a node that does not answer delays only the moves that need it, and the end only
+// if it has replicas.
+func (o *Operator) moveReplicas(ctx context.Context, region, moveLimit int, allowsSilence bool) error {
 	if moveLimit < 1 {
 		return fmt.Errorf("the number of concurrent moves is %d, expected 1 or more", moveLimit)
 	}
 	for moveCount, totalCount := 0, countMoves(o.Cluster, region, moveLimit); ; {
-		if err := o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region, AllowsDraining: true}); err != nil {
+		check := &HealthCheck{Cluster: o.Cluster, Region: region, AllowsDraining: true, AllowsSilence: allowsSilence}
+		next, moves, err := o.waitForStep(ctx, check, moveLimit)
+		if err != nil {
 			return err
 		}
-		next, moves := PlanStep(o.Cluster, region, moveLimit)
 		if next == nil {
-			return o.WaitUntilHealthy(ctx, region)
+			return o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region, AllowsSilence: allowsSilence})
 		}
 		for _, move := range moves {
 			moveCount++
@@ -71,15 +96,42 @@ func (o *Operator) DrainNode(ctx context.Context, id config.NodeID, moveLimit in
 	if err := o.SetNodeState(ctx, id, config.NodeDraining); err != nil {
 		return err
 	}
-	return o.Rebalance(ctx, id.Region(), moveLimit)
+	return o.moveReplicas(ctx, id.Region(), moveLimit, true)
 }
 
-// RemoveNode drains a node, and then leaves a tombstone in its entry. Its peers then reject its certificate.
+// RemoveNode drains a node, and then leaves a tombstone in its entry. Its peers then reject its certificate. For a tombstone, it
+// repeats what follows the commit.
 func (o *Operator) RemoveNode(ctx context.Context, id config.NodeID, moveLimit int) error {
+	if node := o.Cluster.GetNode(id); node.State == config.NodeRemoved {
+		return o.repeatRemoval(ctx, id)
+	}
 	if err := o.DrainNode(ctx, id, moveLimit); err != nil {
 		return err
 	}
 	return o.SetNodeState(ctx, id, config.NodeRemoved)
+}
+
+func (o *Operator) repeatRemoval(ctx context.Context, id config.NodeID) error {
+	node, region := o.Cluster.GetNode(id), id.Region()
+	if !node.Witness {
+		// The node exits when it receives the configuration, and may be down already.
+		o.addresses[node.Name] = node.GRPCAddress
+		o.updateConfigurations(ctx, []string{node.Name}, func(running *config.Cluster) *config.Cluster {
+			return buildMembershipRequest(running, o.Cluster, region)
+		})
+		delete(o.addresses, node.Name)
+	}
+	return o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region, AllowsSilence: true})
+}
+
+// WaitForNode waits until a serving node answers.
+func (o *Operator) WaitForNode(ctx context.Context, region int, name string) error {
+	return o.waitUntil(ctx, func() (string, error) {
+		if _, statusErrors := o.fetchStatusesAndErrors(ctx, region); statusErrors[name] != nil {
+			return fmt.Sprintf("%s does not answer: %v", name, statusErrors[name]), nil
+		}
+		return "", nil
+	})
 }
 
 // RestartNodes calls restart for each node of the region in turn, each time once the region is healthy.
