@@ -56,11 +56,12 @@ func (g *Group) superviseFollowers() {
 	}
 	var caughtUp, following, awaitingSnapshot []uint64
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.State == tracker.StateSnapshot {
+		switch {
+		case progress.State == tracker.StateSnapshot:
 			awaitingSnapshot = append(awaitingSnapshot, id)
-		} else if progress.Match >= state.previousCommit && state.previousCommit > 0 {
+		case progress.Match >= state.previousCommit && state.previousCommit > 0:
 			caughtUp = append(caughtUp, id)
-		} else if progress.Match >= state.roundCommit && state.roundCommit > 0 && progress.RecentActive {
+		case progress.Match >= state.roundCommit && state.roundCommit > 0 && progress.RecentActive:
 			following = append(following, id)
 		}
 	})
