@@ -130,6 +130,11 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
 	isPartial := found && first.IsPartial() && first.IsPartOf(&write.Posting)
 	isSummarized, isAmbiguous := l.locateAnswer(write)
+	if isSummarized && !found && err == nil {
+		var isMissed bool
+		isMissed, err = l.isMissedByReopenedHold(write)
+		isSummarized = !isMissed
+	}
 	if found && first.IsTombstone() && write.Kind == postings.KindHold && l.Restores.IsEnabled() {
 		// The replay of its void has overtaken the hold, which is therefore only recorded.
 		found, isSummarized, isAmbiguous = false, true, false

@@ -91,6 +91,17 @@ func (l *Ledger) postHoldPart(write *Write, progress *postings.Progress) (pb.Rep
 	return pb.ReplayOutcome_applied, l.postWrite(&remainder, result)
 }
 
+// isMissedByReopenedHold reports whether the summarized write is a void or adjustment of a hold that an earlier replay has restored
+// without it. The hold then lacks its effect. That cannot happen to a capture, which is among the unreplayed payments.
+func (l *Ledger) isMissedByReopenedHold(write *Write) (bool, error) {
+	if l.version < version.V5 || (write.Kind != postings.KindVoid && write.Kind != postings.KindAdjustment) {
+		return false, nil
+	}
+	var hold lookup.Hold
+	found, err := l.Index.FindHold(write.AccountID, l.options.Region, write.GetRelatedName(), &hold)
+	return found && !hold.IsPartial() && hold.Base.Timestamp > write.Answer.Timestamp && !l.Index.IsEnded(&hold), err
+}
+
 // endOutdatedHold gives the state unknown to the hold that the summarized write follows, if any. The restore has done that only for
 // open holds, but a capture with AllowExcess and a void also change an expired or exhausted one.
 func (l *Ledger) endOutdatedHold(write *Write) error {

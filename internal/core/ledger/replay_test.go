@@ -254,6 +254,16 @@ func TestConfirmedRepeatFixesTheBody(t *testing.T) {
 	c.RequireConfirmed(US, original)
 }
 
+func TestRetryOfAFinalCaptureEndsAHoldThatHasExpiredMeanwhile(t *testing.T) {
+	c, capture := newHeldCluster(t), NewCapture(Payer, "final", "hold", 60, false)
+	lengths := StreamLengths{c.GetStreamLengths()[0], WholeStream}
+	c.RequireConfirmed(US, capture)
+	c.RestoreRegion(lengths)
+	advanceAndExpire(c, 2*HoldTimeout)
+	c.RequireConfirmed(US, capture)
+	c.RequireOutcome(US, NewExcessCapture("late", 700, 0), pb.Reason_hold_closed)
+}
+
 func TestCompletedHoldIsPostponed(t *testing.T) {
 	for _, name := range []string{"new", "hold"} {
 		t.Run(name, func(t *testing.T) {

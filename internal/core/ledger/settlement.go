@@ -108,6 +108,8 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 	progress.Hold = postings.OpenHold{Deadline: cmp.Or(answer.HoldDeadline, last.Hold.Deadline), Offset: l.History.GetOwnLength()}
 	switch {
 	case last.Remaining > 0 || last.Totals.Accuracy == postings.AccuracyExact:
+	case l.Restores.MayHidePaymentsAfter(hold.Last.Timestamp):
+		// The replay of an unreplayed capture releases only a hold that has not changed since.
 	case hold.GetCaptured() > settlement.Captured || last.Totals.AmountTime > settlement.AmountTime || (closure.IsEnded() && !progress.Closure.IsEnded()):
 		// The record lacks a follow-up.
 	case answer.HoldDeadline == 0 && closure.IsEnded() == progress.Closure.IsEnded() && hold.GetCaptured() == settlement.Captured:

@@ -357,3 +357,23 @@ func TestRepeatedHoldIgnoresTheFollowUpsOfItsSummarizedPredecessor(t *testing.T)
 	require.Equal(t, pb.Status_confirmed, f.executeOperation(newCapture("a", 100, 0)).Status)
 	f.RequireBalance(ledgertest.US, ledgertest.Payer, 900, 0)
 }
+
+// The first run lacks a client's file, and reopens the hold without the follow-up.
+func TestSummarizedFollowUpTakesEffectInALaterRun(t *testing.T) {
+	for _, followUp := range []*pb.Operation{newVoid("late", false), newAdjustment("late", 400, time.Hour), newAdjustment("late", 200, 0)} {
+		for _, outage := range []time.Duration{0, expiryDelay} {
+			f, reference, steps := newLedgerFixture(t), newLedgerFixture(t), []*pb.Operation{newHold(300), followUp}
+			f.loseSteps(steps, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
+			f.advanceTime(outage)
+			record := f.record
+			f.record = record[:len(record)-2]
+			require.Empty(t, f.replayRecord())
+			f.record = record
+			require.Empty(t, f.replayRecord())
+			reference.openAccounts()
+			reference.runSteps(steps...)
+			reference.advanceTime(outage)
+			require.Equal(t, reference.probeHold(), f.probeHold(), "%v after %v", followUp, outage)
+		}
+	}
+}
