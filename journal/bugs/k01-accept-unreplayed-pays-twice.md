@@ -21,5 +21,6 @@ apply. `open --accept-unreplayed` needs cluster version 5, so that no older lead
 **Cost.** Such a shard takes no payment with a plain ID, deposits included. That lasts for good if a summarized payment has no answer in any record. Every write tests the count once.
 
 **What remains.** A summarized ID whose client's clock was ahead of the time of the restore counts as new, once the leader's clock is within a minute of it. Nothing that survives bounds the times in the IDs.
+`TestSummarizedIDFromAFastClockIsNotTakenForNew` is expected to fail.
 
 **Test.** `TestUnreplayedPaymentsAreNeitherRepeatedNorDenied` (simulator). The second script retried every 503 until it gave up, so it was rerun as a copy that stops at this unknown outcome.

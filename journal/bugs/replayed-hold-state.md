@@ -22,6 +22,8 @@ has the expiries, so a replay applies them out of order. A restore's void looks 
 - A lost adjustment or void of a released hold is a posting without effect, so the feed lists it. A replayed hold or adjustment stores the `hold_deadline` of its answer.
 - A new hold on a shard with a summary numbers its follow-ups from its stream offset. A repeated hold otherwise found the surviving expiry of its summarized predecessor, and its money stayed held.
 
+The first version had a gap, which its author found by reading: if one run reopened a hold, and a later run had its summarized void or adjustment, that was only recorded. It now takes effect.
+
 | Option | Outcome |
 | --- | --- |
 | One condition per report, as they suggest | Rejected: the totals still depend on the order in which the expiry and the captures are replayed. |
@@ -32,5 +34,5 @@ has the expiries, so a replay applies them out of order. A restore's void looks 
 
 **Tests.** `TestHoldTable` runs the command against real ledgers, and compares the hold and four further follow-ups with a run without the loss. It combines 16 histories, every position of a summary and
 of the loss, surviving credits, a lost payee, five unanswered follow-ups and an outage beyond the deadline. All of its about 13,000 cells pass with `-whole-table`; by default it runs a sample of
-those with an unanswered follow-up. The other tests in `hold_table_test.go` cover the funding, the extension and the deadline, and `TestFeedListsAReplayedFollowUpOfAReleasedHoldOnce` the feed.
+those with an unanswered follow-up. `TestHoldSurvivesTwoRestores` draws histories, and loses any part of the first replay; 4,000 seeds passed. The other tests in `hold_table_test.go` cover the funding, the extension and the deadline, and `TestFeedListsAReplayedFollowUpOfAReleasedHoldOnce` the feed.
 The simulator's records now have `null` lines, captures from the outage, and surviving writes without an answer.
