@@ -121,7 +121,8 @@ func callUnary[Request proto.Message, Response any](
 	if attemptTimeout == 0 {
 		attemptTimeout = time.Until(current.deadline)
 	}
-	ctx = metadata.AppendToOutgoingContext(ctx, "request-timeout", fmt.Sprint(max(min(attemptTimeout, timing.MaxRequestTimeout).Milliseconds(), 1), "ms"))
+	ctx = metadata.AppendToOutgoingContext(ctx, "accept-large-response", "true",
+		"request-timeout", fmt.Sprint(max(min(attemptTimeout, timing.MaxRequestTimeout).Milliseconds(), 1), "ms"))
 	runAttempt := func(target *node) (*Response, error) {
 		attemptContext, endAttempt := c.startUnaryAttempt(ctx, current, target, attemptTimeout+resultGracePeriod)
 		defer endAttempt()

@@ -181,6 +181,7 @@ func (r *reloader) recordWriteFailure(cluster *config.Cluster, cause error) erro
 
 // applyCluster stores and adopts an operator's change, and records it under tokenName. It discards the history of next.
 func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, tokenName string) error {
+	claimedHistory := next.History
 	next = next.ReplaceHistory(nil)
 	needsCommit, err := r.current.Load().CheckRequest(next, r.node.Region())
 	if err != nil {
@@ -210,7 +211,7 @@ func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, token
 	if err := current.CheckAdminRemains(merged); err != nil {
 		return err
 	}
-	merged = merged.RecordChanges(current, merged, tokenName, time.Now())
+	merged = merged.RecordChanges(current, merged, tokenName, time.Now()).MarkRelayed(current, claimedHistory)
 	if err := r.storeCluster(merged); err != nil {
 		return err
 	}

@@ -206,3 +206,19 @@ func TestProcessesThatShareAFileKeepEachOthersChanges(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, stored.Tokens, 2*changeCount+1)
 }
+
+func TestRelayedChangeIsNotAttributedToItsCarrier(t *testing.T) {
+	r := newStoredReloader(t)
+	first := r.current.Load().NewSuccessor()
+	first.AddToken("first", config.ScopeRead)
+	first = first.RecordChanges(r.current.Load(), first, "author", time.Now().Add(-time.Second))
+	second := first.NewSuccessor()
+	second.AddToken("second", config.ScopeRead)
+	require.NoError(t, r.applyCluster(t.Context(), second, "carrier"))
+	history := r.current.Load().History
+	require.Regexp(t, `"first".*as relayed by token "carrier"`, history[0].Description)
+	require.Equal(t, "author", history[0].TokenName)
+	require.NotContains(t, history[1].Description, "relayed")
+	r.adoptCluster(first)
+	require.Equal(t, first.History[0], r.current.Load().History[0])
+}

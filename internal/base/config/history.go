@@ -44,6 +44,28 @@ func (c *Cluster) recordStampedChanges(previous, next *Cluster, tokenName string
 	return c.ReplaceHistory(mergeHistories(c.History, changes))
 }
 
+// MarkRelayed returns c with the author that claimed names on each record that previous lacks, and a note of the token that passed the
+// change on. A merge with the original record, which is earlier, replaces it.
+func (c *Cluster) MarkRelayed(previous *Cluster, claimed []Change) *Cluster {
+	authors := map[uint64]string{}
+	for _, change := range claimed {
+		authors[change.ID] = change.TokenName
+	}
+	for _, change := range previous.History {
+		delete(authors, change.ID)
+	}
+	history := slices.Clone(c.History)
+	for index, change := range history {
+		if author, isClaimed := authors[change.ID]; isClaimed && author != change.TokenName {
+			history[index].TokenName, history[index].Description = author, fmt.Sprintf("%s, as relayed by token %q", change.Description, change.TokenName)
+		}
+	}
+	if slices.Equal(history, c.History) {
+		return c
+	}
+	return c.ReplaceHistory(mergeHistories(history, nil))
+}
+
 // revocationPrefix precedes the quoted name in the description of a token's revocation.
 const revocationPrefix = "revoke token "
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"crypto/x509"
 	"fmt"
 	"io"
@@ -299,4 +300,22 @@ func BenchmarkCodec(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestEveryEmptyBatchGetsAnEmptyAnswer(t *testing.T) {
+	const probeCount = 100
+	f := startFixture(t, &fixedBackend{response: &wire.Response{Timestamp: 1}}, nil)
+	stream, err := f.client.Execute(withAuthorization(t.Context(), f.writeHeader))
+	require.NoError(t, err)
+	for index := range probeCount {
+		require.NoError(t, errors.Join(stream.Send(newTransferBatch(index, 1)), stream.Send(new(pb.OperationBatch))))
+	}
+	require.NoError(t, stream.CloseSend())
+	emptyCount := 0
+	for results, err := stream.Recv(); err == nil; results, err = stream.Recv() {
+		if len(results.Results) == 0 {
+			emptyCount++
+		}
+	}
+	require.Equal(t, probeCount, emptyCount)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 	tokenHeader         = "Consistency-Token"
 	timeoutHeader       = "Request-Timeout"
 	batchIntervalHeader = "Batch-Interval"
+	acceptLargeHeader   = "Accept-Large-Response"
 	acceptPaceHeader    = "Accept-Pace"
 )
 
@@ -40,6 +42,8 @@ type callOptions struct {
 	batchInterval time.Duration
 	// acceptsPace lets the node raise batchInterval, for both directions of the stream.
 	acceptsPace bool
+	// acceptsLargeResponse means that the client reads more than MaxMessageSize.
+	acceptsLargeResponse bool
 }
 
 type callOptionsKey struct{}
@@ -75,6 +79,7 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 			return ctx, newFieldError(acceptPaceHeader, text, "expected true or false")
 		}
 	}
+	options.acceptsLargeResponse = slices.Contains(getValues(acceptLargeHeader), "true")
 	return context.WithValue(ctx, callOptionsKey{}, &options), nil
 }
 

@@ -98,6 +98,7 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			writeError(writer, err)
 			return
 		}
+		getCallOptions(ctx).acceptsLargeResponse = true
 		request = request.WithContext(ctx)
 		// MultiReader drops its reference at EOF, so a waiting call does not retain the body.
 		request.Body, request.Form = io.NopCloser(io.MultiReader(bytes.NewReader(body))), query

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -60,5 +61,8 @@ func TestBatchGetAboveTheDefaultReceiveLimitIsRejected(t *testing.T) {
 		_, err := f.client.BatchGetAccounts(withAuthorization(t.Context(), f.readHeader),
 			&pb.BatchGetAccountsRequest{Ids: slices.Repeat([]string{"us.a"}, accountCount)})
 		require.Equal(t, expectedCode, status.Code(err), "%v", err)
+		_, err = f.client.BatchGetAccounts(metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.readHeader), acceptLargeHeader, "true"),
+			&pb.BatchGetAccountsRequest{Ids: slices.Repeat([]string{"us.a"}, accountCount)}, grpc.MaxCallRecvMsgSize(2*MaxMessageSize))
+		require.NoError(t, err)
 	}
 }

@@ -63,8 +63,8 @@ func (s *service) BatchGetAccounts(
 	ctx context.Context, message *pb.BatchGetAccountsRequest,
 ) (*pb.BatchGetAccountsResponse, error) {
 	response, err := executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertBatchGetAccounts, s.converter.RenderAccounts)
-	// A gRPC client would report a larger response as RESOURCE_EXHAUSTED, which tells the application to retry.
-	if size := response.SizeVT(); size > MaxMessageSize {
+	// A default gRPC client would report a larger response as RESOURCE_EXHAUSTED, which tells the application to retry.
+	if size := response.SizeVT(); size > MaxMessageSize && !getCallOptions(ctx).acceptsLargeResponse {
 		return nil, newFieldError("ids length", len(message.Ids), "the accounts take %d bytes, and the limit is %d; request fewer accounts", size, MaxMessageSize)
 	}
 	return response, err

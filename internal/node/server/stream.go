@@ -64,6 +64,8 @@ type executeStream struct {
 	hasUrgentResult bool
 	// isProbePending is set by an empty batch, with which a client tests whether the node is running.
 	isProbePending bool
+	// unansweredProbeCount is the number of empty batches that have had no empty answer.
+	unansweredProbeCount atomic.Int64
 	// closeReason is set once the stream takes no more batches; io.EOF if the client has finished.
 	closeReason error
 	// intervalTimer wakes the sender at the end of the batch interval.
@@ -168,6 +170,7 @@ func (e *executeStream) scheduleProbeAnswer() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isProbePending = true
+	e.unansweredProbeCount.Add(1)
 	e.senderReady.Signal()
 }
 
@@ -237,8 +240,7 @@ func (e *executeStream) sendResults() error {
 			sentAdvice = latest
 		}
 		nextSendTime = time.Now().Add(max(interval, pace.GetAnswerTimeout(advice.BatchInterval)))
-		// Any message answers a probe.
-		if len(completions) == 0 {
+		for range e.unansweredProbeCount.Swap(0) {
 			if err := e.sendMessage(&pb.ResultBatch{}, advice); err != nil {
 				return err
 			}

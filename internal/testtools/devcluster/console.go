@@ -3,6 +3,7 @@ package devcluster
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"embed"
 	"encoding/json"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"woodhaven.example/escrowdb/client"
@@ -56,7 +56,7 @@ func (c *Cluster) registerConsole(mux *http.ServeMux) {
 	mux.HandleFunc("/dev/regions/{region}/v1/", c.requireSecret(c.proxyToNode))
 }
 
-// proxyToNode forwards a request to the first ready node of the region in its path, or of any region if there is none.
+// proxyToNode forwards a request to a ready node of the region in its path, or of any region if there is none.
 func (c *Cluster) proxyToNode(writer http.ResponseWriter, request *http.Request) {
 	endpoints, err := client.LoadEndpoints(GetEndpointsPath(c.directory))
 	if err != nil {
@@ -70,8 +70,7 @@ func (c *Cluster) proxyToNode(writer http.ResponseWriter, request *http.Request)
 			nodes = append(nodes, endpoints.Regions[name].Nodes...)
 		}
 	}
-	httpClient := &http.Client{Transport: c.consoleTransport, Timeout: probeTimeout}
-	index := slices.IndexFunc(nodes, func(node client.NodeEndpoint) bool { return probeReadiness(request.Context(), httpClient, node.HTTP) })
+	index := c.findReadyNode(request.Context(), nodes)
 	if index < 0 {
 		http.Error(writer, cmp.Or(region, "the cluster")+" has no ready node", statusNotSent)
 		return
@@ -90,6 +89,26 @@ func (c *Cluster) proxyToNode(writer http.ResponseWriter, request *http.Request)
 		},
 	}
 	proxy.ServeHTTP(writer, request)
+}
+
+// findReadyNode returns the index of the first node to report that it is ready, or -1. It asks all at once, since a paused one takes probeTimeout.
+func (c *Cluster) findReadyNode(ctx context.Context, nodes []client.NodeEndpoint) int {
+	httpClient, results := &http.Client{Transport: c.consoleTransport, Timeout: probeTimeout}, make(chan int, len(nodes))
+	for index, node := range nodes {
+		go func() {
+			// Canceling the slower probes would close their connections.
+			if !probeReadiness(context.WithoutCancel(ctx), httpClient, node.HTTP) {
+				index = -1
+			}
+			results <- index
+		}()
+	}
+	for range nodes {
+		if index := <-results; index >= 0 {
+			return index
+		}
+	}
+	return -1
 }
 
 // addConsoleExtension makes a cluster report name the script with the controls, which the console then loads.

@@ -1,6 +1,6 @@
 // @ts-check
 import {callApi, describeError, getAccountPath, hasStatus} from './api.js';
-import {createBar, createElement, getElement, getInput, getRegionColor, renderDetails, setDisabled, updateChildren, updateRows} from './dom.js';
+import {createBar, createElement, createUserText, getElement, getInput, getRegionColor, renderDetails, setDisabled, updateChildren, updateRows} from './dom.js';
 import {describeStaleness, formatMoney, formatTime} from './format.js';
 import {getSelection, updateSelection} from './location.js';
 import {describeLag} from './regions.js';
@@ -22,6 +22,8 @@ export class AccountView {
    * @type {{region: string, apiPrefix: string} | undefined}
    */
   source;
+  /** Whoever sets source calls this. */
+  onSourceChange = () => {};
   #selection = {account: '', order: ''};
   /** The tokens of the pages up to the one shown. */
   #pageTokens = [''];
@@ -111,15 +113,20 @@ export class AccountView {
     getElement('account').hidden = !isShown;
     getElement('account').classList.toggle('stale', staleness !== '');
     getElement('account-message').className = isShown || this.#failure ? 'warning' : 'muted';
-    updateChildren(getElement('account-message'), [new Text(isShown ? staleness || this.#describeSourceLag() : this.#failure || placeholder)]);
+    updateChildren(getElement('account-message'), [new Text(isShown ? staleness || this.#describeAccountLag() : this.#failure || placeholder)]);
+  }
+
+  /** @returns {{region: string, apiPrefix: string, warning: string}} the region that answers, and why its data is stale, or '' */
+  getSource() {
+    const {region, apiPrefix} = this.source ?? {region: this.report?.region ?? '', apiPrefix: ''};
+    const lag = this.report ? describeLag(this.report, region) : '';
+    return {region, apiPrefix, warning: lag && `Stale: ${region} is ${lag}, so payments made there may be missing.`};
   }
 
   /** @returns {string} */
-  #describeSourceLag() {
-    if (!this.report) return '';
-    const region = this.source?.region ?? this.report.region;
-    const lag = describeLag(this.report, region);
-    return lag && `Stale: ${region} is ${lag}, so payments made there may be missing.`;
+  #describeAccountLag() {
+    const {warning} = this.getSource();
+    return warning && !getElement('account-frozen').hidden ? `${warning} Those regions may lack the freeze, and still take debits.` : warning;
   }
 
   /** @param {Account} account */
@@ -131,7 +138,7 @@ export class AccountView {
     getElement('account-balance').textContent = formatMoney(balance, currency);
     renderDetails(getElement('account-details'), [
       ['available', formatMoney(account.available, currency)], ['held', formatMoney(account.held, currency)],
-      ['rights regions', account.rights_regions?.join(', ') ?? ''], ['reference', account.reference ?? ''],
+      ['rights regions', account.rights_regions?.join(', ') ?? ''], ['reference', createUserText(account.reference)],
     ], account.metadata);
     const regions = this.report ? listRegions(this.report) : [];
     updateChildren(getElement('rights'), regions.map((region, index) => createElement('div', {'data-rights': region}, region,
@@ -167,5 +174,5 @@ function renderHolds({holds = [], next_page_token: nextPageToken, failure}) {
 
 /** @type {(freeze: Freeze) => HTMLElement} */
 function createFreezeItem(freeze) {
-  return createElement('li', {}, `${freeze.id} `, createElement('span', {class: 'muted'}, `${formatTime(freeze.time)} UTC `), freeze.reference ?? '');
+  return createElement('li', {}, `${freeze.id} `, createElement('span', {class: 'muted'}, `${formatTime(freeze.time)} UTC `), createUserText(freeze.reference));
 }

@@ -85,12 +85,25 @@ document.addEventListener('pointerover', (event) => (pointedElement = event.poin
 document.documentElement.addEventListener('pointerleave', () => (pointedElement = null));
 
 /**
- * Fills a description list with the details that are not empty, and then with metadata.
+ * Isolates a reference or metadata from the text around it. Control characters of the text direction are shown as codes, since they
+ * could end that isolation.
+ * @type {(text?: string) => Child}
+ */
+export const createUserText = (text = '') => text && createElement('bdi', {},
+  text.replace(/[\u202a-\u202e\u2066-\u2069]/g, (character) => `<U+${character.charCodeAt(0).toString(16).toUpperCase()}>`));
+
+/** @type {(metadata?: Record<string, string>) => Child[][]} */
+export const listMetadataPairs = (metadata = {}) => Object.entries(metadata).map(([name, value]) => [createUserText(name), ': ', createUserText(value)]);
+
+/**
+ * Fills a description list with the details that are not empty, and then with one labelled row of metadata.
  * @type {(list: HTMLElement, details: [string, Child][], metadata?: Record<string, string>) => void}
  */
 export function renderDetails(list, details, metadata = {}) {
-  updateChildren(list, [...details.filter(([, value]) => value !== ''), ...Object.entries(metadata)].flatMap(([name, value]) =>
-    [createElement('dt', {}, name), createElement('dd', {}, value)]));
+  const pairs = listMetadataPairs(metadata).map((pair) => createElement('p', {}, ...pair));
+  /** @type {[string, Child][]} */
+  const rows = [...details, ['metadata', pairs.length > 0 ? createElement('div', {}, ...pairs) : '']];
+  updateChildren(list, rows.filter(([, value]) => value !== '').flatMap(([name, value]) => [createElement('dt', {}, name), createElement('dd', {}, value)]));
 }
 
 /**

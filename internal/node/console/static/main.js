@@ -21,7 +21,8 @@ const figureWindowMs = 5000;
 const maxSampleIntervalMs = 10_000;
 
 const accountView = new AccountView();
-const paymentView = new PaymentView(() => accountView.source?.apiPrefix ?? '');
+const paymentView = new PaymentView(() => accountView.getSource());
+accountView.onSourceChange = () => paymentView.showSelection();
 /** @type {Sample[]} */
 let samples = [];
 /** @type {ClusterReport | undefined} */
@@ -102,12 +103,12 @@ function showSelection() {
 
 /** @type {(report: ClusterReport) => Promise<void>} */
 async function renderReport(report) {
+  accountView.report = report;
   if (!lastReport) showSelection();
   const previous = Date.now() - lastReportTime <= maxSampleIntervalMs ? lastReport : undefined;
   samples = [...listRecentSamples(historyMs), computeSample(previous, report)];
   [lastReport, lastReportTime, pollFailure] = [report, Date.now(), ''];
   const [regions, recent] = [listRegions(report), listRecentSamples(figureWindowMs)];
-  accountView.report = report;
   renderHealth(report);
   renderFigures(regions, recent);
   renderRegionRates(report, recent);

@@ -1,6 +1,6 @@
 // @ts-check
 import {callApi, describeError, getAccountPath, getPaymentPath, hasStatus} from './api.js';
-import {createElement, getElement, getInput, renderDetails} from './dom.js';
+import {createElement, createUserText, getElement, getInput, renderDetails} from './dom.js';
 import {formatKind, formatMoney, formatTime} from './format.js';
 import {getSelection, updateSelection} from './location.js';
 import {explainRefusal} from './refusal.js';
@@ -18,11 +18,11 @@ const maxRefundCount = 1000;
 export class PaymentView {
   /** Rises with each lookup, so that a slow answer cannot replace a newer one. */
   #lookupNumber = 0;
-  #getApiPrefix;
+  #getSource;
 
-  /** @param {() => string} getApiPrefix */
-  constructor(getApiPrefix) {
-    this.#getApiPrefix = getApiPrefix;
+  /** @param {import('./account.js').AccountView['getSource']} getSource */
+  constructor(getSource) {
+    this.#getSource = getSource;
     getElement('payment-form').addEventListener('submit', (event) => {
       event.preventDefault();
       this.showPayment(getInput('payment-payer').value.trim(), getInput('payment-id').value.trim());
@@ -41,7 +41,7 @@ export class PaymentView {
   /** Looks up the payment that the URL names. */
   async showSelection() {
     const {payer, payment: paymentId} = getSelection();
-    const [number, apiPrefix] = [++this.#lookupNumber, this.#getApiPrefix()];
+    const [number, {region, apiPrefix}] = [++this.#lookupNumber, this.#getSource()];
     [getInput('payment-payer').value, getInput('payment-id').value] = [payer, paymentId];
     getElement('payment').hidden = true;
     setMessage(paymentId ? `Loading ${paymentId}…` : "Enter the paying account and the payment's ID, or select an entry.", 'muted');
@@ -52,10 +52,11 @@ export class PaymentView {
       const [outcome, refunds] = await Promise.all([describeOutcome(payment, apiPrefix), loadRefunds(payment, apiPrefix)]);
       if (number !== this.#lookupNumber) return;
       renderPayment(payment, outcome, refunds);
-      setMessage(`Read at ${formatTime(new Date().toISOString())} UTC.`, 'muted');
+      const {warning} = this.#getSource();
+      setMessage(`Read in ${region} at ${formatTime(new Date().toISOString())} UTC. ${warning}`.trim(), warning ? 'warning' : 'muted');
     } catch (error) {
       const message = hasStatus(error, 404) ? await describeAbsence(payer, paymentId, apiPrefix) : describeError(error);
-      if (number === this.#lookupNumber) setMessage(message, 'warning');
+      if (number === this.#lookupNumber) setMessage([message, this.#getSource().warning].filter(Boolean).join(message.endsWith('.') ? ' ' : '. '), 'warning');
     }
   }
 }
@@ -78,18 +79,21 @@ async function describeOutcome(payment, apiPrefix) {
   const {currency, amount} = payment;
   let sentence = `The ${formatKind(payment.kind)}${amount === '0' ? '' : ` of ${formatMoney(amount, currency)}`} was confirmed.`;
   if (payment.kind === 'hold') {
-    sentence += await callApi(`${getAccountPath(apiPrefix, payment.account_id)}/holds/${payment.id}`).then(describeHold,
+    sentence += await callApi(`${getAccountPath(apiPrefix, payment.account_id)}/holds/${payment.id}`).then((hold) => describeHold(hold, amount),
       (error) => ` Its state cannot be read: ${describeError(error)}`);
   }
   return {sentence, currency};
 }
 
-/** @type {(hold: import('./rows.js').Hold) => string} */
-function describeHold(hold) {
+/** @type {(hold: import('./rows.js').Hold, initialAmount: string) => string} */
+function describeHold(hold, initialAmount) {
   if (hold.state === 'unknown') return ' A restore has closed it.';
-  const [captured, released, remaining] = [hold.captured, hold.released, hold.remaining].map((amount) => formatMoney(amount, hold.currency));
-  if (hold.state === 'open') return ` It holds ${remaining} until ${formatTime(hold.expire_time)} UTC, and has paid ${captured}.`;
-  return ` It is ${hold.state}: it paid ${captured}, and released ${released}.`;
+  const [total, captured, released, remaining, excess] = [hold.amount, hold.captured, hold.released, hold.remaining, hold.excess ?? '0']
+    .map((amount) => formatMoney(amount, hold.currency));
+  const adjustment = hold.amount === initialAmount ? '' : ` Its total is now ${total}.`;
+  const paid = hold.excess ? `${captured} (${excess} of it beyond the hold)` : captured;
+  if (hold.state === 'open') return `${adjustment} It holds ${remaining} until ${formatTime(hold.expire_time)} UTC, and has paid ${paid}.`;
+  return `${adjustment} It is ${hold.state}: it paid ${paid}, and released ${released}.`;
 }
 
 /** @type {(payment: Payment, apiPrefix: string) => Promise<{summary: string, refunds: Payment[]}>} */
@@ -119,7 +123,7 @@ function renderPayment(payment, {sentence, currency}, {summary, refunds}) {
     [payees.length > 1 ? 'payees' : 'payee', payees.length > 0 ? createElement('span', {}, ...listPayees(payees, currency)) : ''],
     [relatedName, relatedId && createPaymentLink(payment.kind === 'refund' ? payees[0].to : accountId, relatedId)],
     ['released', formatUnlessZero(payment.released)], ['beyond the hold', formatUnlessZero(payment.excess)],
-    ['reason', payment.reason], ['token', payment.token_name ?? ''], ['reference', payment.reference ?? ''],
+    ['reason', payment.reason], ['token', payment.token_name ?? ''], ['reference', createUserText(payment.reference)],
   ], payment.metadata);
   getElement('refunds-summary').textContent = summary;
   getElement('refunds').replaceChildren(...refunds.map(createRefundRow));

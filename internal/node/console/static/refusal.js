@@ -35,7 +35,9 @@ function describeCause(payment, accounts, currency) {
   switch (payment.reason) {
     case 'insufficient_funds': return `${accountId} had ${limitText} available${holdNote}${shortfall}`;
     case 'rights_unavailable':
-      return `${accountId} had ${limitText} of rights in ${region}${holdNote}${shortfall}, and the other regions were unreachable or excluded by local_only`;
+      // The limit omits what the reachable regions could have lent, so it gives no shortfall.
+      return `${region} had ${limit === undefined ? 'too few' : limitText} of the rights of ${accountId}${holdNote}, and could not borrow enough: `
+        + 'either a region was unreachable, or the request was local_only';
     case 'amount_exceeds_hold': return `hold ${relatedId} had ${limitText} left${shortfall}`;
     case 'amount_exceeds_payment': return `payment ${relatedId} had ${limitText} left to refund${shortfall}`;
     case 'account_not_found':

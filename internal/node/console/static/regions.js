@@ -58,14 +58,17 @@ export function getRegionState(report, region) {
   return voterCounts.every((count) => count > replicaCount / 2) ? 'No leader' : 'No majority';
 }
 
+/** @type {(report: ClusterReport, region: string) => {region: string, lag_seconds: number}[]} */
+export const listStalePeers = (report, region) => listNodes(report, region).flatMap((node) => node.report?.status.peers ?? [])
+  .filter((peer) => peer.link === 'unreachable' || peer.lag_seconds > maxLagSeconds);
+
 /**
  * @param {ClusterReport} report
  * @param {string} region
  * @returns {string} a text such as "12 s behind eu, sa", or '' if the region's copy of every other region's payments is current
  */
 export function describeLag(report, region) {
-  const stalePeers = listNodes(report, region).flatMap((node) => node.report?.status.peers ?? [])
-    .filter((peer) => peer.link === 'unreachable' || peer.lag_seconds > maxLagSeconds);
+  const stalePeers = listStalePeers(report, region);
   if (stalePeers.length === 0) return '';
   const names = listRegions(report).filter((name) => stalePeers.some((peer) => peer.region === name));
   return `${formatDuration(Math.max(...stalePeers.map((peer) => peer.lag_seconds)))} behind ${names.join(', ')}`;

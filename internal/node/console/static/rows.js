@@ -1,13 +1,13 @@
 // @ts-check
 // Builds the links and the table rows of entries, holds and refunds.
-import {createElement} from './dom.js';
+import {createElement, createUserText, listMetadataPairs} from './dom.js';
 import {formatKind, formatMoney, formatTime} from './format.js';
 
 /** @typedef {import('./dom.js').Child} Child */
 /** @typedef {{to: string, amount: string}} Payee */
 /** @typedef {{reference?: string, metadata?: Record<string, string>}} Annotated */
 /** @typedef {Annotated & {payment_id: string, counterparty: string, amount: string, time: string, kind: string, payees: Payee[], related_id: string, balance?: string}} Entry */
-/** @typedef {Annotated & {id: string, account_id: string, to: string, currency: string, state: string, amount: string, captured: string, released: string, remaining: string, expire_time: string}} Hold */
+/** @typedef {Annotated & {id: string, account_id: string, to: string, currency: string, state: string, amount: string, captured: string, released: string, remaining: string, excess?: string, expire_time: string}} Hold */
 
 /** @type {(accountId: string) => HTMLElement} */
 export const createAccountLink = (accountId) => createElement('button', {class: 'link', type: 'button', 'data-account': accountId}, accountId);
@@ -22,10 +22,10 @@ export const listPayees = (payees, currency) => payees.flatMap(({to, amount}, in
 
 /** @type {(title: Child[], details: Child[], annotated: Annotated, amount: HTMLElement, amountNote?: string) => HTMLElement} */
 function createRow(title, details, {reference, metadata}, amount, amountNote = '') {
-  const pairs = Object.entries(metadata ?? {}).map(([name, value]) => `${name}: ${value}`).join(', ');
+  const pairs = listMetadataPairs(metadata).flatMap((pair, index) => [index > 0 ? ', ' : '', ...pair]);
   return createElement('tr', {},
     createElement('td', {class: 'text'}, createElement('p', {}, ...title), createElement('p', {class: 'muted'}, ...details),
-      createElement('p', {}, reference ? `${reference} ` : '', createElement('span', {class: 'muted'}, pairs))),
+      createElement('p', {}, createUserText(reference), reference ? ' ' : '', createElement('span', {class: 'muted'}, ...pairs))),
     createElement('td', {class: 'amount'}, amount, createElement('p', {class: 'muted'}, amountNote)));
 }
 

@@ -1,7 +1,7 @@
 // @ts-check
 import {createBar, createElement, getElement, getRegionColor, updateChildren, updateRows} from './dom.js';
 import {formatNumber} from './format.js';
-import {countReadyNodes, describeLag, getRegionState, groupReplicas, listGroups, replicaCount, stateSeverities} from './regions.js';
+import {countReadyNodes, describeLag, getRegionState, groupReplicas, listGroups, listStalePeers, replicaCount, stateSeverities} from './regions.js';
 import {createAccountLink} from './rows.js';
 import {computeRate, computeSum, listNodes, listRegions, outcomes} from './samples.js';
 
@@ -58,14 +58,19 @@ export function renderShards(report) {
 }
 
 /**
- * Every region sees the debits of all regions, so the shard leaders of one ready region suffice.
+ * Every region sees the debits of all regions, so the shard leaders of one ready region suffice. They keep the last rate of a region
+ * whose payments no longer arrive, so that rate is omitted.
  * @type {(report: ClusterReport) => void}
  */
 export function renderHotAccounts(report) {
   const source = [report.region, ...listRegions(report)].find((region) => countReadyNodes(report, region) > 0);
+  const stalePeers = listStalePeers(report, source ?? report.region);
+  const isStale = listRegions(report).map((region) => stalePeers.some((peer) => peer.region === region));
   const accounts = listNodes(report, source ?? report.region)
     .flatMap((node) => node.report?.status.hot_accounts ?? [])
+    .map((account) => ({...account, debits_per_second: account.debits_per_second.map((rate, region) => (isStale[region] ? 0 : rate))}))
     .map((account) => ({...account, total: computeSum(account.debits_per_second)}))
+    .filter((account) => account.total > 0)
     .sort((first, second) => second.total - first.total)
     .slice(0, hotAccountCount);
   const rows = accounts.map(({id, total, debits_per_second}) => createElement('tr', {},

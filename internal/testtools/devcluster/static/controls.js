@@ -8,6 +8,7 @@ import {explainRefusal} from '/console/refusal.js';
 /** @typedef {import('/console/account.js').AccountView} AccountView */
 /** @typedef {{text: string, severity: string}} ActionResult */
 
+const undecidedPrefix = 'escrowdb-undecided ';
 const sampleBalance = '100000';
 /** A local payment is confirmed between the clicks of a double click, so the buttons stay disabled for this long. */
 const doubleClickIntervalMs = 500;
@@ -56,6 +57,7 @@ function showAccountInRegion(accountView, accountId, region) {
   getInput('dev-view-region').value = region;
   accountView.source = {region, apiPrefix: getRegionPrefix(region)};
   accountView.showAccount(accountId);
+  accountView.onSourceChange();
 }
 
 /**
@@ -65,7 +67,7 @@ function showAccountInRegion(accountView, accountId, region) {
  */
 async function sendPayment(accountView) {
   const [from, to, amount, region] = ['dev-from', 'dev-to', 'dev-amount', 'dev-region'].map((id) => getInput(id).value.trim());
-  const storageKey = `escrowdb-undecided ${JSON.stringify([from, to, amount])}`;
+  const storageKey = undecidedPrefix + JSON.stringify([from, to, amount]);
   const undecidedId = sessionStorage.getItem(storageKey);
   const id = undecidedId ?? `${region}.${crypto.randomUUID()}`;
   const [apiPrefix, startTime] = [getRegionPrefix(region), performance.now()];
@@ -74,7 +76,8 @@ async function sendPayment(accountView) {
     sessionStorage.setItem(storageKey, id);
     outcome = await callApi(`${getAccountPath(apiPrefix, from)}/transfers`, {id, to, amount});
   } catch (error) {
-    if (isOutcomeUnknown(error) || undecidedId) {
+    // An earlier attempt had the same body, so it was invalid too.
+    if (isOutcomeUnknown(error) || (undecidedId && !hasStatus(error, 400))) {
       const advice = `Payment ${id} may have been made, and only ${id.split('.')[0]} can decide it. Send repeats its ID, so it cannot pay twice`;
       return {text: `Outcome unknown. ${advice} (${describeCause(error)})`, severity: 'warning'};
     }
@@ -93,30 +96,40 @@ async function sendPayment(accountView) {
   return {text: `Confirmed in ${duration}, ${outcome.cross_region ? 'after waiting for another region' : 'within local rights'}`, severity: 'good'};
 }
 
+function showUndecidedPayments() {
+  const notes = Object.entries(sessionStorage).filter(([key]) => key.startsWith(undecidedPrefix)).map(([key, id]) => {
+    const [from, to, amount] = JSON.parse(key.slice(undecidedPrefix.length));
+    return `Payment ${id} of ${amount} minor units from ${from} to ${to} may have been made.`;
+  });
+  if (notes.length > 0) showResult('dev-result', {text: `Outcome unknown. ${notes.join(' ')} To decide one, send the same values again.`, severity: 'warning'});
+}
+
 /**
  * Reads the account first, because a repeated opening is confirmed like the first.
- * @type {(id: string) => Promise<ActionResult>}
+ * @type {(id: string, regions: string[]) => Promise<ActionResult>}
  */
-async function openAccount(id) {
+async function openAccount(id, regions) {
+  // Only the region in the ID can open it. Any region can reject another prefix.
+  const apiPrefix = getRegionPrefix(regions.find((region) => id.startsWith(`${region}.`)) ?? getInput('dev-region').value);
   const existingResult = {text: `${id} already exists, and is unchanged`, severity: 'warning'};
   try {
-    await callApi(getAccountPath('', id));
+    await callApi(getAccountPath(apiPrefix, id));
     return existingResult;
   } catch (error) {
     if (!hasStatus(error, 404)) return {text: `${id} was not created: ${describeError(error)}`, severity: 'bad'};
   }
   try {
-    await callApi('/v1/accounts', {id, currency: 'USD', opening_balance: sampleBalance});
+    await callApi(`${apiPrefix}/v1/accounts`, {id, currency: 'USD', opening_balance: sampleBalance});
     return {text: `Opened ${id}`, severity: 'good'};
   } catch (error) {
     return hasStatus(error, 409) ? existingResult : describeFailure(error, `Opening ${id} again is safe`);
   }
 }
 
-/** @type {(accountView: AccountView) => Promise<ActionResult>} */
-async function openAccounts(accountView) {
+/** @type {(accountView: AccountView, regions: string[]) => Promise<ActionResult>} */
+async function openAccounts(accountView, regions) {
   const ids = [...new Set(['dev-from', 'dev-to'].map((id) => getInput(id).value.trim()))];
-  const results = await Promise.all(ids.map(openAccount));
+  const results = await Promise.all(ids.map((id) => openAccount(id, regions)));
   accountView.showAccount(ids[0]);
   return {
     text: results.map((result) => `${result.text}.`).join(' '),
@@ -156,7 +169,7 @@ function addPaymentControls(accountView, regions) {
     event.preventDefault();
     runAction(() => sendPayment(accountView));
   });
-  openButton.addEventListener('click', () => runAction(() => openAccounts(accountView)));
+  openButton.addEventListener('click', () => runAction(() => openAccounts(accountView, regions)));
   const hint = createElement('span', {class: 'muted'}, 'Pay away from the home region, and watch the rights move.');
   getElement('account-card').before(createElement('section', {id: 'dev-controls', class: 'card'}, createElement('h2', {}, 'Send a payment ', hint), form));
   getInput('dev-region').value = regions[regions.length - 1];
@@ -166,6 +179,7 @@ function addPaymentControls(accountView, regions) {
   viewRegion.addEventListener('change', showView);
   getElement('account-id').after(viewRegion);
   showView();
+  showUndecidedPayments();
 }
 
 function addFaultControls() {
