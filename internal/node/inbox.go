@@ -12,6 +12,8 @@ const (
 	// frameOverhead makes the size limit bound the number of small frames too.
 	frameOverhead         = 64
 	maxQueuedRequestCount = 1 << 16
+	// freezeAllowance is added to that for a single freeze or unfreeze, which must take effect during an overload too.
+	freezeAllowance = 1 << 9
 	// maxRequestsPerIteration keeps a backlog of client requests from delaying Raft messages and ticks. On a
 	// saturated node, iterations grow until they reach it, so it must keep them well below the election timeout.
 	maxRequestsPerIteration = 1 << 9
@@ -87,7 +89,11 @@ func (i *inbox) addFrame(from config.NodeID, payload []byte) {
 func (i *inbox) addSubmission(submission *submission) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.requestCount+len(submission.requests) > maxQueuedRequestCount {
+	limit := maxQueuedRequestCount
+	if len(submission.requests) == 1 && submission.requests[0].IsFreezeChange() {
+		limit += freezeAllowance
+	}
+	if i.requestCount+len(submission.requests) > limit {
 		return false
 	}
 	i.requestCount += len(submission.requests)

@@ -9,6 +9,8 @@ without a route to the other regions, reads timed out and other regions refused 
 region, or one of each. Messages take the first path that answers, until a direct probe is answered. A node that receives a relayed message checks its own
 direction, which covers one-way loss. After 5 s an alarm names the link. It needs cluster version 5.
 
+A first version counted only direct messages as answers. Nodes then probed a leader that answers through its proxies, which exist to spare it packets.
+
 **Not built.** Moving leadership: the handback restores the fault, and in a real partition no node would be eligible. Sending a copy of every envelope
 through the proxies' path: that doubles the traffic to dead and one-way peers, and the two ends cannot tell when to stop.
 

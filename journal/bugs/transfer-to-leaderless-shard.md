@@ -13,4 +13,4 @@ account stays in it for up to 2 s after its watch, so one that is read continuou
 funds and a watched read then do too. Transfers to the accounts in the stored list at the failure still wait.
 
 **Tests.** `TestNewLeaderConfirmsTransfersToAShardWithoutALeader`, `TestNewLeaderInheritsTheWatchesOfAnotherShard` and the scenario `credit/testdata/source_stored_list`.
-The package's other scenarios now run at version 4, whose rule they describe.
+The other `source_*` scenarios run at version 4, whose rule they describe.

@@ -19,6 +19,8 @@ const (
 	maxEntriesInFlight = 4
 	// maxQueuedWrites bounds the writes that a leader has accepted and not yet applied.
 	maxQueuedWrites = 1 << 15
+	// freezeAllowance is added to that for freezes and unfreezes, which must take effect during an overload too.
+	freezeAllowance = 1 << 10
 	// maxRoundInterval limits how far the spacing of messages slows the Raft rounds.
 	maxRoundInterval = 5 * time.Millisecond
 	// remoteBatchDelay is the least time between entries that only other regions' postings call for.
@@ -132,6 +134,9 @@ func (p *Proposer) ObserveClientRequest() { p.rounds.observeRequest(p.turn.Now) 
 
 // IsOverloaded reports whether the queue of writes is full.
 func (p *Proposer) IsOverloaded() bool { return p.writeCount >= maxQueuedWrites }
+
+// HasRoomForFreeze reports whether the queue takes a freeze or unfreeze, even if it IsOverloaded.
+func (p *Proposer) HasRoomForFreeze() bool { return p.writeCount < maxQueuedWrites+freezeAllowance }
 
 // Flush proposes the entries that are due. spacing is that of the node's other messages.
 func (p *Proposer) Flush(spacing time.Duration) {

@@ -118,12 +118,18 @@ func (n *Network) sendFrame(frame *wire.RelayFrame) {
 	}
 }
 
-// Receive takes a message from the direct network. If that has an envelope for this node, it returns that and its source.
-func (n *Network) Receive(from config.NodeID, payload []byte) (source config.NodeID, envelope []byte, found bool) {
+// ObserveArrival ends the silence of a peer whose message has arrived directly, or through the outbox's proxies. Those fall back to
+// the direct link by themselves if their envelopes are not acknowledged.
+func (n *Network) ObserveArrival(from config.NodeID) {
 	sender := n.getPeer(from)
 	if sender.unansweredTime = 0; sender.check != nil && sender.check.path == nil && !sender.check.hasRelayedArrival {
 		sender.check = nil
 	}
+}
+
+// Receive takes a message from the direct network. If that has an envelope for this node, it returns that and its source.
+func (n *Network) Receive(from config.NodeID, payload []byte) (source config.NodeID, envelope []byte, found bool) {
+	n.ObserveArrival(from)
 	if field, _, _ := protowire.ConsumeTag(payload); field != frameField {
 		return from, payload, true
 	}

@@ -138,6 +138,7 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 	for _, proxied := range h.receiveEnvelope(from, payload).GetProxiedEnvelopes() {
 		if h.outbox.ReceiveProxied(from, proxied) {
 			h.groupNode.observeArrival(config.NodeID(proxied.Source))
+			h.network.ObserveArrival(config.NodeID(proxied.Source))
 			h.receiveEnvelope(config.NodeID(proxied.Source), proxied.Payload)
 		}
 	}

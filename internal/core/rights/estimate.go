@@ -41,6 +41,11 @@ func (e *rateEstimator) advanceTime(progress cut.Timestamp) {
 	if progress <= e.progress {
 		return
 	}
+	// A start before the origin's first dated cut would count as a long time without debits.
+	if e.progress < cut.MinWallTimestamp && progress >= cut.MinWallTimestamp {
+		e.pending, e.progress = window{}, progress
+		return
+	}
 	elapsed := time.Duration(progress - e.progress).Seconds()
 	for index, length := range windowLengths {
 		w, decay := &e.windows[index], math.Exp(-elapsed/length)

@@ -17,8 +17,7 @@ const historyAlarmFraction, historyFullFraction = 0.5, 15.0 / 16
 func (l *Leader) checkHistoryCapacity() {
 	fraction := l.ledger.History.GetUsedFraction(cmp.Or(l.turn.Tuning.ArrivalLimit, history.MaxArrivalCount))
 	if l.isHistoryFull = fraction >= historyFullFraction; fraction >= historyAlarmFraction {
-		l.turn.RaiseAlarm(fmt.Sprintf("shard %d has used %d%% of its history's capacity, and takes no new write from %.0f%% on",
-			l.shard, int(100*fraction), 100*historyFullFraction))
+		l.turn.RaiseAlarm(fmt.Sprintf("shard %d has used %d percent of its history's capacity", l.shard, int(100*fraction)))
 	}
 }
 

@@ -24,7 +24,7 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 	case l.turn.Cluster.IsClosed(l.turn.Region) && operation.Replay == nil:
 		l.turn.Counters["closed_rejections"]++
 		l.reply(operation, call.NewClosedFailure(l.turn.Cluster.Regions[l.turn.Region].Name))
-	case l.proposer.IsOverloaded():
+	case l.proposer.IsOverloaded() && (!operation.IsFreezeChange() || !l.proposer.HasRoomForFreeze()):
 		l.turn.Counters["overload_rejections"]++
 		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.CountWrites())
 	case l.isHistoryFull:

@@ -200,10 +200,7 @@ func TestIncompleteHistoryNeverLooksComplete(t *testing.T) {
 	r.waitForConvergence()
 	require.Equal(t, wire.Code_OK, call(lookup).Code)
 	expected, _ := r.readFeed(regionUS)
-	// Equal digests do not imply that the markers and refusals of the second partition have been backfilled.
-	for deadline := r.now + convergenceLimit; hasMore && r.now < deadline; {
-		counts, hasMore = r.readFeed(regionAP)
-	}
+	counts, hasMore = r.readFeed(regionAP)
 	require.False(t, hasMore)
 	require.Equal(t, 1, counts[netted.ID])
 	require.Equal(t, expected, counts)

@@ -21,7 +21,7 @@ func TestShardWarnsAndThenTakesNoWriteBeforeItsHistoryIsFull(t *testing.T) {
 		require.Equal(t, "none", r.getOutcome(regionUS, r.formatPayment("deposit", regionUS, 1)))
 	}
 	r.runFor(time.Second)
-	require.Contains(t, fmt.Sprint(r.listAlarms(regionUS)), "shard 0 has used 93% of its history's capacity")
+	require.Contains(t, fmt.Sprint(r.listAlarms(regionUS)), "shard 0 has used 93 percent of its history's capacity")
 	for region := range r.regions {
 		require.Equal(t, "Unavailable", r.getOutcome(region, r.formatPayment("deposit", region, 1)))
 	}

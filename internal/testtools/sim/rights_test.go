@@ -18,8 +18,7 @@ import (
 // maxAnswerLatency is the limit on any answer while the links are healthy.
 const maxAnswerLatency = 1200 * time.Millisecond
 
-// maxRoundTrip is that of the default topology.
-const maxRoundTrip = 250 * time.Millisecond
+const extraRefusalLatency = 100 * time.Millisecond
 
 func startOneShard(t *testing.T, seed uint64, workloadText string, adjustments ...func(*scenario)) *scriptedRun {
 	t.Parallel()
@@ -80,7 +79,7 @@ func TestRegionsRaceForOneBalance(t *testing.T) {
 			for _, sample := range run.samples {
 				limit := maxAnswerLatency
 				if sample.class != checker.ClassConfirmed {
-					limit += maxRoundTrip // A refusal needs a barrier that starts after the last confirmed debit has arrived.
+					limit += extraRefusalLatency // A refusal needs a barrier that starts after the last confirmed debit has arrived.
 				}
 				require.LessOrEqual(t, sample.latency, limit)
 			}
@@ -185,6 +184,26 @@ func TestHotAccountLastsThroughPartition(t *testing.T) {
 	}))
 	t.Logf("%d of %d debits were not confirmed", refusalCount, len(run.samples))
 	require.Less(t, float64(refusalCount), 0.005*float64(len(run.samples)))
+}
+
+// The account becomes busy before the first dated cut of some regions has arrived.
+func TestSharesOfAHotAccountInANewClusterCoverAPartition(t *testing.T) {
+	t.Parallel()
+	const warmUp, partition = 30 * time.Second, 10 * time.Minute
+	weights := []float64{regionUS: 1, regionEU: 8, regionSA: 2, regionAP: 5, regionAF: 3}
+	fields := fmt.Sprintf("opening_demand: %v, regions: {us: 1, eu: 8, sa: 2, ap: 5, af: 3}", warmUp+partition*12/10)
+	for seed := uint64(2); seed <= 9; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			run := startOneShard(t, seed, formatHotWorkload(100, fields), func(s *scenario) {
+				s.tickInterval, s.batchDelay, s.tuning.CutInterval = 40*time.Millisecond, 40*time.Millisecond, 200*time.Millisecond
+			})
+			run.runLoad(warmUp)
+			partitionDemand := float64(run.traffic.workload.GetAccount(hotAccount).OpeningBalance) * float64(partition) / float64(warmUp+partition*12/10)
+			for region, share := range run.getSettledShares(hotAccount) {
+				require.Greater(t, float64(share), partitionDemand*weights[region]/19, "region %d", region)
+			}
+		})
+	}
 }
 
 func TestBorrowingThroughThirdRegion(t *testing.T) {

@@ -14,7 +14,7 @@ func TestThinAccountsWaitForLocalCredits(t *testing.T) {
 	run := startOneShard(t, 1, "{extends: circular, name: thin, accounts: 8}")
 	run.runLoad(seconds * time.Second)
 	require.LessOrEqual(t, run.getBusiestLinkCount(), seconds*20)
-	require.Less(t, run.grantCount, len(run.samples)/2)
+	require.Less(t, run.grantCount, len(run.samples)*9/20)
 	run.runFor(5 * time.Second)
 	run.finishRun()
 	require.Zero(t, run.countClass(checker.ClassFalseRefusal))

@@ -1,7 +1,9 @@
 package credit_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,8 +32,17 @@ const localAccountID, peerAccountID, peerShard = "us.alice", "us.bob", 1
 //
 // barrier_test.go has the commands of the credit barrier.
 func TestScenarios(t *testing.T) {
+	for _, number := range []version.Number{version.V4, version.Latest} {
+		t.Run(fmt.Sprint("version_", number), func(t *testing.T) { runScenarios(t, number) })
+	}
+}
+
+func runScenarios(t *testing.T, number version.Number) {
 	shardtest.RunScenarios(t, 2, func(s *shardtest.Scenario) shardtest.Component {
-		s.Turn.ClusterVersion = version.V4
+		// The files of a source start at version 4, at which a round is answered without a commit.
+		if s.Turn.ClusterVersion = number; strings.Contains(s.T.Name(), "/source_") {
+			s.Turn.ClusterVersion = version.V4
+		}
 		l := &testLeader{Scenario: s, peer: s.OpenLedger(0, peerShard)}
 		l.outgoing = []stream.Cursor{s.Ledger.GetCreditBacklog(peerShard).GetStart()}
 		l.incoming = []stream.Cursor{l.peer.GetCreditBacklog(0).GetStart()}
