@@ -70,6 +70,8 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 		"a further `region` that is down: it loses the writes that reached no other, and needs a restore of its own; may be repeated")
 	r.keys.registerDirectoryFlag(command)
 	flags.BoolVar(&r.acceptDataLoss, "accept-data-loss", false, "confirm that writes which survive nowhere are lost")
+	flags.BoolVar(&r.AcceptsFailedChecks, "accept-failed-checks", false,
+		"continue although the rebuilt balances differ from the net inflow, or held amounts from the open holds")
 	flags.BoolVar(&r.replaysAll, "full-history", false, "replay all history, instead of starting from the restore points in the regions' object stores")
 	flags.BoolVar(&r.keepCredentials, "keep-credentials", false,
 		"when every region is restored, keep the tokens and certificates of --config, even those that were revoked since")
@@ -207,6 +209,9 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 			counts[rebuild.RepairOpening], counts[rebuild.RepairHold], counts[rebuild.RepairAdvance])
 		r.Logger.Printf("  Reserved again once their holds are replayed: %d voided holds, %d released amounts",
 			counts[rebuild.RepairVoid], counts[rebuild.RepairRelease])
+		for _, failure := range region.FailedChecks {
+			r.Logger.Printf("  Warning: %s", failure)
+		}
 		for _, period := range region.SummarizedPeriods {
 			r.Logger.Printf("  Shard %d has only summaries of the writes from %s to %s. Replay them, so that their IDs are known again.",
 				period.Shard, period.After.Format(time.RFC3339Nano), period.Until.Format(time.RFC3339Nano))

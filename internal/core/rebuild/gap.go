@@ -107,21 +107,29 @@ func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut)
 	if err != nil {
 		return nil, err
 	}
-	buildRecords := func(isDense bool) ([]byte, error) {
+	buildRecords := func(isDense, spreadsInflows bool) ([]byte, error) {
 		postings := g.listPostings()
 		// A gap of only markers hides no write. A summary would make the state of every open hold unknown.
 		if g.totals.Floor > lastCut.Vector[g.origin] {
 			if postings, err = g.addTotals(postings, openings, nextCut, isDense); err != nil {
 				return nil, err
 			}
+			if spreadsInflows {
+				postings = spreadInflows(postings, openings)
+			}
 		}
 		layout := replacementLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
 		return layout.buildRecords(kept, g.netChange.RangeEnd)
 	}
-	if records, err := buildRecords(false); !errors.Is(err, errGapTooShort) {
-		return records, err
+	for _, spreadsInflows := range []bool{false, true} {
+		for _, isDense := range []bool{false, true} {
+			var records []byte
+			if records, err = buildRecords(isDense, spreadsInflows); !errors.Is(err, errGapTooShort) {
+				return records, err
+			}
+		}
 	}
-	return buildRecords(true)
+	return nil, err
 }
 
 // listPostings returns postings with the gap's effect on the accounts. The origin's own accounts come last, in the order of
@@ -227,6 +235,37 @@ func (g *Gap) addTotals(postingList []postings.Posting, openings OpeningTable, n
 	maps.DeleteFunc(detail.Inflows, func(_ money.Currency, inflow money.Sum) bool { return inflow == money.Sum{} })
 	postingList[index].Detail = detail.EncodeFields()
 	return postingList, nil
+}
+
+// spreadInflows moves each inflow from the first summary to one in its currency, or to a further one without an amount. The spaces
+// between the kept records of a gap may be too small for all currencies at once.
+func spreadInflows(postingList []postings.Posting, openings OpeningTable) []postings.Posting {
+	first := slices.IndexFunc(postingList, func(posting postings.Posting) bool { return posting.IsSummary() })
+	if first < 0 {
+		return postingList
+	}
+	setInflows := func(summary *postings.Posting, inflows map[money.Currency]money.Sum) {
+		detail := summary.GetSummaryDetail()
+		if detail.Inflows = inflows; summary.IsExternal() {
+			detail.PaymentCount-- // Its kind implies one payment.
+		}
+		summary.Detail = detail.EncodeFields()
+	}
+	inflows := postingList[first].GetSummaryDetail().Inflows
+	setInflows(&postingList[first], nil)
+	for index := range postingList {
+		currency := openings[postingList[index].Account].currency
+		if inflow, found := inflows[currency]; found && postingList[index].IsSummary() {
+			setInflows(&postingList[index], map[money.Currency]money.Sum{currency: inflow})
+			delete(inflows, currency)
+		}
+	}
+	for _, currency := range slices.Sorted(maps.Keys(inflows)) {
+		summary := postings.Posting{Kind: postings.KindSummaryCredit, Timestamp: postingList[first].Timestamp, Account: postingList[first].Account}
+		setInflows(&summary, map[money.Currency]money.Sum{currency: inflows[currency]})
+		postingList = slices.Insert(postingList, first+1, summary)
+	}
+	return postingList
 }
 
 // maxSearchedSummaries is the number of summaries of one currency whose subsets markExternalSummaries tries. The rest follow the last.

@@ -3,6 +3,7 @@ package rebuild
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -110,9 +111,7 @@ func (r *Rebuilder) replayOwnRecord(encoded []byte) error {
 		}
 		r.addCut(marker)
 		r.lastOpening.payload = nil
-		// The numbers skip after a replacement, and in a stream from a StreamTrimmer.
-		l.History.OverrideCut(marker.Number-1, &l.History.GetCut().Vector)
-		return l.ApplyCut(&marker)
+		return r.applyCut(&marker)
 	}
 	if r.deferRecord(encoded) {
 		return nil
@@ -219,10 +218,22 @@ func (r *Rebuilder) applyCutsBefore(timestamp cut.Timestamp) error {
 
 // applyCutsWhile applies the surviving cuts that the shard lacks, up to the first for which isNeeded is false.
 func (r *Rebuilder) applyCutsWhile(isNeeded func(next *cut.Cut) bool) error {
-	for index := r.Ledger.History.GetCut().Number - r.Floor.Number; index < uint64(len(r.cuts)) && isNeeded(&r.cuts[index]); index++ {
-		if err := r.Ledger.ApplyCut(&r.cuts[index]); err != nil {
+	index, _ := r.findCut(r.Ledger.History.GetCut().Number + 1)
+	for ; index < len(r.cuts) && isNeeded(&r.cuts[index]); index++ {
+		if err := r.applyCut(&r.cuts[index]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findCut returns the index of the first element of r.cuts whose number is at least number, and whether it is equal.
+func (r *Rebuilder) findCut(number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(r.cuts, number, func(known cut.Cut, number uint64) int { return cmp.Compare(known.Number, number) })
+}
+
+// applyCut accepts any later cut. The numbers skip after a replacement, and in a stream from a StreamTrimmer.
+func (r *Rebuilder) applyCut(next *cut.Cut) error {
+	r.Ledger.History.OverrideCut(next.Number-1, &r.Ledger.History.GetCut().Vector)
+	return r.Ledger.ApplyCut(next)
 }

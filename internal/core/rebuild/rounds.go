@@ -80,7 +80,9 @@ func (r *Rebuilder) sendExpectedCredits(_ []Message, output outbox) error {
 func (r *Rebuilder) matchCredits(inbox []Message, output outbox) (err error) {
 	for _, message := range inbox {
 		for _, marker := range message.Cuts {
-			r.addCut(marker)
+			if err := r.mergeCut(marker); err != nil {
+				return err
+			}
 		}
 		r.needsFeedCorrections = r.needsFeedCorrections || message.HasReplacement
 	}

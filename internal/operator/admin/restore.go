@@ -38,6 +38,8 @@ type Restore struct {
 	OutputDirectory string
 	Logger          *log.Logger
 
+	// AcceptsFailedChecks is that of backup.Planner.
+	AcceptsFailedChecks bool
 	// Warnings says what the salvages have lost. The report repeats it.
 	Warnings []string
 
@@ -120,7 +122,7 @@ func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err er
 }
 
 func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTime time.Time) (*RestoreReport, error) {
-	planner := &backup.Planner{Builder: builder, Regions: r.Regions, DownRegions: r.DownRegions, PeerRegions: r.listPeers()}
+	planner := &backup.Planner{Builder: builder, Regions: r.Regions, DownRegions: r.DownRegions, PeerRegions: r.listPeers(), AcceptsFailedChecks: r.AcceptsFailedChecks}
 	if r.ReadObject != nil {
 		count, err := planner.LoadRestorePoints()
 		if err != nil {
@@ -162,9 +164,12 @@ func (r *Restore) rebuildRegions(planner *backup.Planner) (*RestoreReport, error
 		r.Logger.Printf("Rebuilding %s, with %d bytes of history", r.Cluster.Regions[region].Name, planner.Gathered.GetSize())
 		return time.Now()
 	})
-	if errors.Is(err, backup.ErrInconsistent) {
+	switch {
+	case errors.Is(err, backup.ErrInconsistent):
 		return nil, fmt.Errorf("%w; repeat the restore without the backup or disk that has those records", err)
-	} else if err != nil {
+	case errors.Is(err, backup.ErrCheckFailed):
+		return nil, fmt.Errorf("%w; omit the backups and disks one at a time, or pass --accept-failed-checks if the region had this defect before its loss", err)
+	case err != nil:
 		return nil, err
 	}
 	// A nil slice would be encoded as null.

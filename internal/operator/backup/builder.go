@@ -37,6 +37,7 @@ type BuiltShard struct {
 	LastCut           cut.Cut
 	Repairs           []rebuild.Repair
 	SummarizedPeriods []rebuild.SummarizedPeriod
+	Check             rebuild.ShardCheck
 }
 
 // FileRange is a part of a file of a BuiltShard. Deleted history is a hole before Start.
@@ -78,6 +79,7 @@ type LocalBuilder struct {
 // shardReplay is the part of a rebuild that one goroutine can work on.
 type shardReplay struct {
 	rebuild.Rebuilder
+	options   ledger.Options
 	scheduler storage.InlineScheduler
 	outboxes  [rebuild.RoundCount][]rebuild.Message
 }
@@ -119,6 +121,7 @@ func (b *LocalBuilder) replayShard(shard int) error {
 	if options.FS, options.Scheduler, options.ImageArrivals = b.scratch, &replay.scheduler, 1; point != nil {
 		options.Archive = point.GetArchive()
 	}
+	replay.options = options
 	opened, err := ledger.Open(options, nil, nil)
 	if err == nil && point != nil {
 		err = point.CopyTo(opened, &replay.scheduler)
@@ -199,9 +202,19 @@ func (b *LocalBuilder) finishShard(shard int) (BuiltShard, error) {
 		release()
 	})
 	err := replay.scheduler.RunAll()
-	if err == nil {
-		built.Files, err = b.listFiles(replay.Ledger)
+	if err != nil {
+		return built, err
 	}
+	// The checks read what a node will: the files, and not the state that produced them.
+	replay.Ledger = nil
+	reopened, err := ledger.Open(replay.options, built.Checkpoint.State, built.Checkpoint.Files)
+	if err == nil {
+		built.Check, err = rebuild.CheckShard(reopened)
+	}
+	if err != nil {
+		return built, fmt.Errorf("reopen and check shard %d: %w", shard, err)
+	}
+	built.Files, err = b.listFiles(reopened)
 	return built, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -138,4 +139,33 @@ func TestSourceFromBeforeAFenceDoesNotExtendTheFencedStream(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, kept, records)
 	require.Len(t, warnings, 1)
+}
+
+func TestFailedCheckWritesNoDisk(t *testing.T) {
+	var records []byte
+	for _, posting := range []postings.Posting{
+		{Kind: postings.KindOpening, Timestamp: 1, AccountID: []byte("us.a"), Detail: postings.AppendOpeningDetail(nil, money.PackCurrency("USD"), nil)},
+		{Kind: postings.KindCredit, Timestamp: 2, Amount: 7, Detail: []byte("us.b")},
+	} {
+		records = stream.Cursor{}.Advance(records).AppendRecord(records, posting.AppendTo(nil))
+	}
+	records = stream.Cursor{}.Advance(records).AppendRecord(records, postings.AppendMarker(nil, &cut.Cut{Number: 1, Vector: cut.Vector{2}}, 0, 1))
+	diskCount := 0
+	planner := &Planner{Regions: []int{0}, Builder: &LocalBuilder{
+		Gatherer: Gatherer{Archive: newArchive(t, 0, records)}, Cluster: testCluster, OpenScratch: func() (storage.FS, error) { return memfs.New(), nil },
+		OpenDisk: func(config.NodeID) (storage.FS, error) { diskCount++; return memfs.New(), nil },
+	}}
+	_, err := planner.GatherStreams()
+	require.NoError(t, err)
+	fence, err := planner.NewFence(testCluster, time.Now())
+	require.NoError(t, err)
+	_, err = planner.Rebuild(fence, 0, time.Now())
+	require.ErrorIs(t, err, ErrCheckFailed)
+	require.Zero(t, diskCount)
+
+	planner.AcceptsFailedChecks = true
+	report, err := planner.Rebuild(fence, 0, time.Now())
+	require.NoError(t, err)
+	require.Len(t, report.FailedChecks, 1)
+	require.Positive(t, diskCount)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -41,6 +42,8 @@ type Planner struct {
 	Builder Builder
 	// Regions are rebuilt, DownRegions are only fenced, and PeerRegions survive.
 	Regions, DownRegions, PeerRegions []int
+	// AcceptsFailedChecks lists the failures of rebuild.ListFailures in the report, instead of returning ErrCheckFailed.
+	AcceptsFailedChecks bool
 	// Gathered describes the streams after GatherStreams. Warnings names each copy in a backup or salvaged disk that differs from them.
 	Gathered Manifest
 	Warnings []string
@@ -227,6 +230,7 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 	report := &RegionReport{
 		Region: settings.Name, CompleteUntil: convertTimestamp(plan.Floor.Vector[region]), HistoryUntil: convertTimestamp(plan.Floor.Vector[region]),
 		EarlierLostPeriods: []LostPeriod{}, Repairs: []rebuild.Repair{}, SummarizedPeriods: []SummarizedPeriod{},
+		FailedChecks: listFailedChecks(shards),
 	}
 	// Nothing that survives shows whether the replay of an earlier restore does.
 	for _, period := range settings.Restore.LostPeriods[:max(0, len(settings.Restore.LostPeriods)-1)] {
@@ -262,7 +266,21 @@ func (p *Planner) buildRegion(plan RegionPlan) ([]BuiltShard, error) {
 		return nil, err
 	}
 	slices.SortFunc(shards, func(a, b BuiltShard) int { return cmp.Compare(a.Shard, b.Shard) })
+	if failures := listFailedChecks(shards); len(failures) > 0 && !p.AcceptsFailedChecks {
+		return nil, fmt.Errorf("%w: %s", ErrCheckFailed, strings.Join(failures, "; "))
+	}
 	return shards, p.Builder.WriteDisks(shards)
+}
+
+// ErrCheckFailed means that a rebuilt region violates an invariant.
+var ErrCheckFailed = errors.New("the rebuilt state fails its checks")
+
+func listFailedChecks(shards []BuiltShard) []string {
+	var checks []rebuild.ShardCheck
+	for _, shard := range shards {
+		checks = append(checks, shard.Check)
+	}
+	return rebuild.ListFailures(checks)
 }
 
 func convertTimestamp(timestamp cut.Timestamp) time.Time { return time.Unix(0, int64(timestamp)).UTC() }
@@ -282,6 +300,8 @@ type RegionReport struct {
 	Repairs             []rebuild.Repair `json:"repairs"`
 	// SummarizedPeriods precede HistoryUntil.
 	SummarizedPeriods []SummarizedPeriod `json:"summarized_periods"`
+	// FailedChecks is empty without Planner.AcceptsFailedChecks.
+	FailedChecks []string `json:"failed_checks,omitempty"`
 }
 
 // LostPeriod is a config.LostPeriod in a report.

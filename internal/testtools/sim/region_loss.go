@@ -39,18 +39,25 @@ type regionLoss struct {
 	resumeTimestamp uint64
 	// pendingCreditID is the last write, if every shard was salvaged at the instant of its confirmation.
 	pendingCreditID string
+	variant         lossVariant
 }
 
-func (s *simulation) loseAndRestoreRegion() {
+func (s *simulation) loseAndRestoreRegion() { s.runRegionLoss("") }
+
+func (s *simulation) runRegionLoss(variant lossVariant) {
 	l := &regionLoss{
+		variant:         variant,
 		restoreWorkload: restoreWorkload{s: s, region: s.random.IntN(len(s.regions)), budgets: map[string]int64{}}, balances: map[string]int64{},
 	}
 	l.tight.loss = l
 	s.logger.Info("region loss", "region", l.region)
 	salvaged, remove := s.openArchive()
 	defer remove()
-	l.writeUntilLoss(salvaged)
-	l.report, _ = s.restoreRegion(l.region, []*backup.Archive{salvaged})
+	deposed, removeDeposed := s.openArchive()
+	defer removeDeposed()
+	salvaged.RecordRestores(s.cluster)
+	l.writeUntilLoss(salvaged, deposed)
+	l.restoreFromSources(salvaged, deposed)
 	periods := s.cluster.Regions[l.region].Restore.LostPeriods
 	l.resumeTimestamp = periods[len(periods)-1].Until
 	s.counters["sim_restores"]++
@@ -96,7 +103,7 @@ func (l *regionLoss) changeIsolation(change int) {
 
 // writeUntilLoss isolates the region in a random round. Either each shard's disks are then lost in a round of their own, or
 // all are lost while the other regions catch up.
-func (l *regionLoss) writeUntilLoss(salvaged *backup.Archive) {
+func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 	s, random := l.s, l.s.random
 	isLostInCatchUp, isolationRound := random.drawChance(0.5), random.IntN(lossRoundCount/2)
 	salvageRounds := make([]int, s.cluster.ShardCount)
@@ -109,6 +116,10 @@ func (l *regionLoss) writeUntilLoss(salvaged *backup.Archive) {
 	if random.drawChance(0.2) {
 		salvageRounds = slices.Repeat([]int{lossRoundCount - 1}, len(salvageRounds))
 	}
+	if l.variant == lossOfDeposedLeader {
+		isLostInCatchUp, salvageRounds = false, slices.Repeat([]int{lossRoundCount - 1}, len(salvageRounds))
+		salvageRounds[0] = -1
+	}
 	for round := range lossRoundCount {
 		if round == isolationRound {
 			l.tight.runBorrowingDebit()
@@ -118,6 +129,9 @@ func (l *regionLoss) writeUntilLoss(salvaged *backup.Archive) {
 			}
 		}
 		l.sendLateHolds(0.2)
+		if l.variant == lossOfDeposedLeader && round == isolationRound+1 {
+			l.runRoundWithDeposedLeader(deposed)
+		}
 		l.runRound(l.drawRound())
 		if l.tight.runSteps(tightStepCount); round == lossRoundCount-1 {
 			l.tight.runLastTransfer()
@@ -164,6 +178,9 @@ func (l *regionLoss) salvageShard(archive *backup.Archive, shard int) {
 	})
 	// An earlier fault may have left a damaged byte, and the stream then ends earlier.
 	l.s.logger.Info("salvage", "node", source.name, "shard", shard, "error", err)
+	if l.variant == lossAtAnyRecord {
+		l.dropLastRecords(archive, shard)
+	}
 }
 
 // executeWrites retries writes until none has a retryable error.

@@ -4,13 +4,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
 // runRegionLossAlone runs only the last phase of the restore fault, on a small cluster.
-func (s *simulation) runRegionLossAlone() {
+func (s *simulation) runRegionLossAlone(variant lossVariant) {
 	s.scenario = drawScenario(s.random, s.options)
 	for len(s.scenario.topology.Regions) != 2 || s.scenario.cluster.ShardCount < 2 {
 		s.scenario = drawScenario(s.random, s.options)
@@ -18,7 +19,7 @@ func (s *simulation) runRegionLossAlone() {
 	s.startCluster()
 	s.checker = checker.New(checker.Options{Regions: s.scenario.topology.Regions})
 	s.waitUntilRecovered()
-	s.loseAndRestoreRegion()
+	s.runRegionLoss(variant)
 }
 
 func TestRestoreFaultReachesEveryRepair(t *testing.T) {
@@ -30,8 +31,26 @@ func TestRestoreFaultReachesEveryRepair(t *testing.T) {
 	}
 	for seed := uint64(1); seed <= 100 && len(missing) > 0; seed++ {
 		s := newSimulation(Options{Seed: seed})
-		require.NoError(t, s.catchFailure(s.runRegionLossAlone), "seed %d", seed)
+		require.NoError(t, s.catchFailure(func() { s.runRegionLossAlone("") }), "seed %d", seed)
 		missing = slices.DeleteFunc(missing, func(name string) bool { return s.counters["sim_restore_"+name] > 0 })
 	}
 	require.Empty(t, missing)
+}
+
+func TestRestoreFaultVariants(t *testing.T) {
+	for variant, counter := range map[lossVariant]string{
+		lossAtAnyRecord: "sim_restore_replay_applied", lossOfDeposedLeader: "sim_restore_ignored_copies",
+		lossTwice: "sim_restore_replay_applied", lossTwiceWithOldBackup: "sim_restore_ignored_copies",
+	} {
+		t.Run(string(variant), func(t *testing.T) {
+			t.Parallel()
+			var count uint64
+			for seed := uint64(1); seed <= *restoreSeedCount || count == 0 && seed <= 100; seed++ {
+				s := newSimulation(Options{Seed: seed})
+				assert.NoError(t, s.catchFailure(func() { s.runRegionLossAlone(variant) }), "seed %d", seed)
+				count += s.counters[counter]
+			}
+			require.Positive(t, count, counter)
+		})
+	}
 }

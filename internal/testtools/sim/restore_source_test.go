@@ -19,6 +19,7 @@ import (
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/topology"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -151,7 +152,10 @@ func TestRepeatedRestoreKeepsItsRestorePoints(t *testing.T) {
 		require.Equal(r.t, attempts[0], attempts[1])
 		r.restoreRegion(nil)
 		require.EqualValues(r.t, 3*r.cluster.ShardCount, r.counters["sim_restore_points_used"])
-		r.requireConsistency()
+		// The shards' restore points are seconds apart, so advances may add to the sum of a set of accounts until a replay.
+		r.client.isLoading = false
+		r.waitUntilRecovered()
+		loss.waitForEqualAudits()
 	})
 }
 
@@ -220,7 +224,9 @@ func TestReturnToABackupFromBeforeARestoreFencesItsDisksAndTokens(t *testing.T) 
 	f.requireBalances("1000", "0")
 	replacement := token.FindReplacement(f.loss.readAccount(1, ledgertest.Payer, lostToken).GetMessage())
 	require.NotEmpty(t, replacement)
-	require.Equal(t, wire.Code_OK, f.loss.readAccount(1, ledgertest.Payer, replacement).GetCode())
+	read := f.newRequest(replacement)
+	read.Operation, read.Account = wire.Operation_GET_ACCOUNT, ledgertest.Payer
+	require.Equal(t, wire.Code_OK, restoreRun{f.simulation, t}.callUntilAnswered(1, read).GetCode())
 	lookup := f.newRequest(lostToken)
 	lookup.Operation, lookup.Account, lookup.PaymentId = wire.Operation_GET_PAYMENT, ledgertest.Payer, "us.bill"
 	require.Equal(t, wire.Code_RESTORED, f.callNode(f.drawServer(regionUS), lookup).GetCode())
@@ -228,4 +234,38 @@ func TestReturnToABackupFromBeforeARestoreFencesItsDisksAndTokens(t *testing.T) 
 	target.killProcess()
 	target.disk = oldDisk
 	require.ErrorContains(t, f.catchFailure(func() { target.startProcess(); f.runFor(5 * time.Second) }), "it is fenced")
+}
+
+func TestTwoRegionsAreRestoredIfASummaryNamesAnAccountOfTheOther(t *testing.T) {
+	t.Parallel()
+	const regionSA = 2
+	f := startAPIFixture(t, "us", "eu", func(s *scenario) {
+		s.topology.Regions = []string{"us", "eu", "sa"}
+		s.topology.Links = append(s.topology.Links,
+			topology.Link{Between: []string{"us", "sa"}, RoundTripMillis: 80}, topology.Link{Between: []string{"eu", "sa"}, RoundTripMillis: 80})
+		useOneShard(s)
+	})
+	loss := &regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: regionUS}}
+	f.confirmWrites(regionSA, `create_account {id: "sa.a" currency: "USD"}`)
+	f.runFor(2 * time.Second)
+	for _, target := range f.regions[regionSA].nodes {
+		target.cutPower()
+	}
+	loss.changeIsolation(1)
+	for index := range 20 {
+		f.confirmWrites(regionUS, fmt.Sprintf(`deposit {account_id: "sa.a" id: "us.deposit-%d" amount: 5}`, index))
+	}
+	f.runFor(5 * time.Second)
+	loss.changeIsolation(-1)
+	f.waitForCounterIncrease("nets_applied")
+	for _, target := range f.regions[regionUS].nodes {
+		target.cutPower()
+	}
+	planner := f.newRestorePlanner(restoreRun{f.simulation, t}.newArchive(), nil, []int{regionUS, regionSA})
+	f.gatherAndFence(planner)
+	require.NotEmpty(t, f.rebuildRegion(planner, regionUS).SummarizedPeriods)
+	f.rebuildRegion(planner, regionSA)
+	f.waitUntilRecovered()
+	loss.waitForEqualAudits()
+	require.Equal(t, "100", loss.requireAccount(regionSA, "sa.a").Balance)
 }

@@ -224,10 +224,15 @@ func RepairShards(t require.TestingT, rebuilders []*rebuild.Rebuilder) (repairs 
 		}
 		inboxes = nextInboxes
 	}
+	var checks []rebuild.ShardCheck
 	for _, rebuilder := range rebuilders {
+		check, err := rebuild.CheckShard(rebuilder.Ledger)
+		require.NoError(t, err)
+		checks = append(checks, check)
 		require.Equal(t, rebuilders[0].GetLastCut(), rebuilder.GetLastCut())
 		repairs = append(repairs, rebuilder.Repairs...)
 	}
+	require.Empty(t, rebuild.ListFailures(checks))
 	return repairs
 }
 

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// ledgerPeers implements Peers with the ledgers of a test cluster.
+type ledgerPeers struct{ *ledgertest.Cluster }
+
+func (p ledgerPeers) ReadChunk(region int, request *pb.ReadStreamRequest) ([]byte, error) {
+	store, origin := &p.Replicas[region][request.Shard].History, int(request.Origin)
+	data, isNetted, err := store.ReadNetChange(origin, request.Offset, request.GetNetChangePosition(), math.MaxInt32)
+	switch {
+	case request.NetChangePosition != nil:
+		return data, err
+	case isNetted:
+		return nil, err
+	default:
+		return store.ReadStream(origin, request.Offset, math.MaxInt32)
+	}
+}
+
+func (p ledgerPeers) FetchStream(archive *Archive, from StreamCopy) (StreamEnd, error) {
+	end := StreamEnd{Offset: p.Replicas[from.Region][from.Shard].History.GetStreamEnd(from.Origin).Offset}
+	return end, archive.Extend(from.Shard, from.Origin, func(offset uint64) ([]byte, error) { return p.ReadChunk(from.Region, from.NewRequest(offset)) })
+}
+
+func TestBackfillDuringARestoreChangesTheStreamBounds(t *testing.T) {
+	c := ledgertest.NewOpenedCluster(t)
+	c.Replicate()
+	for range 20 {
+		c.RequireConfirmed(ledgertest.US, ledgertest.NewWrite(postings.KindDeposit, ledgertest.Payer, c.MintName(), 5, nil))
+	}
+	start := c.SendAsNetChanges()[0].RangeStart
+	cluster := configtest.NewCluster(ledgertest.ShardCount, 3, 3, "us", "eu")
+	archive, err := Open(t.TempDir(), cluster, true)
+	require.NoError(t, err)
+	defer archive.Close()
+	planner := &Planner{Regions: []int{ledgertest.US}, Builder: &LocalBuilder{
+		Gatherer: Gatherer{Archive: archive, Peers: ledgerPeers{c}, PeerRegions: []int{ledgertest.EU}}, Cluster: cluster,
+	}}
+	gatherBounds := func() []stream.Cursor {
+		_, err := planner.GatherStreams()
+		require.NoError(t, err)
+		return planner.ListStreamBounds()
+	}
+	bounds := gatherBounds()
+	size := planner.Gathered.GetSize()
+	require.Equal(t, bounds, gatherBounds())
+
+	records := c.ReadStream(ledgertest.US, 0)[start.Offset:]
+	c.ApplyEntry(c.Replicas[ledgertest.EU][0], ledger.AppendBackfill(nil, ledgertest.US, stream.Batch{Start: start, Records: records[:stream.GetRecordSize(records)]}))
+	require.NotEqual(t, bounds, gatherBounds())
+	require.Equal(t, size, planner.Gathered.GetSize())
+}

@@ -1,0 +1,7 @@
+# A restore can keep an attempt whose retry had another outcome
+
+- **Found by** the simulator, restoring from the disk of a deposed leader (1 of 60 seeds).
+- **Symptom.** A deposed leader stored a debit that was never committed. Its successor refused the retry, and then both other disks of the group were lost. The restore keeps the debit, and the replay lists a `conflict`.
+- **Cause.** The surviving disk is the same as in a run in which a follower stored the entry and the client got its confirmation.
+- **Open.** The restore drops such entries if anything that survives contradicts them. Otherwise it cannot tell: dropping all of them would lose the last confirmed writes of every restore from disks, also for clients that keep no record. The replay does know, but a reversal could be unfunded, and the ID would have two outcomes in an append-only history.
+- **Test.** `TestOverwrittenAttemptWhoseRetryWasRefusedHasNoEffect`, which is expected to fail.
