@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
@@ -55,8 +56,8 @@ func (b *remoteBuilder) LoadRestorePoints(regions []int) (total int, _ error) {
 	return total, err
 }
 
-func (b *remoteBuilder) GatherStreams() ([]backup.GatheredShard, error) {
-	shards, err := gatherStreamsMethod.callWorkers(b, empty{})
+func (b *remoteBuilder) GatherStreams(continued cut.Vector) ([]backup.GatheredShard, error) {
+	shards, err := gatherStreamsMethod.callWorkers(b, continued)
 	return slices.Concat(shards...), err
 }
 

@@ -15,6 +15,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
@@ -31,7 +32,7 @@ const (
 	startMethod             workerMethod[restoreJob, workerInventory]                = "/restore/start"
 	setSourcesMethod        workerMethod[[]remoteSource, empty]                      = "/restore/set-sources"
 	loadRestorePointsMethod workerMethod[[]int, int]                                 = "/restore/load-restore-points"
-	gatherStreamsMethod     workerMethod[empty, []backup.GatheredShard]              = "/restore/gather-streams"
+	gatherStreamsMethod     workerMethod[cut.Vector, []backup.GatheredShard]         = "/restore/gather-streams"
 	setFenceMethod          workerMethod[encodedCluster, empty]                      = "/restore/set-fence"
 	replayShardsMethod      workerMethod[backup.RegionPlan, empty]                   = "/restore/replay-shards"
 	runRoundMethod          workerMethod[int, []rebuild.ConflictError]               = "/restore/run-round"

@@ -46,7 +46,7 @@ func openSession(ctx context.Context, worker *RestoreWorker, job *restoreJob) (*
 		return empty{}, s.SetFence(fence.Cluster)
 	})
 	loadRestorePointsMethod.registerHandler(s.mux, s.LoadRestorePoints)
-	gatherStreamsMethod.registerHandler(s.mux, func(empty) ([]backup.GatheredShard, error) { return s.GatherStreams() })
+	gatherStreamsMethod.registerHandler(s.mux, s.GatherStreams)
 	replayShardsMethod.registerHandler(s.mux, func(plan backup.RegionPlan) (empty, error) { return empty{}, s.ReplayShards(plan) })
 	runRoundMethod.registerHandler(s.mux, s.RunRound)
 	limitTailsMethod.registerHandler(s.mux, s.LimitTails)

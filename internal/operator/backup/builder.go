@@ -90,11 +90,14 @@ func (b *LocalBuilder) LoadRestorePoints(regions []int) (count int, err error) {
 }
 
 // GatherStreams implements Builder.
-func (b *LocalBuilder) GatherStreams() ([]GatheredShard, error) {
+func (b *LocalBuilder) GatherStreams(continued cut.Vector) ([]GatheredShard, error) {
 	if b.shards == nil {
 		if err := b.loadLineages(b.Cluster); err != nil {
 			return nil, err
 		}
+	}
+	for origin := range b.lineages {
+		b.lineages[origin].observeTimestamp(continued[origin])
 	}
 	return b.Gatherer.GatherStreams()
 }

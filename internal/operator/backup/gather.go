@@ -64,6 +64,10 @@ type GatheredShard struct {
 	UnmetCondition string
 	// Warnings names each copy in Sources that differs from the one used.
 	Warnings []string
+	// FetchedTimestamps has, by origin, the last timestamp in a peer's copy or a restore point.
+	FetchedTimestamps cut.Vector
+	// UsesEarlierHistory means that a source from before a restore has extended a stream.
+	UsesEarlierHistory bool
 	// ReplacementStarts has the offsets from which the pass has replaced lost records with summaries.
 	ReplacementStarts []uint64
 	// RestorePointTimestamps has, by region, that of the last record in its restore point. It is empty if the streams are trimmed.
@@ -210,9 +214,9 @@ func (g *Gatherer) gatherStream(shard, origin int, fillsGaps bool) (unmetConditi
 			}
 		}
 		if isFirstRound {
-			*fetched = *summary
+			*fetched, g.shards[shard].FetchedTimestamps[origin] = *summary, summary.GetLastTimestamp(origin)
 		}
-		if err := g.mergeSources(shard, origin); err != nil {
+		if err := g.mergeSources(shard, origin, len(longer) > 0); err != nil {
 			return "", err
 		}
 		if len(longer) == 0 {

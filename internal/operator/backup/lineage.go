@@ -91,6 +91,15 @@ func newLineage(cluster *config.Cluster, origin int, sources []*Archive, hasPeer
 	return l, nil
 }
 
+// observeTimestamp takes that of a record in a peer's copy or a restore point. Only a restored region reaches the end of its lost period.
+func (l *lineage) observeTimestamp(timestamp cut.Timestamp) {
+	for index, period := range l.restore.LostPeriods {
+		if timestamp >= period.Until {
+			l.resumedCount = max(l.resumedCount, l.restore.Count-uint64(len(l.restore.LostPeriods)-1-index))
+		}
+	}
+}
+
 // countRestores returns the number of the origin's restores that precede source. One that does not tell counts as current.
 func (l *lineage) countRestores(source *Archive) uint64 {
 	identity, isKnown := source.Restores[l.origin]

@@ -39,7 +39,7 @@ func newSourceOfHistory(t *testing.T, cluster *config.Cluster, term uint64, amou
 
 func gatherSources(t *testing.T, cluster *config.Cluster, sources ...*Archive) (records []byte, warnings []string, _ error) {
 	builder := &LocalBuilder{Gatherer: Gatherer{Archive: newArchive(t, 0, nil), Sources: sources}, Cluster: cluster}
-	shards, err := builder.GatherStreams()
+	shards, err := builder.GatherStreams(cut.Vector{})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -168,4 +168,18 @@ func TestFailedCheckWritesNoDisk(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, report.FailedChecks, 1)
 	require.Positive(t, diskCount)
+}
+
+func TestLaterRecordOfAnotherShardLimitsAnEarlierSource(t *testing.T) {
+	builder := &LocalBuilder{
+		Gatherer: Gatherer{Archive: newArchive(t, 0, nil), Sources: []*Archive{newSourceOfHistory(t, testCluster, 7, 1, 2, 3, 4)}}, Cluster: newRestoredCluster(2),
+	}
+	shards, err := builder.GatherStreams(cut.Vector{6})
+	require.NoError(t, err)
+	require.True(t, shards[0].UsesEarlierHistory)
+	require.Equal(t, encodeDeposits(1, 2, 3, 4), readAll(t, builder.Archive))
+
+	_, err = builder.GatherStreams(cut.Vector{7})
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1, 2), readAll(t, builder.Archive))
 }

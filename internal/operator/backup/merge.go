@@ -25,9 +25,13 @@ func (g *Gatherer) sortSources(shard int, origin *lineage) []*Archive {
 
 // mergeSources extends a stream with what the sources have beyond it. It adds a warning for each copy whose rest has no confirmed write of
 // the present history, and fails if it would have to ignore one that may.
-func (g *Gatherer) mergeSources(shard, origin int) error {
+// isAtGap means that a peer has later records.
+func (g *Gatherer) mergeSources(shard, origin int, isAtGap bool) error {
 	gathered, summary, restores := &g.shards[shard], &g.Archive.Shards[shard].Streams[origin], g.getLineage(origin)
-	sources := g.sortSources(shard, restores)
+	// An earlier restore may have replaced the records of the gap, and the later ones then depend on its summaries.
+	sources := slices.DeleteFunc(g.sortSources(shard, restores), func(source *Archive) bool {
+		return isAtGap && restores.countRestores(source) < restores.resumedCount
+	})
 	// No uncommitted tail may hide committed records, such as those of a disk without its Raft log. The next loop reports the causes.
 	for _, source := range sources {
 		if source.getCopiedEnd(shard, origin) <= summary.End.Offset {
@@ -76,7 +80,8 @@ func (g *Gatherer) extendFromSource(source *Archive, others []*Archive, shard, o
 	if ownCommitted != nil && ownCommitted.End.Offset > committed.End.Offset {
 		committed = *ownCommitted
 	}
-	kept := g.getLineage(origin).getKeptPrefix(source)
+	restores, start := g.getLineage(origin), summary.End
+	kept := restores.getKeptPrefix(source)
 	// Several markers can have the kept timestamp, and only the first is sure to be kept.
 	isAtKeptMarker := summary.Marker.Vector[origin] >= kept.timestamp
 	limit, hasLimit := gathered.tailLimits[origin]
@@ -95,6 +100,9 @@ func (g *Gatherer) extendFromSource(source *Archive, others []*Archive, shard, o
 		}
 		return cause == nil
 	}))
+	if summary.End != start && restores.countRestores(source) < restores.restore.Count {
+		gathered.UsesEarlierHistory = true
+	}
 	if ownCommitted != nil && summary.End.Offset > committed.End.Offset {
 		gathered.uncommitted[origin] = uncommittedTail{committed: committed, end: summary.End}
 	}

@@ -20,8 +20,8 @@ import (
 type Builder interface {
 	// LoadRestorePoints selects a restore point for each shard of regions, and returns the number that it found.
 	LoadRestorePoints(regions []int) (count int, err error)
-	// GatherStreams extends every stream to its longest copy.
-	GatherStreams() ([]GatheredShard, error)
+	// GatherStreams extends every stream to its longest copy. continued has the highest GatheredShard.FetchedTimestamps of an earlier pass.
+	GatherStreams(continued cut.Vector) ([]GatheredShard, error)
 	// LimitTails drops uncommitted records from the streams, also in later passes.
 	LimitTails(limits []TailLimit) ([]GatheredShard, error)
 	// SetFence passes the configuration that records the restore. A later GatherStreams needs peers that run it.
@@ -51,6 +51,7 @@ type Planner struct {
 	hasRestorePoints, hasReplacement bool
 	// committed has the prefixes of the streams that are known to be committed.
 	committed Summaries
+	continued cut.Vector
 	// replacementStarts is indexed by shard.
 	replacementStarts [][]uint64
 	// restorePointTimestamps has, by region, the timestamp of the last record in the restore points that are kept whole.
@@ -72,7 +73,14 @@ func (p *Planner) ListFencedRegions() []int { return slices.Concat(p.Regions, p.
 
 // GatherStreams makes one pass over all streams. Unless it returns an unmet condition, no peer has more of a fenced region.
 func (p *Planner) GatherStreams() (unmetCondition string, err error) {
-	shards, err := p.Builder.GatherStreams()
+	shards, err := p.Builder.GatherStreams(p.continued)
+	for _, shard := range shards {
+		p.continued.Merge(&shard.FetchedTimestamps)
+	}
+	// Any shard can show that a region has continued after a restore, which has then discarded the ends of the earlier sources on all.
+	if err == nil && slices.ContainsFunc(shards, func(shard GatheredShard) bool { return shard.UsesEarlierHistory }) {
+		shards, err = p.Builder.GatherStreams(p.continued)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -160,8 +168,9 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 	if peerTimestamp := p.getPeerTimestamp(); peerTimestamp > 0 {
 		period.Until = min(max(period.Until, peerTimestamp), peerTimestamp+uint64(maxMarkerAge))
 	}
+	// No surviving record has the timestamp Until, so one that reaches it is from after the restore.
 	for _, shard := range p.Gathered.Shards {
-		period.Until = max(period.Until, shard.Streams[region].GetLastTimestamp(region))
+		period.Until = max(period.Until, shard.Streams[region].GetLastTimestamp(region)+1)
 	}
 	// An earlier restore point may have the records that a replacement stands for, under the same running hash.
 	if !p.hasReplacement && (p.hasRestorePoints || slices.Contains(p.DownRegions, region)) {
