@@ -109,3 +109,12 @@ func (d *dataDirectory) resumeQuarantine() error {
 	}
 	return err
 }
+
+// removeFiles empties the directory at path. That keeps the alarm of a quarantine.
+func removeFiles(path string) error {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		err = errors.Join(err, os.Remove(filepath.Join(path, entry.Name())))
+	}
+	return err
+}

@@ -15,10 +15,12 @@ import (
 // restoringHost fails in its first turn, and calls restore in RestoreDeletedFiles.
 type restoringHost struct {
 	fakeHost
-	restore func() error
+	restore     func() error
+	hasRejoined bool
 }
 
 func (*restoringHost) Flush() error                 { return syscall.ENOSPC }
+func (h *restoringHost) HasRejoined() bool          { return h.hasRejoined }
 func (h *restoringHost) RestoreDeletedFiles() error { return h.restore() }
 
 // newStoppedLoop returns an event loop on path whose host calls restore with its open file system.
@@ -74,4 +76,20 @@ func TestQuarantineKeepsTheRecordOfAnExposure(t *testing.T) {
 	require.NoError(t, err)
 	require.FileExists(t, filepath.Join(path, "exposed-by-remote-witness"))
 	require.FileExists(t, filepath.Join(quarantinePath, "wal.000001"))
+}
+
+func TestFullDiskFreesItsQuarantineOnlyAfterRejoining(t *testing.T) {
+	loop := newStoppedLoop(t, t.TempDir(), nil)
+	loop.quarantinePath = t.TempDir()
+	quarantinePath, filePath := loop.quarantinePath, filepath.Join(loop.quarantinePath, "shard-0.stream-0")
+	require.NoError(t, os.WriteFile(filePath, nil, 0o600))
+	for _, hasRejoined := range []bool{false, true} {
+		require.FileExists(t, filePath)
+		loop.openHost = func(storage.FS, storage.Scheduler) (host, error) {
+			return &restoringHost{restore: succeed, hasRejoined: hasRejoined}, nil
+		}
+		require.ErrorIs(t, loop.runHost(context.Background()), syscall.ENOSPC)
+	}
+	require.NoFileExists(t, filePath)
+	require.DirExists(t, quarantinePath)
 }

@@ -63,3 +63,21 @@ func TestInterruptedFormatIsNoDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenWALCorrectsTwoBitsInABlock(t *testing.T) {
+	runSeeds(t, 100, func(t *testing.T, random *rand.Rand) {
+		f := newWALFixture(t)
+		var expected [][]byte
+		for _, size := range []int{10, 5000, 300} {
+			expected = append(expected, generateBytes(random, size))
+			f.commitRecord(1, false, expected[len(expected)-1])
+		}
+		intact := readAt(t, f.fs, firstSegmentName, 4*blockSize, 0)
+		for _, block := range []int{0, 1 + random.IntN(2), 3} {
+			flipRandomBit(t, f.fs, firstSegmentName, block*blockSize, (block+1)*blockSize-8, random)
+			flipRandomBit(t, f.fs, firstSegmentName, (block+1)*blockSize-8<<random.IntN(9), (block+1)*blockSize, random)
+		}
+		require.Equal(t, map[uint32][][]byte{1: expected}, f.reopenWAL())
+		require.True(t, bytes.Equal(intact, readAt(t, f.fs, firstSegmentName, 4*blockSize, 0)))
+	})
+}

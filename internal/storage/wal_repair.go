@@ -6,12 +6,13 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 // No other node has a copy of a WAL, so it is repaired locally. While it is open, everything in it is also in memory,
-// and new base records supersede damaged frames. Recovery corrects one flipped bit per block.
+// and new base records supersede damaged frames. Recovery corrects up to two flipped bits per block.
 
 // frameHashKey is the key of the last record of a frame, which callers of Append must not use. The record is a hash of
 // the frame. It confirms a correction: the checksum alone takes one torn block in 131,072 for a flipped bit.
@@ -30,7 +31,10 @@ func appendFrameHash(buffer []byte, header frameHeader, records []byte) []byte {
 func (f frame) hasValidHash() bool {
 	payload := f.copyPayload()
 	end := len(payload) - frameHashRecordSize
-	return end >= 0 && bytes.Equal(payload[end:], appendFrameHash(nil, f.frameHeader, payload[:end]))
+	// The hash omits the zeros that fill the last block.
+	paddingSize := len(f.blocks)/blockSize*frameBlockPayloadSize - len(payload)
+	padding := f.blocks[len(f.blocks)-trailerSize-paddingSize:][:paddingSize]
+	return end >= 0 && len(bytes.TrimLeft(padding, "\x00")) == 0 && bytes.Equal(payload[end:], appendFrameHash(nil, f.frameHeader, payload[:end]))
 }
 
 // findFlippedBit returns the index of the bit whose inversion makes the checksum of unit match. CRC32C has a Hamming
@@ -40,47 +44,114 @@ func findFlippedBit(unit []byte, seed uint32) (index int, found bool) {
 	if end < 0 {
 		return 0, false
 	}
-	syndrome := crc32.Update(seed, castagnoliTable, unit[:end]) ^ binary.LittleEndian.Uint32(unit[end:])
+	syndrome := computeSyndrome(unit, seed)
 	if bits.OnesCount32(syndrome) == 1 {
 		return 8*end + bits.TrailingZeros32(syndrome), true
 	}
-	// A bit's effect on the checksum is that of the next bit, advanced by one step of the CRC register.
 	for index, effect := 8*end-1, uint32(1); index >= 0 && syndrome != 0; index-- {
-		if effect = effect>>1 ^ effect&1*crc32.Castagnoli; effect == syndrome {
+		if effect = advanceEffect(effect); effect == syndrome {
 			return index, true
 		}
 	}
 	return 0, false
 }
 
+func computeSyndrome(unit []byte, seed uint32) uint32 {
+	end := len(unit) - 4
+	return crc32.Update(seed, castagnoliTable, unit[:end]) ^ binary.LittleEndian.Uint32(unit[end:])
+}
+
+// advanceEffect returns a bit's effect on the checksum from that of the next bit, by one step of the CRC register.
+func advanceEffect(effect uint32) uint32 { return effect>>1 ^ effect&1*crc32.Castagnoli }
+
 func flipBit(data []byte, index int) { data[index/8] ^= 1 << (index % 8) }
 
+// getBitEffects returns the effect of each bit of a block on its syndrome, and the bit's index for each effect.
+var getBitEffects = sync.OnceValues(func() (effects []uint32, indexes map[uint32]int) {
+	const checksumStart = 8 * (blockSize - 4)
+	effects, indexes = make([]uint32, 8*blockSize), map[uint32]int{}
+	for index, effect := checksumStart-1, uint32(1); index >= 0; index-- {
+		effect = advanceEffect(effect)
+		effects[index] = effect
+	}
+	for index := range effects {
+		if index >= checksumStart {
+			effects[index] = 1 << (index - checksumStart)
+		}
+		indexes[effects[index]] = index
+	}
+	return effects, indexes
+})
+
+// listCorrections returns each set of one or two bits whose inversion makes the checksum of block match. Several pairs may.
+func listCorrections(block []byte, seed uint32) (corrections [][]int) {
+	syndrome := computeSyndrome(block, seed)
+	if syndrome == 0 {
+		return nil
+	}
+	effects, indexes := getBitEffects()
+	if index, found := indexes[syndrome]; found {
+		return [][]int{{index}}
+	}
+	for first, effect := range effects {
+		if second, found := indexes[syndrome^effect]; found && first < second {
+			candidate := slices.Clone(block)
+			flipBit(candidate, first)
+			if flipBit(candidate, second); verifyTrailer(candidate, seed) == nil { // The format version rules some out.
+				corrections = append(corrections, []int{first, second})
+			}
+		}
+	}
+	return corrections
+}
+
 // correctFrames corrects, in the content of a segment, the flipped bits that a frame's hash confirms. It returns their
-// indexes.
+// indexes. Each attempt tries the next candidate of every block that is still damaged.
 func correctFrames(content []byte, seed uint32) (corrected []int) {
+	var candidates [][]int
 	for start := 0; start+blockSize <= len(content); start += blockSize {
 		block := content[start:][:blockSize]
 		if isUnwritten := binary.LittleEndian.Uint64(block[blockSize-trailerSize:]) == 0; isUnwritten {
 			continue
 		}
-		if index, found := findFlippedBit(block, seed+uint32(start/blockSize)); found {
-			flipBit(block, index)
-			corrected = append(corrected, 8*start+index)
+		for attempt, correction := range listCorrections(block, seed+uint32(start/blockSize)) {
+			if attempt == len(candidates) {
+				candidates = append(candidates, nil)
+			}
+			for _, index := range correction {
+				candidates[attempt] = append(candidates[attempt], 8*start+index)
+			}
 		}
 	}
-	if len(corrected) == 0 {
-		return nil
+	for _, indexes := range candidates {
+		indexes = slices.DeleteFunc(indexes, func(index int) bool {
+			return slices.ContainsFunc(corrected, func(other int) bool { return other/8/blockSize == index/8/blockSize })
+		})
+		corrected = append(corrected, flipConfirmedBits(content, seed, indexes)...)
+	}
+	return corrected
+}
+
+// flipConfirmedBits inverts those bits of content at indexes that a frame's hash confirms, and returns their indexes.
+func flipConfirmedBits(content []byte, seed uint32, indexes []int) []int {
+	for _, index := range indexes {
+		flipBit(content, index)
 	}
 	frames, _, _ := scanFrames(content, seed) // An error yields no frames, and the caller's scan reports it.
-	return slices.DeleteFunc(corrected, func(index int) bool {
+	var rejected []int
+	indexes = slices.DeleteFunc(indexes, func(index int) bool {
 		isConfirmed := slices.ContainsFunc(frames, func(f frame) bool {
 			return int(f.endOffset)-len(f.blocks) <= index/8 && index/8 < int(f.endOffset) && f.hasValidHash()
 		})
 		if !isConfirmed {
-			flipBit(content, index)
+			rejected = append(rejected, index)
 		}
 		return !isConfirmed
 	})
+	for _, index := range rejected {
+		flipBit(content, index)
+	}
+	return indexes
 }
 
 // storeCorrections writes the blocks of content that correctFrames has changed.

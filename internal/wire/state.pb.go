@@ -2549,9 +2549,11 @@ type HostedReplica struct {
 	Group       uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	JoinVersion uint64                 `protobuf:"varint,2,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
 	// That of the NodeRecord when the replica was created.
-	RebuildCount  uint64 `protobuf:"varint,3,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RebuildCount uint64 `protobuf:"varint,3,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
+	// The replica has installed a snapshot, and has not matched both other replicas since. Cluster version 5.
+	IsUnverifiedCopy bool `protobuf:"varint,4,opt,name=is_unverified_copy,json=isUnverifiedCopy,proto3" json:"is_unverified_copy,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostedReplica) Reset() {
@@ -2603,6 +2605,13 @@ func (x *HostedReplica) GetRebuildCount() uint64 {
 		return x.RebuildCount
 	}
 	return 0
+}
+
+func (x *HostedReplica) GetIsUnverifiedCopy() bool {
+	if x != nil {
+		return x.IsUnverifiedCopy
+	}
+	return false
 }
 
 // WitnessTable holds a node's records of other nodes' disks.
@@ -2916,11 +2925,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"Quarantine\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"m\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x9b\x01\n" +
 	"\rHostedReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fjoin_version\x18\x02 \x01(\x04R\vjoinVersion\x12#\n" +
-	"\rrebuild_count\x18\x03 \x01(\x04R\frebuildCount\"F\n" +
+	"\rrebuild_count\x18\x03 \x01(\x04R\frebuildCount\x12,\n" +
+	"\x12is_unverified_copy\x18\x04 \x01(\bR\x10isUnverifiedCopy\"F\n" +
 	"\fWitnessTable\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\arecords\"\\\n" +
 	"\rWitnessRecord\x12\x12\n" +

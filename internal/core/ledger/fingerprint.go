@@ -13,12 +13,18 @@ import (
 // fingerprintWindowSize is the number of each owner's accounts in one fingerprint.
 const fingerprintWindowSize = 512
 
+// CountFingerprintWindows returns the number of rounds in which ComputeFingerprint covers all accounts.
+func (l *Ledger) CountFingerprintWindows() int {
+	counts := l.Accounts.GetCounts()
+	return slices.Max(counts[:])/fingerprintWindowSize + 1
+}
+
 // ComputeFingerprint hashes the replicated state, which includes a running hash of all history, and one window of the
 // account table. Consecutive rounds take consecutive windows, so that all accounts are covered at a bounded cost per
 // call. Replicas that have applied the same entries return the same values.
 func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 	counts := l.Accounts.GetCounts()
-	window = uint32(round % uint64(slices.Max(counts[:])/fingerprintWindowSize+1))
+	window = uint32(round % uint64(l.CountFingerprintWindows()))
 	state := l.buildState()
 	state.TimeMarks = nil
 	for _, origin := range state.Origins {

@@ -167,6 +167,7 @@ func (g *Group) Receive(encoded *wire.RaftMessage) {
 			storage.ErrCorrupt, g.Group, lastIndex, message.GetCommit()))
 		return
 	}
+	g.snapshotReceivers.observeResponse(message)
 	if g.observeMessage(message); message.GetType() == raftpb.MsgSnap && g.beginTransfer(message) {
 		return
 	}

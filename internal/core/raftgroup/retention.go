@@ -1,23 +1,33 @@
 package raftgroup
 
 import (
+	"cmp"
 	"math"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
 // maxRetainedBytes limits the memory of the entries that a leader keeps only for the receivers of snapshots.
 const maxRetainedBytes = 64 << 20
 
-// snapshotReceivers maps the Raft ID of each follower that is catching up from a snapshot to the snapshot's index. The
-// leader retains the later entries, without which the follower would need another snapshot (journal/snapshot-loop.md).
-type snapshotReceivers map[uint64]uint64
+// snapshotReceivers maps the Raft ID of each follower that is catching up from a snapshot to the indexes of its snapshots. The
+// leader retains the entries after first, without which the follower would need another snapshot (journal/snapshot-loop.md).
+type snapshotReceivers map[uint64]snapshotIndexes
+
+type snapshotIndexes struct{ first, last uint64 }
 
 // recordSnapshot keeps the first index for id, since a running transfer ignores later snapshots.
 func (r snapshotReceivers) recordSnapshot(id, index uint64) {
-	if _, exists := r[id]; !exists {
-		r[id] = index
+	r[id] = snapshotIndexes{first: cmp.Or(r[id].first, index), last: index}
+}
+
+// observeResponse restarts the retention for a follower that has installed a snapshot from before it. That follower has ignored the
+// snapshots since, and takes the last one or a later one, whose transfer must get all of maxRetainedBytes.
+func (r snapshotReceivers) observeResponse(message *raftpb.Message) {
+	if sent := r[message.GetFrom()]; message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetIndex() < sent.first {
+		r[message.GetFrom()] = snapshotIndexes{first: sent.last, last: sent.last}
 	}
 }
 
@@ -26,12 +36,12 @@ func (r snapshotReceivers) recordSnapshot(id, index uint64) {
 func (g *Group) compactLog(checkpointIndex uint64) error {
 	compactionIndex, remaining := g.checkpoints.index, snapshotReceivers{}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		snapshotIndex, isReceiver := g.snapshotReceivers[id]
-		if !isReceiver || progress.Match >= max(snapshotIndex, checkpointIndex) {
+		sent, isReceiver := g.snapshotReceivers[id]
+		if !isReceiver || progress.Match >= max(sent.first, checkpointIndex) {
 			return
 		}
-		if index := max(snapshotIndex, progress.Match); g.canRetainEntriesAfter(index) {
-			compactionIndex, remaining[id] = min(compactionIndex, index), snapshotIndex
+		if index := max(sent.first, progress.Match); g.canRetainEntriesAfter(index) {
+			compactionIndex, remaining[id] = min(compactionIndex, index), sent
 		}
 	})
 	g.snapshotReceivers = remaining

@@ -3,11 +3,13 @@ package raftgroup
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -37,6 +39,11 @@ func startStalledTransfer(t *testing.T) (c *testCluster, leader, follower *testN
 	follower.isIsolated = true
 	c.commitCheckpoints(leader, 3)
 	follower.isIsolated = false
+	c.stallNextTransfer(follower)
+	return c, leader, follower
+}
+
+func (c *testCluster) stallNextTransfer(follower *testNode) {
 	c.observeMessage = func(_ *testNode, message *wire.RaftMessage) {
 		if message.Type == int32(raftpb.MsgSnap) {
 			follower.isStalled, c.observeMessage = true, nil
@@ -44,7 +51,6 @@ func startStalledTransfer(t *testing.T) (c *testCluster, leader, follower *testN
 		}
 	}
 	c.runUntil(follower.group.IsTransferring)
-	return c, leader, follower
 }
 
 func (n *testNode) getFirstLogIndex() uint64 {
@@ -82,4 +88,44 @@ func TestRetentionForATransferEndsAtMaxRetainedBytes(t *testing.T) {
 	require.Equal(t, snapshotIndex+1, leader.getFirstLogIndex())
 	c.commitCheckpoints(leader, 3)
 	require.Greater(t, leader.getFirstLogIndex(), snapshotIndex+entryCount)
+}
+
+// The log reaches maxRetainedBytes every 64 s. The first transfer takes longer, and the second 50 s.
+func TestTransferAfterAnOutdatedOneGetsTheWholeRetention(t *testing.T) {
+	c, leader, follower := startStalledTransfer(t)
+	entry := strings.Repeat("x", maxRetainedBytes/64)
+	runLoad := func(secondCount int) {
+		for range secondCount {
+			require.True(t, leader.group.Propose([]byte(entry)))
+			c.runFor(2 * testTickInterval)
+			leader.state, c.nodes[1].state = nil, nil // Keeps the checkpoints small.
+			c.runFor(time.Second)
+		}
+	}
+	leader.group.CheckpointBytes, c.nodes[1].group.CheckpointBytes = 4*len(entry), 4*len(entry)
+	runLoad(110)
+	follower.isStalled = false
+	c.runUntil(func() bool { return follower.counters["snapshots_installed"] == 1 })
+	c.stallNextTransfer(follower)
+	runLoad(50)
+	follower.isStalled = false
+	c.runUntil(func() bool { return follower.group.applied == leader.group.applied })
+	require.Equal(t, 2, follower.counters["snapshots_installed"])
+}
+
+func TestTransfersThatEachOutlastTheRetentionEnd(t *testing.T) {
+	c, leader, follower := startStalledTransfer(t)
+	for installCount := 1; installCount <= 2; installCount++ {
+		for range 11 {
+			c.commitEntry(leader, strings.Repeat("x", maxRetainedBytes/8))
+			leader.state, c.nodes[1].state = nil, nil
+		}
+		follower.isStalled = false
+		c.runUntil(func() bool { return follower.counters["snapshots_installed"] == installCount })
+		if installCount == 1 {
+			c.stallNextTransfer(follower)
+		}
+	}
+	c.runUntil(func() bool { return follower.group.applied == leader.group.applied })
+	knownbugs.ExpectFailure(t, "k20-snapshot-loop", func(t require.TestingT) { require.Equal(t, 2, follower.counters["snapshots_installed"]) })
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -18,6 +19,14 @@ func (h *Host) rebuildOutvotedReplicas() {
 		if shard != nil && shard.IsOutvoted() {
 			h.rebuildReplica(shard.GetShard(), "both other replicas have outvoted it")
 		}
+	}
+}
+
+// storeUnverifiedCopy appends the node record in the same frame as the snapshot that has made the copy.
+func (h *Host) storeUnverifiedCopy(shard int, isUnverified bool) {
+	if hosted := h.findHosted(shard); hosted != nil && hosted.IsUnverifiedCopy != isUnverified && h.ClusterVersion >= version.V5 {
+		hosted.IsUnverifiedCopy = isUnverified
+		h.disk.storeNodeRecord()
 	}
 }
 

@@ -84,7 +84,12 @@ func (h *Host) openStateMachine(group int) error {
 	if opened == nil {
 		return nil
 	}
-	h.shards[group] = shard.NewReplica(shard.Services{Turn: h.Context, Outbox: h.outbox, Router: h.router, Directory: h.directory}, opened)
+	h.shards[group] = shard.NewReplica(shard.Services{
+		Turn: h.Context, Outbox: h.outbox, Router: h.router, Directory: h.directory, StoreUnverifiedCopy: h.storeUnverifiedCopy,
+	}, opened)
+	if h.findHosted(group).IsUnverifiedCopy {
+		h.shards[group].MarkUnverifiedCopy()
+	}
 	h.replicas = append(h.replicas, h.shards[group])
 	return nil
 }
@@ -160,6 +165,17 @@ func (h *Host) listGroupsBlockingNewDisk() (groups []int) {
 		groups = []int{h.GetCoordinatorGroup()}
 	}
 	return slices.DeleteFunc(groups, h.HasLeader)
+}
+
+// HasRejoined reports whether the node runs, and every group of its region has a leader. Other disks then have all committed entries, without
+// any earlier disk of this node.
+func (h *Host) HasRejoined() bool {
+	for group := range h.Placement[h.Region] {
+		if !h.HasLeader(group) {
+			return false
+		}
+	}
+	return h.startup.running && !h.isDiskSuspect()
 }
 
 // continueLoading loads the shards while the node waits for its witnesses, and detects the end of the load.

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type comparison struct {
 	// agreedIndex is the last applied index before any known mismatch.
 	agreedIndex uint64
 	isOutvoted  bool
+	// matchedWindows is nil unless this replica is an unverified copy. It then has the windows that each other replica has matched.
+	matchedWindows map[config.NodeID]map[uint32]bool
 }
 
 type nodeFingerprint struct {
@@ -50,6 +53,9 @@ func (s *Replica) getComparisonRound() uint64 {
 func (s *Replica) publishFingerprint() {
 	status := s.group.GetStatus()
 	fingerprint := &wire.Fingerprint{Shard: uint32(s.shard), AppliedIndex: status.AppliedIndex, SnapshotIndex: status.SnapshotIndex}
+	if s.comparison.matchedWindows != nil {
+		fingerprint.SnapshotIndex = math.MaxUint64
+	}
 	s.comparison.agreedIndex = cmp.Or(s.comparison.agreedIndex, status.AppliedIndex)
 	fingerprint.Window, fingerprint.Hash = s.ComputeFingerprint(s.getComparisonRound())
 	s.compareFingerprint(nodeFingerprint{fingerprint, s.turn.Node})
@@ -79,6 +85,9 @@ func (s *Replica) compareFingerprint(added nodeFingerprint) {
 			c.mismatches = append(c.mismatches, compared)
 			s.turn.Counters["replica_differences"]++
 		}
+		if own.Hash == other.Hash && own.SnapshotIndex == math.MaxUint64 {
+			s.recordMatch(compared)
+		}
 		if len(c.mismatches) == 0 {
 			c.agreedIndex = max(c.agreedIndex, own.AppliedIndex)
 		}
@@ -97,9 +106,44 @@ func (s *Replica) compareFingerprint(added nodeFingerprint) {
 	}
 }
 
+// MarkUnverifiedCopy takes this replica's vote until it has matched both others. It may be a copy of one that has diverged, and the
+// two would outvote the only good replica.
+func (s *Replica) MarkUnverifiedCopy() {
+	c := &s.comparison
+	c.matchedWindows = map[config.NodeID]map[uint32]bool{}
+	c.fingerprints = slices.DeleteFunc(c.fingerprints, func(known nodeFingerprint) bool { return known.node == s.turn.Node })
+	s.reportUnverifiedCopy(true)
+}
+
+func (s *Replica) reportUnverifiedCopy(isUnverified bool) {
+	if s.services.StoreUnverifiedCopy != nil {
+		s.services.StoreUnverifiedCopy(s.shard, isUnverified)
+	}
+}
+
+// recordMatch needs one window, since each covers the history from which a copy derives its accounts. With deleted history, the
+// accounts may come from the sender's image, and it needs all.
+func (s *Replica) recordMatch(matched mismatch) {
+	c, windowCount := &s.comparison, 1
+	if c.matchedWindows == nil {
+		return
+	}
+	if s.History.Archive.DeletedCount > 0 {
+		windowCount = s.CountFingerprintWindows()
+	}
+	if c.matchedWindows[matched.node] == nil {
+		c.matchedWindows[matched.node] = map[uint32]bool{}
+	}
+	c.matchedWindows[matched.node][matched.window] = true
+	if !slices.ContainsFunc(s.group.Placement, func(node config.NodeID) bool { return node != s.turn.Node && len(c.matchedWindows[node]) < windowCount }) {
+		c.matchedWindows = nil
+		s.reportUnverifiedCopy(false)
+	}
+}
+
 // isOutvotedAt reports whether two other nodes of placement agree on a fingerprint at index that differs from that of self.
 //
-// A replica that has installed a snapshot since agreedIndex has no vote: it may be a copy of the replica that diverged.
+// A replica that has installed a snapshot since agreedIndex, or is an unverified copy, has no vote: it may be a copy of the replica that diverged.
 func (c *comparison) isOutvotedAt(index uint64, self config.NodeID, placement []config.NodeID) bool {
 	hashes := map[config.NodeID]uint64{}
 	for _, known := range c.fingerprints {

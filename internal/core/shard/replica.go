@@ -26,6 +26,8 @@ type Services struct {
 	Outbox    *outbox.Outbox
 	Router    *router.Router
 	Directory *Directory
+	// StoreUnverifiedCopy, if set, must make the node call MarkUnverifiedCopy after a restart, while isUnverified holds.
+	StoreUnverifiedCopy func(shard int, isUnverified bool)
 }
 
 // Replica is a replica of one shard. It implements raftgroup.StateMachine.
@@ -174,6 +176,7 @@ func (s *Replica) Flush() {
 func (s *Replica) RestoreState(state []byte) error {
 	s.sums.Reset()
 	s.audits.auditor.DropAudits()
+	s.MarkUnverifiedCopy()
 	err := s.Ledger.RestoreState(state)
 	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
 	return err

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -115,4 +116,32 @@ func TestCopyOfLeaderDoesNotOutvoteFollower(t *testing.T) {
 	emptied.startProcess()
 	r.runFor(8 * time.Second)
 	requireNoRebuild(t, replicas)
+
+	for _, restarted := range []*node{emptied, replicas[1]} {
+		restarted.killProcess()
+		restarted.startProcess()
+		r.runFor(8 * time.Second)
+		requireNoRebuild(t, replicas)
+	}
+}
+
+func TestVerifiedCopyOutvotesAfterARestart(t *testing.T) {
+	r, replicas := startComparedShard(t, 1)
+	emptied := replicas[2]
+	emptied.killProcess()
+	emptied.replaceDisk(memfs.New())
+	for range 2 {
+		emptied.killProcess()
+		emptied.startProcess()
+		r.runFor(6 * time.Second)
+	}
+	r.openDivergingAccount(replicas[0], map[*node]string{replicas[1]: "us.alicf"})
+	r.waitForRebuild(replicas[1])
+}
+
+func TestDivergedLeaderGivesNoAnswer(t *testing.T) {
+	r, replicas := startComparedShard(t, 1)
+	r.openDivergingAccount(replicas[0], map[*node]string{replicas[1]: "us.alicf", replicas[2]: "us.alicf"})
+	read := r.callNode(replicas[0], &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.alice"})
+	knownbugs.ExpectFailure(t, "k08-diverged-replica-serves", func(t require.TestingT) { require.NotEqual(t, wire.Code_OK, read.Code) })
 }

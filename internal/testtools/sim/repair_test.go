@@ -13,6 +13,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -230,6 +231,8 @@ func TestBlockDamagedOnAllReplicasDiscardsNothing(t *testing.T) {
 	_, err := blockingCluster{r.simulation}.ListEntries(regionUS, &pb.ListEntriesRequest{AccountId: getRepairAccountID(0), PageSize: 1})
 	require.Error(t, err)
 	r.runFor(10 * time.Second)
+	_, err = blockingCluster{r.simulation}.ListEntries(regionUS, &pb.ListEntriesRequest{AccountId: getRepairAccountID(0), PageSize: 1})
+	knownbugs.ExpectFailure(t, "k16-block-damaged-on-all-replicas", func(t require.TestingT) { require.NoError(t, err) })
 	status := r.callNode(r.servers[0], &wire.Request{Operation: wire.Operation_STATUS}).GetStatus()
 	require.Contains(t, status.GetAlarms(), "file shard-0.stream-0 is damaged, and its repair from another replica has not finished")
 

@@ -1,0 +1,11 @@
+# K20: a recovering replica installed one snapshot after another
+
+**Found by** a model that did not write the code, by reading. A test of the Raft group reproduces it.
+
+**Cause.** A leader retains 64 MiB of log from a follower's first snapshot on. After a longer transfer it had started again from a snapshot that the follower ignored, so the next transfer got only the rest of
+the 64 MiB, and could be outdated too although it was short enough.
+
+**Fix.** The acknowledgement of an outdated snapshot restarts the retention. `TestTransferAfterAnOutdatedOneGetsTheWholeRetention` shows it.
+
+**Open.** A transfer during which the shard logs over 64 MiB still needs another. Each copies only what is new, so that repeats without end only if the replica copies about as slowly as the shard writes. More retention
+would let such a replica exhaust its leader's memory. `TestTransfersThatEachOutlastTheRetentionEnd` is expected to fail.
