@@ -1126,6 +1126,12 @@ func (m *SummarizedPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreTime))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.UnreplayedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreplayedCount))
 		i--
@@ -2957,6 +2963,9 @@ func (m *SummarizedPeriod) SizeVT() (n int) {
 	}
 	if m.UnreplayedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreplayedCount))
+	}
+	if m.RestoreTime != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6344,6 +6353,16 @@ func (m *SummarizedPeriod) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreTime", wireType)
+			}
+			m.RestoreTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12540,6 +12559,16 @@ func (m *SummarizedPeriod) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreTime", wireType)
+			}
+			m.RestoreTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreTime = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,18 @@ func (c *Cluster) AddLostPeriod(region int, period LostPeriod, restoreTime time.
 	restore.LostPeriods = append(restore.LostPeriods, period)
 }
 
+// FindRestoreTime returns the time of the first restore or fence that followed timestamp, in Unix nanoseconds, or 0 if there is none.
+func (r *Restore) FindRestoreTime(timestamp uint64) uint64 {
+	for _, period := range r.LostPeriods {
+		if period.Until >= timestamp && period.TokenShift >= tokenShiftMargin {
+			return period.After + period.TokenShift - tokenShiftMargin
+		} else if period.Until >= timestamp {
+			return period.Until
+		}
+	}
+	return 0
+}
+
 func (r *Restore) hasValidTokenShifts() bool {
 	var total uint64
 	for _, period := range r.LostPeriods {

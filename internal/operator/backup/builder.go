@@ -152,6 +152,7 @@ func (b *LocalBuilder) replayShard(shard int) error {
 			return errors.Join(replay.ReplayRecords(origin, records), replay.scheduler.RunAll())
 		})
 	}
+	opened.Restores.DatePeriods(&settings.Restore)
 	return err
 }
 

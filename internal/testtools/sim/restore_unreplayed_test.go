@@ -128,3 +128,24 @@ func TestReplayThatNamesALostAccountOfAFencedRegionIsUnfunded(t *testing.T) {
 	f.runFor(5 * time.Second)
 	f.requireReplay(pb.ReplayOutcome_unfunded, lost...)
 }
+
+func TestLaterRestoreRejectsNoIDFromAfterTheFirst(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	formatDeposit := func() string {
+		return fmt.Sprintf(`deposit {account_id: "us.a" id: %q amount: 1}`, f.mintOrderedID(regionUS))
+	}
+	summarized := formatDeposit()
+	f.confirmWrite(summarized)
+	f.summarizeAndRestore()
+	f.openRegion(regionUS)
+	f.runFor(5 * time.Second)
+	unsent := formatDeposit()
+	f.runFor(time.Second)
+	f.loss.changeIsolation(1)
+	f.loseAndRestore()
+	f.openRegion(regionUS)
+	f.confirmWrite(unsent)
+	_, result := f.executeWrite(summarized)
+	require.Contains(t, result.GetError().GetMessage(), "replay the rest")
+}

@@ -2,9 +2,11 @@
 package replaystate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -42,6 +44,14 @@ func (s *State) ObservePosting(record *postings.Record) {
 // EnableReplay makes a shard of a Rebuilder accept replays, which needs cluster version 4.
 func (s *State) EnableReplay(restoreTime time.Time) {
 	s.replay = &wire.ReplayState{RestoreTime: uint64(max(0, restoreTime.UnixNano())), Periods: s.replay.GetPeriods(), Debits: s.replay.GetDebits()}
+}
+
+// DatePeriods is called after a Rebuilder has replayed the region's stream. It keeps a later restore from widening the range of IDs
+// that an earlier period may hide.
+func (s *State) DatePeriods(restore *config.Restore) {
+	for _, period := range s.replay.GetPeriods() {
+		period.RestoreTime = cmp.Or(restore.FindRestoreTime(period.Until), s.replay.RestoreTime)
+	}
 }
 
 // updateSummarizedPeriods is called with each summary and each KindRecorded posting of this region.
@@ -104,13 +114,18 @@ func (s *State) MayBeSummarized(origin int, name *postings.Name) bool {
 	if end == 0 || (!name.Packed.IsValid() && (!hasReplayState || name.GetTimeOrder() < minStandardIDOrder)) {
 		return false
 	}
-	if end += uint64(Version3ClockLead); hasReplayState {
-		if s.CountUnreplayedPayments() == 0 {
-			return false
-		}
-		end = max(end, s.replay.RestoreTime)
+	precedes := func(periodEnd, restoreTime cut.Timestamp) bool {
+		return name.GetTimeOrder()-1 <= max(periodEnd+uint64(Version3ClockLead), restoreTime)/uint64(time.Millisecond)
 	}
-	return name.GetTimeOrder()-1 <= end/uint64(time.Millisecond)
+	if !hasReplayState {
+		return precedes(end, 0)
+	}
+	return slices.ContainsFunc(s.replay.Periods, func(period *wire.SummarizedPeriod) bool {
+		if period.RestoreTime == 0 {
+			return period.UnreplayedCount > 0 && precedes(end, s.replay.RestoreTime)
+		}
+		return period.UnreplayedCount > 0 && precedes(period.Until, period.RestoreTime)
+	})
 }
 
 // maxIDTimeLead is how far the time in a new ID may be ahead of the leader's. Any text of 26 letters and digits can have the form of a
