@@ -61,6 +61,7 @@ type Index struct {
 	lastValue    uint64
 	runs         []*run // durable, oldest first; levels never increase
 	builds       []*runBuild
+	copy         *IndexCopy // nil unless one is running
 	covered      uint64
 	nextRunID    uint64
 	lookupBuffer [lookupBlockCount * runBlockSize]byte
@@ -236,11 +237,14 @@ func (x *Index) Remove() {
 	}
 }
 
-// listAllRuns returns the durable runs and the outputs of the builds.
+// listAllRuns returns the durable runs, and the outputs of the builds and of the copy.
 func (x *Index) listAllRuns() []*run {
 	runs := slices.Clone(x.runs)
 	for _, build := range x.builds {
 		runs = append(runs, build.output)
+	}
+	if x.copy != nil {
+		runs = append(runs, x.copy.runs...)
 	}
 	return runs
 }

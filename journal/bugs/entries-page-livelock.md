@@ -10,6 +10,9 @@ outside the budget. A page that took longer than its timeout gained nothing for 
 **Fix.** Entries and snapshots keep their results across misses, and a snapshot fetches 32 accounts at once, within the budget. Each paced read holds what its last attempt has read, and the pages
 that it has missed, so it advances with a cache of any size. A page of entries, holds or the feed that has missed the cache ends after half its timeout.
 
+A third of the simulator's runs with an archive now have a cache that is too small. That showed the same livelock in an audit at a past time, the backfill and the repair from another
+region. Those now hold their data too, as do the replay and the load of the filter.
+
 **Cost.** A waiting read holds up to 1 MiB of pages, and the records of one step. A page of archived entries may be short. A statement, a page of refunds and a snapshot cannot end early, so with a slow
 store they may need a longer timeout.
 

@@ -44,8 +44,8 @@ func (s *observedStore) DeleteObject(name string, done func(err error)) {
 }
 
 func (s *observedStore) observeResult(name string, err error) error {
-	if err == nil {
-		return nil
+	if err == nil || archive.IsEmptySlot(name, err) {
+		return err
 	}
 	if s.turn.Counters["archive_failures"]++; s.logTimer.TryFire(s.turn.Now, timing.AlarmLifetime) {
 		s.turn.Logger.Warn("a request to the archive failed", "object", name, "error", err)

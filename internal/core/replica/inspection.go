@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
 // GetCounter returns one of the counts of GetCounters, without copying the others.
@@ -22,3 +23,6 @@ func (h *Host) IterateLedTerms() iter.Seq2[uint32, uint64] {
 
 // GetLedger returns the state of a shard that this node hosts.
 func (h *Host) GetLedger(shard int) *ledger.Ledger { return h.shards[shard].Ledger }
+
+// GetArchive returns nil if the region has no archive.
+func (h *Host) GetArchive() *archive.Cache { return h.archive }

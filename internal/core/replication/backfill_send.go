@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -94,8 +95,9 @@ type subscription struct {
 	sender       stream.Sender
 	limits       stream.Limits
 	// grant is the newest one, which arrived at grantTime.
-	grant     *wire.BackfillGrant
-	grantTime time.Duration
+	grant      *wire.BackfillGrant
+	grantTime  time.Duration
+	workingSet archive.WorkingSet
 }
 
 // NewBackfillSender returns the BackfillSender of a replica.
@@ -157,7 +159,12 @@ func (s *BackfillSender) runStep() (hasMore bool) {
 	}
 	served := s.subscriptions[index]
 	s.subscriptions = append(slices.Delete(s.subscriptions, index, index+1), served)
-	batch, isDue, err := served.sender.NextBatch(new(s.getSpan(served)), served.limits, s.turn.Now)
+	var batch stream.Batch
+	var isDue bool
+	err := s.ledger.History.GetArchive().RunAttempt(&served.workingSet, func() (err error) {
+		batch, isDue, err = served.sender.NextBatch(new(s.getSpan(served)), served.limits, s.turn.Now)
+		return err
+	})
 	if !isDue {
 		reportStreamError(s.turn, s.ledger.GetShard(), served.peer, served.origin, err)
 		return false

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/storage"
 )
 
@@ -172,6 +173,8 @@ type Cache struct {
 	recentFetches []*fetch
 	// now is the time of the last Tick, and activityTime when a request last ended or none was in flight.
 	now, activityTime time.Duration
+	// lossDeadline is until when ReportLostObject applies.
+	lossDeadline time.Duration
 	// damaged has the objects that TakeDamage has not returned yet.
 	damaged []ObjectID
 	// workingSet is nil outside RunAttempt.
@@ -187,6 +190,9 @@ func NewCache(store Store, onFetch func(objectName string, err error)) *Cache {
 
 // SetSize limits the Cache to about size bytes.
 func (c *Cache) SetSize(size int) { c.pages.maxSize, c.excerpts.maxSize = size/3, size/6 }
+
+// GetPrefetchLimit returns the most that one scan should prefetch of a log, so that those of several do not evict each other.
+func (c *Cache) GetPrefetchLimit() uint64 { return uint64(c.pages.maxSize / 8) }
 
 // GetStore returns the store that c reads.
 func (c *Cache) GetStore() Store { return c.store }
@@ -220,7 +226,11 @@ func (c *Cache) Tick(now time.Duration) {
 func (c *Cache) isSilent() bool { return c.now >= c.activityTime+slowFetchDelay }
 
 // IsStoreDown reports whether the store has failed the last request, or has left all requests unanswered for slowFetchDelay.
-func (c *Cache) IsStoreDown() bool { return c.isFailing || c.isSilent() }
+// A store that has lost an object counts as down too.
+func (c *Cache) IsStoreDown() bool { return c.isFailing || c.isSilent() || c.now < c.lossDeadline }
+
+// ReportLostObject is called after each further attempt to repair an object has failed.
+func (c *Cache) ReportLostObject() { c.lossDeadline = c.now + timing.AlarmLifetime }
 
 // resumeQueuedReads repeats the oldest reads until their requests reach the limit. Repeating all would take time in proportion to their number.
 func (c *Cache) resumeQueuedReads() {

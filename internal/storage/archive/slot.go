@@ -1,7 +1,10 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"strings"
 
 	"woodhaven.example/escrowdb/internal/storage"
 )
@@ -25,4 +28,9 @@ func ReadFirstPage(store Store, location Location, done func(payload []byte, err
 		}
 		done(payload, err)
 	})
+}
+
+// IsEmptySlot reports whether err, the result of a read of the object name, means only that nothing has been uploaded to its slot.
+func IsEmptySlot(name string, err error) bool {
+	return errors.Is(err, os.ErrNotExist) && strings.Contains(name, "/slot-")
 }

@@ -15,16 +15,18 @@ type attemptData struct {
 	pages map[pageID][]byte
 }
 
-// RunAttempt calls read, whose reads of c use and replace the content of set. c may be nil.
-func (c *Cache) RunAttempt(set *WorkingSet, read func()) {
+// RunAttempt calls read, whose reads of c use and replace the content of set. It empties set unless read fails. c may be nil.
+func (c *Cache) RunAttempt(set *WorkingSet, read func() error) error {
 	if c == nil {
-		read()
-		return
+		return read()
 	}
 	outer := c.workingSet
 	c.workingSet, set.current, set.previous = set, attemptData{}, set.current
-	read()
-	c.workingSet, set.previous = outer, attemptData{}
+	err := read()
+	if c.workingSet, set.previous = outer, (attemptData{}); err == nil {
+		set.current = attemptData{}
+	}
+	return err
 }
 
 // findExcerpt returns nil unless the Cache or the running attempt has id.

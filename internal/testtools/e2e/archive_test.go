@@ -47,15 +47,6 @@ func (c *devCluster) growHistory(t *testing.T) {
 	require.NoError(t, writers.Wait())
 }
 
-// waitForUploads keeps growHistory from outrunning the uploads of its tiny segments. No restore point starts while many of those wait.
-func (c *devCluster) waitForUploads(t *testing.T) {
-	waitUntil(t, "no node uploads a segment", func() bool {
-		counts := c.fetchCounter(t, "archive_segments_uploaded")
-		time.Sleep(4 * pollInterval)
-		return slices.Equal(counts, c.fetchCounter(t, "archive_segments_uploaded"))
-	})
-}
-
 // archiveHistory writes until every node has deleted many more segments than a --local-history of 16 KiB holds.
 func (c *devCluster) archiveHistory(t *testing.T) {
 	expectedCount := slices.Max(c.fetchCounter(t, "archive_segments_deleted")) + 12
@@ -151,7 +142,6 @@ func (c *recordingCluster) loseTwoDisksAfterRestorePoints(t *testing.T) (account
 	require.NoError(t, err)
 	waitUntil(t, "both shards of us have a restore point", func() bool {
 		c.growHistory(t)
-		c.waitForUploads(t)
 		headerCount := 0
 		for slot := range cluster.ShardCount * config.ReplicaCount {
 			name := fmt.Sprintf("shard-%d/slot-%d-0", slot/config.ReplicaCount, slot%config.ReplicaCount*2)
@@ -185,4 +175,34 @@ func TestRestoreStartsAtRestorePoints(t *testing.T) {
 	c.requireSuccess(t, "open", "us")
 	c.requireConfirmed(t, archived)
 	c.requireBalances(t, map[string]int64{accountID: 120})
+}
+
+func TestRestoreWithFullHistoryBringsBackALostSegment(t *testing.T) {
+	c := startRecordingCluster(t)
+	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
+	accountID := c.openAccount(t, "us", 0)
+	archived := newPayment("us", accountID, "deposits", 100)
+	c.requireConfirmed(t, archived)
+	entries := "account entries " + accountID + " --region us"
+	expected := []recordedAnswer{{entries, c.fetchAnswer(t, entries)}}
+	c.archiveHistory(t)
+	// Only the disks of us have this deposit.
+	c.applyRegionFault(t, "kill", "eu")
+	otherID := c.openAccount(t, "us", 0)
+	c.requireConfirmed(t, newPayment("us", otherID, "deposits", 20))
+	c.applyRegionFault(t, "kill", "us")
+	c.applyRegionFault(t, "start", "eu")
+	c.requireSuccess(t, "cluster", "wait", "--region", "eu")
+
+	names, err := filepath.Glob(filepath.Join(devcluster.GetArchiveDirectory(c.directory), "*", "us", "shard-*", "0000000[0-3]-*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		require.NoError(t, os.Remove(name))
+	}
+	c.waitForOutput(t, "Started the restored nodes", "restore", "us", "--accept-data-loss", "--full-history")
+	c.requireSuccess(t, "open", "us")
+	c.requireAnswers(t, expected)
+	c.requireConfirmed(t, archived)
+	c.requireBalances(t, map[string]int64{accountID: 100, otherID: 20})
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -41,7 +40,7 @@ type objectStore struct {
 	maxDelay time.Duration
 	fault    storeFault
 	damage   objectDamage
-	// isFaultPermanent keeps fault after the load.
+	// isFaultPermanent keeps fault, or an entry of overrides, after the load.
 	isFaultPermanent bool
 	// truncatesRestorePoints makes the store keep only half of each object of a restore point.
 	truncatesRestorePoints bool
@@ -81,6 +80,9 @@ func (s *simulation) drawArchive() {
 	for index, home := range s.regions {
 		var changeFault func()
 		changeFault = func() {
+			if home.store.isFaultPermanent {
+				return
+			}
 			if home.store.fault = storeHealthy; s.client.isLoading && random.drawChance(0.3) {
 				home.store.fault = storeFault(1 + random.IntN(int(storeFaultCount)-1))
 				s.logger.Info("fault", "kind", archiveFault, "region", index, "store_fault", home.store.fault)
@@ -93,6 +95,40 @@ func (s *simulation) drawArchive() {
 			s.scheduleAfter(max(drawLogUniform(random, 50*time.Millisecond, 2*time.Second), s.client.suspendedUntil-s.now), changeFault)
 		}
 		changeFault()
+	}
+	s.drawNodeStoreFaults(source{rand.New(rand.NewPCG(s.options.Seed, 2))})
+}
+
+// drawNodeStoreFaults gives a third of the runs caches that are too small, and a third a node per region with a private store.
+func (s *simulation) drawNodeStoreFaults(random source) {
+	var injectFault func(home *region)
+	switch cacheSize := drawLogUniform(random, 256<<10, 2<<20); random.IntN(3) {
+	case 0:
+		injectFault = func(home *region) {
+			for _, target := range home.nodes {
+				if target.process != nil && target.process.host != nil {
+					target.process.host.GetArchive().SetSize(cacheSize)
+					s.counters["sim_small_archive_caches"]++
+				}
+			}
+		}
+	case 1:
+		injectFault = func(home *region) {
+			if clear(home.store.overrides); s.client.isLoading && random.drawChance(0.5) {
+				home.store.addPrivateStore(drawElement(random, home.servers...).id)
+				s.counters["sim_private_stores"]++
+			}
+		}
+	default:
+		return
+	}
+	for _, home := range s.regions {
+		var repeatFault func()
+		repeatFault = func() {
+			injectFault(home)
+			s.scheduleAfter(max(drawLogUniform(random, 200*time.Millisecond, 3*time.Second), s.client.suspendedUntil-s.now), repeatFault)
+		}
+		repeatFault()
 	}
 }
 
@@ -112,7 +148,10 @@ func (p *process) getArchive() archive.Store {
 
 // runRequest calls execute at the store, even if the process has ended by then, and passes its error to done.
 func (c storeClient) runRequest(execute func(store *objectStore) error, done func(err error)) {
-	s, store := c.process.s, cmp.Or(c.store.overrides[c.process.id], c.store)
+	s, store := c.process.s, c.store
+	if private := store.overrides[c.process.id]; private != nil && (s.client.isLoading || private.isFaultPermanent) {
+		store = private
+	}
 	s.scheduleAfter(store.random.drawUniform(store.maxDelay), func() {
 		err, delay := errStoreFault, time.Duration(0)
 		if !s.client.isLoading && !store.isFaultPermanent {

@@ -82,7 +82,7 @@ func TestUploadsToPrivateStoresAreRepeated(t *testing.T) {
 	f.runFor(time.Second)
 	store, replicas := f.regions[regionUS].store, f.listReplicas(regionUS)
 	for _, target := range replicas {
-		store.addPrivateStore(target.id)
+		store.addPrivateStore(target.id).isFaultPermanent = true
 	}
 	uploadedCount := f.getProgress(replicas[0]).UploadedCount
 	for range 16 {
@@ -158,4 +158,22 @@ func TestHistoryIsDeletedWithoutABackgroundBudget(t *testing.T) {
 		}
 	}
 	require.Greater(t, f.getProgress(replicas[0]).DeletedCount, 50)
+}
+
+func TestRestorePointsContinueWhileUploadsFallBehind(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(1))
+	f.regions[regionUS].store.maxDelay = 200 * time.Millisecond
+	writeHistory := func(count int) {
+		for range count {
+			f.writeFiller()
+			f.runFor(100 * time.Millisecond)
+		}
+	}
+	writeHistory(120)
+	state := f.getLeaderLedger(regionUS)
+	require.Greater(t, state.History.GetSizeAfter(state.History.GetArchiveProgress().UploadedCount), uint64(archive.MaxObjectSize))
+	initialCount := f.sumCounter(regionUS, "archive_restore_points_uploaded")
+	writeHistory(400)
+	require.Greater(t, f.sumCounter(regionUS, "archive_restore_points_uploaded"), initialCount)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,9 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // failStores starts an outage of the stores of regions that does not end.
@@ -24,8 +28,9 @@ func (f *archiveFixture) changeIsolation(region, change int) {
 	(&regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: region}}).changeIsolation(change)
 }
 
-func (f *archiveFixture) restartReplicas(region int) {
-	for _, target := range f.listReplicas(region) {
+// restartReplicas kills and starts those of us.
+func (f *archiveFixture) restartReplicas() {
+	for _, target := range f.listReplicas(regionUS) {
 		target.killProcess()
 		target.startProcess()
 	}
@@ -88,7 +93,7 @@ func TestLaggingRegionCatchesUpFromAnotherWhileTheStoreOfTheOriginIsDown(t *test
 func TestRetriesDoNotWaitForASilentStore(t *testing.T) {
 	t.Parallel()
 	f := startArchiveFixtureWith(t, useRegions(2))
-	f.restartReplicas(regionUS)
+	f.restartReplicas()
 	f.failStores(storeHanging, regionUS)
 	startTime := f.now
 	require.Equal(t, pb.Status_confirmed, f.executeWrite(regionUS, "%s", f.writes[2]).GetWrite().GetStatus())
@@ -128,7 +133,7 @@ func TestHoldWithManyCapturesIsSettledWhileTheStoreIsDown(t *testing.T) {
 	}
 	f.archiveHistory()
 	f.failStores(storeDown, regionUS)
-	f.restartReplicas(regionUS)
+	f.restartReplicas()
 	require.Equal(t, pb.Reason_amount_exceeds_hold, f.executeWrite(regionUS, capture, -1, 1001-captureCount, "x").GetWrite().GetReason())
 	for index := range 100 {
 		f.confirmWrites(regionUS, fmt.Sprintf(capture, captureCount+index, (1000-captureCount)/100, strings.Repeat("x", 900)))
@@ -149,6 +154,97 @@ func TestLoadedFilterSurvivesARestartWhileTheStoreIsDown(t *testing.T) {
 		f.runFor(2 * time.Second)
 	}
 	f.failStores(storeDown, regionUS)
-	f.restartReplicas(regionUS)
+	f.restartReplicas()
 	f.writeFiller()
+}
+
+func TestNewReplicasCopyTheFilterWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []storeFault{storeDown, storeHanging} {
+		f := startArchiveFixtureWith(t, useRegions(1))
+		f.failStores(fault, regionUS)
+		for _, target := range f.listReplicas(regionUS) {
+			target.killProcess()
+			target.replaceDisk(memfs.New())
+			target.startProcess()
+			f.waitUntilRecovered()
+			f.runFor(2 * time.Second)
+		}
+		f.restartReplicas()
+		f.writeFiller()
+		f.failStores(storeHealthy, regionUS)
+		f.requireRetriesAndConflicts(regionUS)
+		f.requireSameEntries(regionUS)
+		f.requireDeletion(f.listReplicas(regionUS)...)
+	}
+}
+
+// loseSegment removes all objects of a deleted segment from the store of region.
+func (f *archiveFixture) loseSegment(region, number int) {
+	require.Less(f.t, number, f.getLeaderLedger(region).History.GetArchiveProgress().DeletedCount)
+	maps.DeleteFunc(f.regions[region].store.objects, func(name string, _ []byte) bool {
+		return strings.HasPrefix(name, fmt.Sprintf("shard-0/%08d-", number))
+	})
+}
+
+func TestLaggingRegionGetsALostSegmentFromAnother(t *testing.T) {
+	t.Parallel()
+	f, lagging := startLaggingFixture(t)
+	f.loseSegment(regionUS, f.getLeaderLedger(regionUS).History.GetArchiveProgress().DeletedCount-2)
+	f.restartReplicas()
+	f.changeIsolation(lagging, -1)
+	f.runFor(20 * time.Second)
+	f.requireSameFillerBalance(lagging)
+	require.Zero(t, f.getLeaderLedger(lagging).History.GetMissingHistory(regionUS).Size)
+}
+
+// startLostSegmentFixture returns two regions, of which the first has lost the segments with the writes of the fixture.
+func startLostSegmentFixture(t *testing.T) *archiveFixture {
+	f := startArchiveFixtureWith(t, useRegions(2))
+	for number := range 3 {
+		f.loseSegment(regionUS, number)
+	}
+	f.restartReplicas()
+	return f
+}
+
+func TestLostSegmentIsRepairedFromAnotherRegion(t *testing.T) {
+	t.Parallel()
+	f := startLostSegmentFixture(t)
+	f.runFor(20 * time.Second)
+	response := f.callNode(f.drawServer(regionUS), &wire.Request{Operation: wire.Operation_LIST_ENTRIES, Account: "us.payee", PageSize: 100})
+	knownbugs.ExpectFailure(t, "k15-lost-segment-not-repaired", func(t require.TestingT) { require.Equal(t, wire.Code_OK, response.Code) })
+}
+
+// Each seed loses the store of its first region during the load, for good.
+func TestPaymentsAndConvergenceUnderFaultsWhileAStoreStaysDown(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 7; seed += 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(Options{Seed: seed, Faults: []string{archiveFault, "partition", "empty_disk"}, Duration: 4 * time.Second, SkipsVerification: true})
+			confirmedCount := 0
+			var failStore func()
+			failStore = func() {
+				if !s.client.isLoading || len(s.regions[0].store.objects) < 50 {
+					s.scheduleAfter(100*time.Millisecond, failStore)
+					return
+				}
+				s.regions[0].store.fault, s.regions[0].store.isFaultPermanent, confirmedCount = storeDown, true, s.checker.Check().ConfirmedCount
+			}
+			s.scheduleAfter(time.Second, failStore)
+			require.NoError(t, s.catchFailure(func() {
+				s.runPhases()
+				healTime := s.now
+				s.checker.WaitForEqualBalances(blockingCluster{s}, checker.VerifyOptions{})
+				require.Less(t, s.now-healTime, convergenceLimit)
+				s.waitUntilRecovered()
+				require.Positive(t, confirmedCount)
+				require.Greater(t, s.checker.Check().ConfirmedCount, confirmedCount)
+				s.regions[0].store.fault = storeHealthy
+				s.verifyCluster()
+			}))
+			require.Empty(t, s.checker.Check().Violations)
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
 // Rewind sums the postings after a cut-off in a prefix of the arrival log, which an audit at that time must undo. The log
@@ -21,6 +22,7 @@ type Rewind struct {
 	totals       totals
 	balanceSums  map[money.Currency]money.Sum
 	openingCount uint64
+	workingSet   archive.WorkingSet
 }
 
 // StartRewind returns a Rewind to cutOff that has examined at most arrivalCount arrivals.
@@ -44,7 +46,9 @@ func (r *Rewind) CanServe(cutOff cut.Timestamp, snapshot *Snapshot) bool {
 // the audit of the postings in snapshot that are at or before the cut-off. That requires CanServe and a complete history.
 func (r *Rewind) RunStep(snapshot Snapshot, budget int) (*Audit, error) {
 	if r.examinedCount < snapshot.Floor {
-		return nil, r.auditor.history.ScanArrivals(r.examinedCount, min(snapshot.Floor-r.examinedCount, uint64(budget/recordReadCost+1)), r.examineRecord)
+		return nil, r.auditor.history.GetArchive().RunAttempt(&r.workingSet, func() error {
+			return r.auditor.history.ScanArrivals(r.examinedCount, min(snapshot.Floor-r.examinedCount, uint64(budget/recordReadCost+1)), r.examineRecord)
+		})
 	}
 	snapshot.Floor = r.examinedCount
 	for origin := range snapshot.Cut {

@@ -1,5 +1,7 @@
 package checkpoint
 
+import "sort"
+
 // countImagedArrivals returns the number of arrivals that an image includes which can be sent to a new replica.
 func (f *Files) countImagedArrivals() uint64 {
 	if f.images.current.GetChecksum() == 0 {
@@ -29,12 +31,18 @@ func (f *Files) isImaged(segmentCount int) bool {
 func (f *Files) isImageNeededForDeletion() bool {
 	return f.history.Archive.Horizon > 0 && !f.isImaged(f.history.Archive.Horizon) && f.replayed > f.images.current.GetStart() &&
 		(!f.isImaged(f.history.Archive.DeletedCount) ||
-			f.getUndeletedSize() >= f.estimateImageSize())
+			f.getSizeToHorizon(f.countImagedSegments()) >= f.estimateImageSize())
 }
 
-// getUndeletedSize returns the size of the local history below the horizon.
-func (f *Files) getUndeletedSize() uint64 {
-	return f.history.GetSizeAfter(f.history.Archive.DeletedCount) - f.history.GetSizeAfter(f.history.Archive.Horizon)
+// countImagedSegments returns the number of segments below the horizon that are deleted or need no further image for that.
+func (f *Files) countImagedSegments() int {
+	first := f.history.Archive.DeletedCount
+	return first + sort.Search(f.history.Archive.Horizon-first, func(distance int) bool { return !f.isImaged(first + distance + 1) })
+}
+
+// getSizeToHorizon returns the size of the history from the end of the first segmentCount segments to the horizon.
+func (f *Files) getSizeToHorizon(segmentCount int) uint64 {
+	return f.history.GetSizeAfter(segmentCount) - f.history.GetSizeAfter(f.history.Archive.Horizon)
 }
 
 func (f *Files) estimateImageSize() uint64 {
@@ -47,7 +55,8 @@ const maxUnpacedStepCount = 4
 // CountUnpacedSteps returns the number of steps per tick with which the work that deletion waits for bypasses the background budget. That is
 // one once the local history below the horizon is 1.5 times the larger of an image and minSize, and one more for each further half.
 func (f *Files) CountUnpacedSteps(minSize uint64) int {
-	return int(min(max(2*f.getUndeletedSize()/max(f.estimateImageSize(), minSize, 1), 2)-2, maxUnpacedStepCount))
+	undeletedSize := f.getSizeToHorizon(f.history.Archive.DeletedCount)
+	return int(min(max(2*undeletedSize/max(f.estimateImageSize(), minSize, 1), 2)-2, maxUnpacedStepCount))
 }
 
 // FindDeletionLimit returns the number of the first segment that is not below the horizon, or that the image or the filter does not cover.

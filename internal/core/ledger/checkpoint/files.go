@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -220,6 +221,13 @@ func (f *Files) RunBackgroundWork() error {
 
 // replayArrivals derives the state of at most limit more postings. It counts the imaged postings down to find their ordinals.
 func (f *Files) replayArrivals(limit int) error {
+	if limit > arrivalsPerStep { // A working set would keep all that it reads.
+		return f.deriveArrivals(limit)
+	}
+	return f.history.GetArchive().RunAttempt(&f.replayWorkingSet, func() error { return f.deriveArrivals(limit) })
+}
+
+func (f *Files) deriveArrivals(limit int) error {
 	if len(f.history.ArchivedNetChanges) > 0 {
 		return f.history.LoadArchivedNetChange()
 	}
@@ -281,7 +289,8 @@ type Files struct {
 	// replayed is the number of arrivals that accounts and index include; below GetArrivalCount while recovering.
 	replayed uint64
 	// indexed is the number of arrivals that the index included when it was opened.
-	indexed uint64
+	indexed          uint64
+	replayWorkingSet archive.WorkingSet
 }
 
 // DeriveFunc adds the next arrival to the state that is derived from the history. It must call AdvanceReplayCursor once.

@@ -199,9 +199,9 @@ func (t *SegmentTable) ReadLog(log int, offset uint64, length int) ([]byte, erro
 	}
 	data, err := found.ReadSection(t.GetSection(log), found.getSectionOffset(log, offset), int(min(uint64(length), found.End.LogEnds[log]-offset)))
 	if length > typicalRecordSize && archive.FindMiss(err) != nil {
-		size := min(uint64(length)*scanPrefetchFactor, maxScanPrefetchSize)
+		size := min(uint64(length)*scanPrefetchFactor, t.Cache.GetPrefetchLimit())
 		if offset == GetLogEnd(found.Start, log) { // A scan has crossed into the segment, and length is only the rest of its read.
-			size = maxScanPrefetchSize
+			size = t.Cache.GetPrefetchLimit()
 		}
 		err = archive.SelectError(err, t.prefetchLog(number, log, offset, size))
 	}
@@ -215,9 +215,8 @@ func (s *Segment) getSectionOffset(log int, offset uint64) uint64 {
 
 const (
 	// After a miss, a read of several records fetches scanPrefetchFactor times its length, of at most scanPrefetchCount segments.
-	scanPrefetchFactor  = 32
-	maxScanPrefetchSize = 1 << 20
-	scanPrefetchCount   = 64
+	scanPrefetchFactor = 32
+	scanPrefetchCount  = 64
 )
 
 func (t *SegmentTable) prefetchLog(first, log int, offset, length uint64) error {

@@ -67,6 +67,15 @@ func (x *Index) RunFilterStep() error {
 	return nil
 }
 
+// TryAdoptFilter is storage.IndexCopy.TryFinish for a copy of another replica's filter.
+func (x *Index) TryAdoptFilter(copied *storage.IndexCopy) bool {
+	if !copied.TryFinish() {
+		return false
+	}
+	x.Filter.segmentCount, x.Filter.keyCount = int(copied.GetCoveredLimit()), 0
+	return true
+}
+
 func (x *Index) prefetchFilterKeys() error {
 	offset, remainingSize := x.Filter.keyCount*history.FilterKeySize, uint64(filterPrefetchSize)
 	for number := x.Filter.segmentCount; number < min(x.history.Archive.Horizon, x.Filter.segmentCount+filterPrefetchCount); number++ {

@@ -28,6 +28,7 @@ const (
 	streamChunkSize = 128 << 10
 	// A chunk is requested chunkRequestCount times before its repair fails.
 	chunkRequestCount = 4
+	maxServedChunks   = 32
 )
 
 // repairer repairs the objects that its replica finds damaged, and scrubs them while that leads. It needs no leader in any region, since
@@ -40,6 +41,7 @@ type repairer struct {
 	// damaged is in the order of the next attempts.
 	damaged []*damagedObject
 	chunks  []*pendingChunk
+	served  []*servedChunk
 	// rebuilder repairs what the parity cannot, while the replica has the segment.
 	rebuilder rebuilder
 
@@ -89,6 +91,7 @@ func (r *repairer) handleTick(isLeader, isHealthy bool) {
 	for _, chunk := range slices.Clone(r.chunks) {
 		r.continueChunk(chunk)
 	}
+	r.served = slices.DeleteFunc(r.served, r.tryServe)
 	runningSize := 0
 	for _, object := range slices.Clone(r.damaged) {
 		if object.repair != nil && r.continueRepair(object, isHealthy) {
@@ -138,6 +141,7 @@ func (r *repairer) continueRepair(object *damagedObject, isHealthy bool) (isRunn
 		return false
 	}
 	if object.failureCount >= alarmFailureCount {
+		r.ledger.History.GetArchive().ReportLostObject()
 		r.turn.RaiseAlarm(fmt.Sprintf("object %s of the archive is damaged or missing, and its repair keeps failing", name))
 	}
 	return false
@@ -200,16 +204,41 @@ func (r *repairer) continueChunk(chunk *pendingChunk) {
 	}
 }
 
-// serveChunk sends nothing if the replica lacks the bytes, or must fetch them from its own archive.
+// servedChunk is a request of another region that waits for this replica's archive.
+type servedChunk struct {
+	to         config.NodeID
+	request    *wire.StreamChunk
+	deadline   time.Duration
+	workingSet archive.WorkingSet
+}
+
+// serveChunk sends nothing if the replica lacks the bytes.
 func (r *repairer) serveChunk(to config.NodeID, request *wire.StreamChunk) {
-	if int(request.Origin) >= r.turn.RegionCount {
+	chunk := &servedChunk{to: to, request: request, deadline: r.turn.Now + timing.ReplyTimeout}
+	if index := slices.IndexFunc(r.served, func(other *servedChunk) bool {
+		return other.to == to && other.request.Origin == request.Origin && other.request.Offset == request.Offset
+	}); index >= 0 {
+		// The store is slow, so the reply has only the first part. The requester then asks for the rest.
+		r.served[index].deadline, r.served[index].request.Size = chunk.deadline, max(r.served[index].request.Size/4, 1)
 		return
 	}
-	data, err := r.ledger.History.ReadStream(int(request.Origin), request.Offset, int(min(request.Size, streamChunkSize)))
+	if int(request.Origin) < r.turn.RegionCount && !r.tryServe(chunk) && len(r.served) < maxServedChunks {
+		r.served = append(r.served, chunk)
+	}
+}
+
+func (r *repairer) tryServe(chunk *servedChunk) (isFinished bool) {
+	var data []byte
+	request := chunk.request
+	err := r.ledger.History.GetArchive().RunAttempt(&chunk.workingSet, func() (err error) {
+		data, err = r.ledger.History.ReadStream(int(request.Origin), request.Offset, int(min(request.Size, streamChunkSize)))
+		return err
+	})
 	if r.turn.RecordFailure(archive.IgnoreMiss(err)); len(data) > 0 {
-		envelope, reply := r.outbox.GetEnvelope(to, true), &wire.StreamChunk{Origin: request.Origin, Offset: request.Offset, Data: slices.Clone(data)}
+		envelope, reply := r.outbox.GetEnvelope(chunk.to, true), &wire.StreamChunk{Origin: request.Origin, Offset: request.Offset, Data: slices.Clone(data)}
 		envelope.SegmentUploads = append(envelope.SegmentUploads, &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), IsReply: true, Chunk: reply})
 	}
+	return archive.FindMiss(err) == nil || r.turn.Now >= chunk.deadline
 }
 
 func (r *repairer) receiveChunk(reply *wire.StreamChunk) {

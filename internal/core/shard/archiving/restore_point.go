@@ -32,6 +32,7 @@ type restorePointWriter struct {
 	// nextEpoch is the first epoch after the last upload.
 	nextEpoch uint64
 	retryTime time.Duration
+	lag       uploadLag
 
 	// target is nil until the headers are read for the next upload.
 	target *uploadTarget
@@ -42,6 +43,21 @@ type restorePointWriter struct {
 	header         []byte
 	headerLocation archive.Location
 }
+
+// uploadLag tells uploads of segments that are falling behind from those that are catching up, or have stopped.
+type uploadLag struct {
+	// waitingSize is that of the history after uploadedCount segments, when the last of those entered the catalog at uploadTime.
+	uploadedCount int
+	waitingSize   uint64
+	uploadTime    time.Duration
+	// growthCount is the number of consecutive segments after which waitingSize had grown.
+	growthCount int
+	// pointEnd is the size of the history at the start of this replica's last restore point.
+	pointEnd uint64
+}
+
+// minGrowthCount exceeds the one growth that the first segment after an outage shows.
+const minGrowthCount = 2
 
 // uploadTarget selects the older of a replica's two restore points.
 type uploadTarget struct {
@@ -61,6 +77,13 @@ func (w *restorePointWriter) getEpoch() uint64 {
 
 // handleTick starts no upload unless isEligible is set.
 func (w *restorePointWriter) handleTick(isEligible bool) {
+	if count := w.ledger.History.GetArchiveProgress().UploadedCount; count != w.lag.uploadedCount {
+		waitingSize := w.ledger.History.GetSizeAfter(count)
+		if w.lag.growthCount++; waitingSize <= w.lag.waitingSize {
+			w.lag.growthCount = 0
+		}
+		w.lag.uploadedCount, w.lag.waitingSize, w.lag.uploadTime = count, waitingSize, w.turn.Now
+	}
 	switch {
 	case w.upload == nil:
 		if isEligible {
@@ -81,10 +104,13 @@ func (w *restorePointWriter) handleTick(isEligible bool) {
 }
 
 // wouldDelayDeletion reports whether segments or an image are outstanding. A restore point would upload the waiting segments a second
-// time, and would suspend the image.
+// time, and would suspend the image. But uploads that are falling behind may never catch up, so those delay it only until they have passed
+// the replica's last one.
 func (w *restorePointWriter) wouldDelayDeletion() bool {
 	waitingSize := w.ledger.History.GetSizeAfter(w.ledger.History.GetArchiveProgress().UploadedCount)
-	return waitingSize > max(w.turn.getLocalSize()/2, archive.MaxObjectSize) || w.ledger.Files.IsWritingImage()
+	isOverdue := w.lag.growthCount >= minGrowthCount && w.turn.Now < w.lag.uploadTime+timing.AlarmDelay &&
+		w.ledger.History.GetSizeAfter(0)-waitingSize >= w.lag.pointEnd
+	return (waitingSize > max(w.turn.getLocalSize()/2, archive.MaxObjectSize) && !isOverdue) || w.ledger.Files.IsWritingImage()
 }
 
 func (w *restorePointWriter) startDueUpload() {
@@ -109,6 +135,7 @@ func (w *restorePointWriter) startDueUpload() {
 		return
 	}
 	uploadID := w.turn.Random.Uint64()
+	w.lag.pointEnd = w.ledger.History.GetSizeAfter(0)
 	headerLocation, bodyLocation := restorepoint.GetLocations(shard, position, uploadID)
 	w.header, w.headerLocation = w.builder.EncodeHeader(w.turn.Cluster.Regions[w.turn.Region].Restore.GetID(), uploadID, sequence), headerLocation
 	w.upload, w.target = archive.NewUpload(w.ledger.History.GetArchive().GetStore(), bodyLocation), nil

@@ -35,12 +35,14 @@ type Worker struct {
 	// replaced has the earlier uploads of the running segment. The leader may still commit one.
 	replaced []*runningUpload
 	// abandoned has the uploads of segments that the catalog has from another upload, until their objects are deleted.
-	abandoned     []*archive.SegmentUpload
-	pinnedUntil   time.Duration
-	restorePoints restorePointWriter
-	repairer      repairer
-	checker       uploadChecker
-	deleter       deleter
+	abandoned        []*archive.SegmentUpload
+	pinnedUntil      time.Duration
+	restorePoints    restorePointWriter
+	repairer         repairer
+	checker          uploadChecker
+	deleter          deleter
+	filterCopier     filterCopier
+	filterWorkingSet archive.WorkingSet
 }
 
 type runningUpload struct {
@@ -63,6 +65,7 @@ func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.L
 			turn: environment, outbox: messages, ledger: state, rebuilder: rebuilder{turn: environment, ledger: state, conflicts: map[uint64]bool{}},
 		},
 		checker: uploadChecker{turn: environment, outbox: messages, ledger: state}, deleter: deleter{turn: environment, ledger: state},
+		filterCopier: filterCopier{turn: environment, outbox: messages, ledger: state},
 	}
 }
 
@@ -72,8 +75,12 @@ func (w *Worker) PinBase() {
 	w.ledger.Files.SetBasePinned(true)
 }
 
-// ReceiveRequest starts or continues an upload or a check. A replica that cannot upload does not reply, so the leader asks another.
+// ReceiveRequest starts or continues an upload, a check or a copy of the filter. A replica that cannot upload does not reply, so the leader asks another.
 func (w *Worker) ReceiveRequest(leader config.NodeID, request *wire.SegmentUpload) {
+	if request.FilterChunk != nil {
+		w.filterCopier.receiveChunk(leader, request.FilterChunk)
+		return
+	}
 	if request.Checked != nil {
 		w.checker.receiveRequest(leader, request.Checked)
 		return
@@ -152,6 +159,7 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	}
 	w.abandoned = slices.DeleteFunc(w.abandoned, func(upload *archive.SegmentUpload) bool { return upload.DeleteObjects(w.turn.Now) })
 	w.checker.handleTick()
+	w.filterCopier.handleTick()
 	w.repairer.handleTick(isLeader, isHealthy)
 	w.runUnpacedSteps()
 	if w.ledger.Index.HasFilterStep() {
@@ -226,7 +234,10 @@ func appendSegmentStep(environment Environment, builder *lookup.SegmentBuilder, 
 }
 
 func (w *Worker) runFilterStep() (hasMore bool) {
-	err := w.ledger.Index.RunFilterStep()
+	err := w.ledger.History.GetArchive().RunAttempt(&w.filterWorkingSet, w.ledger.Index.RunFilterStep)
+	if miss := archive.FindMiss(err); miss != nil && (miss.IsFailing || miss.IsSlow) {
+		w.filterCopier.isNeeded = true
+	}
 	w.turn.RecordFailure(archive.IgnoreMiss(err))
 	return err == nil && w.ledger.Index.HasFilterStep()
 }

@@ -19,6 +19,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -219,4 +220,20 @@ func TestPageOfEntriesEndsBeforeItsTimeout(t *testing.T) {
 		require.Len(t, paymentIDs, 1+60*15)
 		require.Greater(t, pageCount, 1)
 	}
+}
+
+func TestHistoryReadDoesNotReadFilesInTheEventLoop(t *testing.T) {
+	c := ledgertest.NewFundedCluster(t)
+	for index := range 200 {
+		c.RequireConfirmed(ledgertest.US, ledgertest.NewDeposit(fmt.Sprintf("%064d", index), 1))
+	}
+	c.RestartReplica(ledgertest.US, c.GetReplica(ledgertest.US, ledgertest.Alice).GetShard())
+	state := c.GetReplica(ledgertest.US, ledgertest.Alice).Ledger
+	f, initialCount := newReaderOf(t, state), state.History.CountFileReads()
+	operation := f.newOperation(0)
+	operation.Account = ledgertest.Alice
+	f.reader.ReplyWithEntries(operation)
+	f.runTick()
+	require.Len(t, f.responses, 1)
+	knownbugs.ExpectFailure(t, "k22-disk-reads-block-the-event-loop", func(t require.TestingT) { require.Equal(t, initialCount, state.History.CountFileReads()) })
 }

@@ -29,10 +29,10 @@ func (r *Reader) schedulePage(operation *call.Operation, tryStep func() (hasMore
 	endTime, hasMissed := r.turn.Now+(operation.Deadline-r.turn.Now)/2, false
 	var workingSet archive.WorkingSet
 	r.queueRead(operation, func() (hasMore bool, err error) {
-		r.ledger.History.GetArchive().RunAttempt(&workingSet, func() { hasMore, err = tryStep() })
-		if err == nil {
-			workingSet = archive.WorkingSet{}
-		}
+		err = r.ledger.History.GetArchive().RunAttempt(&workingSet, func() (err error) {
+			hasMore, err = tryStep()
+			return err
+		})
 		isMiss := archive.FindMiss(err) != nil
 		if hasMissed = hasMissed || isMiss; (isMiss || hasMore && err == nil) && hasMissed && r.turn.Now >= endTime && tryEnd() {
 			r.turn.Counters["history_pages_ended_early"]++
