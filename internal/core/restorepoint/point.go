@@ -82,14 +82,16 @@ type Builder struct {
 // ErrBaseReplaced means that the replica no longer has a file that a Builder needs. SetBasePinned makes that rare.
 var ErrBaseReplaced = errors.New("the image or the history of a restore point was replaced")
 
-// NewBuilder returns a builder of the present state, or nil if a restore could not use that, or gains nothing by it.
-func NewBuilder(l *ledger.Ledger) *Builder {
+// CanBuild reports whether a restore could use the present state, and gains by it.
+func CanBuild(l *ledger.Ledger) bool {
 	_, isIncomplete := l.History.FindIncompleteOrigin()
 	// Only a replay of the summaries of a restore before cluster version 4 yields their periods.
 	lacksPeriods := !l.Restores.IsEnabled() && l.History.GetSummaryTimestamp(l.GetRegion()) != 0
-	if !l.Files.IsCurrent() || isIncomplete || lacksPeriods || l.Files.GetLocalBase().GetImage() == nil {
-		return nil
-	}
+	return l.Files.IsCurrent() && !isIncomplete && !lacksPeriods && l.Files.GetLocalBase().GetImage() != nil
+}
+
+// NewBuilder returns a builder of the present state, which must satisfy CanBuild.
+func NewBuilder(l *ledger.Ledger) *Builder {
 	b := &Builder{ledger: l, metadata: codec.AppendBytes(nil, l.EncodeState()), image: l.Files.GetImage(), fileIndex: -1}
 	last := l.History.Archive.GetEnd(l.History.Archive.CountUploaded())
 	for index := range l.History.CountLogs() {

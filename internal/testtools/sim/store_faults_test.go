@@ -177,3 +177,17 @@ func TestRestorePointsContinueWhileUploadsFallBehind(t *testing.T) {
 	writeHistory(400)
 	require.Greater(t, f.sumCounter(regionUS, "archive_restore_points_uploaded"), initialCount)
 }
+
+// The driver gives every node a store, whose requests fail until the cluster has an archive.
+func TestClusterWithoutAnArchiveSendsNoRequestToTheStore(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(Options{Seed: 1})
+	s.scenario = drawScenario(s.random, s.options)
+	s.startCluster()
+	s.enableArchive(0, s.random)
+	f := &archiveFixture{apiFixture: apiFixture{s, t}}
+	f.failStores(storeDown, 0)
+	s.waitUntilRecovered()
+	s.runFor(2 * time.Second)
+	require.Zero(t, f.sumCounter(0, "archive_failures"))
+}

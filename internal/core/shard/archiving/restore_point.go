@@ -118,7 +118,7 @@ func (w *restorePointWriter) startDueUpload() {
 	position := slices.Index(w.turn.Placement[w.turn.Region][shard][:config.ReplicaCount], w.turn.Node)
 	// A region that has just been restored has no restore point. An epoch falls when the interval doubles.
 	isDue := int(epoch%config.ReplicaCount) == position && epoch+1 != w.nextEpoch || w.nextEpoch == 0 && w.turn.Cluster.IsClosed(w.turn.Region)
-	if !isDue || position < 0 || w.turn.Now < w.retryTime || w.wouldDelayDeletion() {
+	if !isDue || position < 0 || w.turn.Now < w.retryTime || w.wouldDelayDeletion() || !restorepoint.CanBuild(w.ledger) {
 		return
 	}
 	var sequence uint64
@@ -131,9 +131,7 @@ func (w *restorePointWriter) startDueUpload() {
 			position += config.ReplicaCount
 		}
 	}
-	if w.builder = restorepoint.NewBuilder(w.ledger); w.builder == nil {
-		return
-	}
+	w.builder = restorepoint.NewBuilder(w.ledger)
 	uploadID := w.turn.Random.Uint64()
 	w.lag.pointEnd = w.ledger.History.GetSizeAfter(0)
 	headerLocation, bodyLocation := restorepoint.GetLocations(shard, position, uploadID)
