@@ -79,11 +79,12 @@ func (s *simulation) drawArchive() {
 	s.enableArchive(drawLogUniform[uint64](random, 8<<10, 512<<10), random)
 	for index, home := range s.regions {
 		var changeFault func()
+		// Requests draw from random too, so only the rule that the first change is a fault gives a short run one for certain.
 		changeFault = func() {
 			if home.store.isFaultPermanent {
 				return
 			}
-			if home.store.fault = storeHealthy; s.client.isLoading && random.drawChance(0.3) {
+			if home.store.fault = storeHealthy; s.client.isLoading && (random.drawChance(0.3) || s.counters["sim_fault_"+archiveFault] == 0) {
 				home.store.fault = storeFault(1 + random.IntN(int(storeFaultCount)-1))
 				s.logger.Info("fault", "kind", archiveFault, "region", index, "store_fault", home.store.fault)
 				s.counters["sim_fault_"+archiveFault]++
