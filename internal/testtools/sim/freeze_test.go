@@ -95,7 +95,7 @@ func TestUnfreezeNeedsClusterVersion4(t *testing.T) {
 	r.openAccounts()
 	r.freezeAccount(regionUS, "us.court")
 	r.freezeAccount(regionUS, "us.card")
-	for expectedMessage, freezeID := range map[string]*string{"this write needs 4": nil, "freeze_id needs 4": new("us.card")} {
+	for expectedMessage, freezeID := range map[string]*string{"a new unfreeze needs 4": nil, "freeze_id needs 4": new("us.card")} {
 		failure := r.unfreezeAccount(regionUS, "us.u", freezeID).GetError()
 		require.EqualValues(t, codes.Unavailable, failure.GetCode())
 		require.Contains(t, failure.GetMessage(), expectedMessage)
