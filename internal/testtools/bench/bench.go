@@ -43,8 +43,7 @@ const (
 	defaultBatchedConcurrency = 40_000
 	defaultUnaryConcurrency   = 512
 
-	verifiedBalanceCount     = 1_000_000
-	maxVerifiedHistoryLength = 20_000
+	verifiedBalanceCount = 1_000_000
 )
 
 // Options configures a run.

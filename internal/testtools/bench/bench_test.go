@@ -97,6 +97,15 @@ func TestDuplicateExecutionIsAViolation(t *testing.T) {
 	require.Positive(t, report.ViolationCount)
 }
 
+func TestHistoryOfTheHottestAccountIsChecked(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t, &fakeLedger{maxListedEntryCount: 20_000}, "hot")
+	options.AccountCount, options.Rate, options.Duration = 1000, 22_000, time.Second
+	report, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Positive(t, report.ViolationCountByRule[checker.RuleHistory], report.Violations)
+}
+
 func TestFalseRefusalsAreMisses(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions(t, &fakeLedger{refusingRegion: "west"}, "bulk")

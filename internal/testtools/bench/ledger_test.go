@@ -39,6 +39,8 @@ type fakeLedger struct {
 	refusingRegion string
 	// hasEmptyStatements is a bug: every closing_balance is 0.
 	hasEmptyStatements bool
+	// maxListedEntryCount, unless it is 0, is a bug: a listing omits the later entries.
+	maxListedEntryCount int
 	// payeeTableSize is the limit of each node's payee table, which grows by one entry per status.
 	payeeTableSize uint64
 
@@ -184,7 +186,11 @@ func (n *fakeNode) BatchGetAccounts(_ context.Context, request *pb.BatchGetAccou
 func (n *fakeNode) ListEntries(_ context.Context, request *pb.ListEntriesRequest) (*pb.ListEntriesResponse, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return &pb.ListEntriesResponse{Entries: n.accounts[request.GetAccountId()].entries}, nil
+	entries := n.accounts[request.GetAccountId()].entries
+	if n.maxListedEntryCount > 0 {
+		entries = entries[:min(len(entries), n.maxListedEntryCount)]
+	}
+	return &pb.ListEntriesResponse{Entries: entries}, nil
 }
 
 func (n *fakeNode) GetAudit(context.Context, *pb.GetAuditRequest) (*pb.Audit, error) {

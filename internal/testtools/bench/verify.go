@@ -97,7 +97,7 @@ type verification struct {
 
 func (r *run) newVerifyOptions() checker.VerifyOptions {
 	return checker.VerifyOptions{
-		BalanceCount: verifiedBalanceCount, MaxHistoryLength: maxVerifiedHistoryLength, StepTimeout: r.SettleTimeout, Seed: r.Seed,
+		BalanceCount: verifiedBalanceCount, StepTimeout: r.SettleTimeout, Seed: r.Seed,
 		BatchSize: verifiedBatchSize, HistoryCount: verifiedHistoryCount, IsConcurrent: true, HasEarlierHistory: r.ReuseAccounts,
 	}
 }

@@ -52,6 +52,11 @@ func (f *cardFixture) adjustHold(amount int64, timeout time.Duration, outcome Ou
 	f.send(us, write, outcome)
 }
 
+func (f *cardFixture) voidAtVersion5(outcome Outcome) {
+	f.options.ConfirmsEveryVoid = true
+	f.send(us, heldWrite.NewFollowUp(heldIndex, pb.PaymentKind_hold_void, "", 0), outcome)
+}
+
 func (f *cardFixture) captureExcess(amount int64, outcome Outcome) {
 	write := heldWrite.NewFollowUp(heldIndex, pb.PaymentKind_capture, "", amount)
 	write.Terms.AllowExcess = true
@@ -130,6 +135,8 @@ func TestCardRules(t *testing.T) {
 		"expired hold voided":       {func(f *cardFixture) { f.now += time.Hour; f.voidAllowingMissing(Confirmed) }, ""},
 		"expired hold not voided":   {func(f *cardFixture) { f.now += time.Hour; f.voidAllowingMissing(HoldExpired) }, RuleFalseRefusal},
 		"exhausted hold not voided": {func(f *cardFixture) { f.capture(60, true, Confirmed); f.voidAllowingMissing(HoldClosed) }, RuleFalseRefusal},
+		"plain void expired":        {func(f *cardFixture) { f.now += time.Hour; f.voidAtVersion5(HoldExpired) }, RuleFalseRefusal},
+		"plain void exhausted":      {func(f *cardFixture) { f.capture(60, true, Confirmed); f.voidAtVersion5(HoldClosed) }, RuleFalseRefusal},
 		"hold voided twice":         {func(f *cardFixture) { f.voidAllowingMissing(Confirmed); f.voidAllowingMissing(Confirmed) }, RuleFollowUp},
 
 		"raised hold captured":   {func(f *cardFixture) { f.adjustHold(90, 0, Confirmed); f.capture(90, false, Confirmed) }, ""},

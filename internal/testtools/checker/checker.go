@@ -44,6 +44,8 @@ type Options struct {
 	// StaticRights states that rights move only for a debit that borrows, as with the policies even and shortfall. It
 	// enables RuleLocalRefusal.
 	StaticRights bool
+	// ConfirmsEveryVoid states that the cluster version is at least 5, from which a void ends an expired or exhausted hold too.
+	ConfirmsEveryVoid bool
 }
 
 // Checker holds the record of one run. It is not safe for concurrent use.

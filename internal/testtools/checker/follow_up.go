@@ -156,15 +156,19 @@ func (p *checkPass) findFalseConfirmation(index, parentIndex WriteIndex, b *foll
 func (p *checkPass) findFalseRefusal(index WriteIndex, parent *writeRecord, b *followUpBounds) string {
 	write, terms := p.getWrite(index), p.terms[index]
 	isAdjustment := write.getKind() == pb.PaymentKind_hold_adjustment
+	isVoid := write.getKind() == pb.PaymentKind_hold_void
+	needsOpenHold := !terms.AllowExcess && !terms.AllowMissing && (!isVoid || !p.options.ConfirmsEveryVoid)
 	switch outcome := write.outcome; {
 	case terms.AllowExcess && (outcome == HoldExpired || outcome == AmountExceedsHold),
 		terms.AllowMissing && (outcome == HoldExpired || outcome == HoldNotFound):
 		return "its option rules out that reason"
+	case outcome == HoldExpired && !needsOpenHold:
+		return "a void ends an expired hold"
 	case outcome == HoldExpired && write.answeredAt < b.earliestDeadline-expirySlack:
 		return "the hold's timeout had not passed"
 	case (outcome == HoldNotFound || outcome == PaymentNotFound) && parent.isConfirmedBefore(write):
 		return "what it follows was confirmed before the request"
-	case outcome == HoldClosed && !b.isPossiblyEnded && (terms.AllowExcess || terms.AllowMissing || (!b.hasPossibleExcess && b.possibleSum < b.total.minimum)):
+	case outcome == HoldClosed && !b.isPossiblyEnded && (!needsOpenHold || (!b.hasPossibleExcess && b.possibleSum < b.total.minimum)):
 		return "nothing can have closed the hold"
 	case (outcome == AmountExceedsHold || outcome == AmountExceedsPayment) && (isAdjustment || b.possibleSum+write.amount <= b.total.minimum):
 		return fmt.Sprintf("at least %d remained", b.total.minimum-b.possibleSum)

@@ -43,10 +43,8 @@ type VerifyOptions struct {
 	SampleCount int
 	// BalanceCount limits how many further accounts are read, each in one region. Default: all.
 	BalanceCount int
-	// HistoryCount limits how many of the sampled accounts are listed. Default: all.
+	// HistoryCount limits how many of the sampled accounts are listed. Default: all. The account with the most entries is listed too.
 	HistoryCount int
-	// MaxHistoryLength skips the listing of accounts with more entries. Default: no limit.
-	MaxHistoryLength int
 	// BatchSize is the limit on operations in one call of Cluster.Execute.
 	BatchSize int
 	// StepTimeout bounds the retries of one request, and the wait for convergence. Default 30 s.
@@ -325,12 +323,19 @@ func (v *verifier) verifyAllBalances() {
 	})
 }
 
-// verifySample reads the accounts in every region, and lists the first HistoryCount there.
+// verifySample reads the accounts in every region, and there lists the first HistoryCount and the account with the most entries.
 func (v *verifier) verifySample(sample []AccountIndex) {
+	listed := slices.Clone(sample[:min(len(sample), cmp.Or(v.HistoryCount, len(sample)))])
+	if len(sample) > 0 {
+		hottest := AccountIndex(slices.Index(v.entryCounts, slices.Max(v.entryCounts)))
+		if v.isOpen(hottest) && !slices.Contains(listed, hottest) {
+			listed = append(listed, hottest)
+		}
+	}
 	var tasks []func()
 	for region := range v.options.Regions {
 		tasks = append(tasks, func() { v.verifyBalances(region, sample) })
-		for _, account := range sample[:min(len(sample), cmp.Or(v.HistoryCount, len(sample)))] {
+		for _, account := range listed {
 			tasks = append(tasks, func() { v.verifyHistory(region, account) })
 		}
 	}
@@ -358,16 +363,10 @@ func (v *verifier) verifyBalances(region int, accounts []AccountIndex) {
 // verifyHistory requires the expected number of entries. Check shows that they are distinct confirmed writes.
 func (v *verifier) verifyHistory(region int, account AccountIndex) {
 	expectedCount := int(v.entryCounts[account])
-	if v.MaxHistoryLength > 0 && expectedCount > v.MaxHistoryLength {
-		return
-	}
 	attempt := Attempt{Region: region, SentAt: v.cluster.Now()}
 	request := &pb.ListEntriesRequest{AccountId: v.options.GetAccountID(account), PageSize: entryPageSize}
 	var entries []*pb.Entry
 	for len(entries) <= expectedCount || v.HasEarlierHistory {
-		if v.MaxHistoryLength > 0 && len(entries) > v.MaxHistoryLength {
-			return
-		}
 		var page *pb.ListEntriesResponse
 		var err error
 		if !v.retryUntil(func() bool { page, err = v.cluster.ListEntries(region, request); return err == nil }) {

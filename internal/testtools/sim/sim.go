@@ -17,6 +17,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
@@ -179,6 +180,7 @@ func (s *simulation) runPhases() {
 	s.checker = checker.New(checker.Options{
 		Regions: s.scenario.topology.Regions, GetAccountID: traffic.getAccountID,
 		DeadlineSlack: deadlineSlack, Exclusive: true, StaticRights: hasStaticRights,
+		ConfirmsEveryVoid: s.cluster.GetClusterVersion() >= version.V5,
 	})
 	s.waitUntilRecovered()
 
