@@ -2,6 +2,7 @@
 # Partitions a new dev cluster under load, heals it while the load continues, and prints the time from the heal until
 # the balances agree and until the history is complete, local_p99_ms of each second after the heal, and the JSON report
 # without its per-second and per-class parts. The defaults leave 3 million payments to merge.
+# It fails on a violation, and if the balances take more than the promised 5 s.
 #
 #   [ESCROWDB=bin/escrowdb] [FAULT="isolate ap"] [RATE=30000] [PARTITION=100] [AFTER=20] [DEV_FLAGS="--shards 4"] \
 #     [REMAINING_FAULT="partition ap us,sa,af"] [RESTART="eu-1 eu-2"] [RESTART_LEAD=15] [REPORT=report.json] \
@@ -18,6 +19,7 @@ rate=${RATE:-30000}
 partition=${PARTITION:-100}
 after=${AFTER:-20}
 warmup=3
+convergence_limit=5
 read -ra fault <<<"${FAULT:-isolate ap}"
 read -ra remaining_fault <<<"${REMAINING_FAULT:-}"
 read -ra restarted_nodes <<<"${RESTART:-}"
@@ -55,7 +57,8 @@ until is_below lag_seconds "$(get_elapsed)"; do
   kill -0 "$bench_pid"
   sleep 0.05
 done
-echo "balances_seconds $(get_elapsed)"
+balances_seconds=$(get_elapsed)
+echo "balances_seconds $balances_seconds"
 until is_below history_backlog_bytes 1; do
   kill -0 "$bench_pid"
   sleep 0.25
@@ -73,4 +76,8 @@ for field in local_p99_ms false_refusal_share; do
 done
 print_summary "$report"
 ((status == 0)) || tail -n 5 "$directory/bench.log" >&2
+if awk -v seconds="$balances_seconds" -v limit="$convergence_limit" 'BEGIN { exit seconds <= limit }'; then
+  echo "balances_seconds is $balances_seconds, expected at most $convergence_limit" >&2
+  status=1
+fi
 exit "$status"

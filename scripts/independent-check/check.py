@@ -7,7 +7,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from ledger_api import Json, Postings, collect_postings, compute_effects, normalize_time
+from ledger_api import SAFETY_ALARM_PATTERN, Json, Postings, collect_postings, compute_effects, normalize_time
 from rules import check_counts, require, violation_counts
 
 Interval = tuple[str, float, float]
@@ -19,9 +19,7 @@ REQUIRED_RULES = """account_frozen account_unfrozen atomic_snapshot captures_wit
     local_only local_write_available lookup new_account_known no_false_refusal no_safety_alarm read_your_writes
     refunds_within_payment unused_id""".split()
 REQUIRED_CATCH_UP_RULES = ["catch_up_balance", "catch_up_convergence", "net_changes_used"]
-# In the order of the dev cluster's configuration. A node has a witness in each of the REMOTE_WITNESS_COUNT regions after its own.
-REGIONS = ["us", "eu", "sa", "ap", "af"]
-REMOTE_WITNESS_COUNT = 2
+NODES_PER_REGION = 3
 
 record = json.loads(Path(sys.argv[1]).read_text())
 calls, faults = record["calls"], record["faults"]
@@ -47,23 +45,16 @@ def find_node_outages() -> list[Interval]:
     return find_intervals(["kill", "stop"], "start", "end") + find_intervals(["pause"], "resume", "end")
 
 
-def is_witness_link(region: str, link: list[str]) -> bool:
-    """Returns whether link connects region, in either direction, to a region that has witnesses of its nodes."""
-    return any(set(link) == {region, REGIONS[(REGIONS.index(region) + distance) % len(REGIONS)]}
-               for distance in range(1, REMOTE_WITNESS_COUNT + 1))
-
-
-def find_witness_wait_end(region: str, restart_time: float) -> float:
-    """Returns when a node of region that starts at restart_time must have stopped waiting for its witnesses.
-
-    A blocked link to a witness silences it. The wait then lasts at most 1 s, and has ended once region confirms a write.
-    """
-    blocks = [fault for fault in faults if fault["arguments"][0] == "block"]
-    if not any(is_witness_link(region, block["arguments"][1:]) and start < restart_time < end
-               for block, (_, start, end) in zip(blocks, find_intervals(["block"], "heal"))):
-        return restart_time
-    confirmation_times = [call["end"] for call in select_calls("write") if call["region"] == region and call["end"] > restart_time]
-    return min([restart_time + 1, *confirmation_times])
+def find_region_silences() -> list[Interval]:
+    """Returns the intervals from the fault of a region's last running node until one of its nodes answers, but at most 1 s after the end of a fault."""
+    silences = []
+    for outages in itertools.combinations(find_node_outages(), NODES_PER_REGION):
+        nodes, starts, ends = zip(*outages)
+        region = nodes[0][:2]
+        if set(nodes) == {f"{region}-{number + 1}" for number in range(NODES_PER_REGION)} and max(starts) < min(ends):
+            answer_times = [call["end"] for call in calls if call["region"] == region and call["status"] and call["end"] > min(ends)]
+            silences.append((region, max(starts), min([min(ends) + 1, *answer_times])))
+    return silences
 
 
 def collect_writes() -> dict[str, Json]:
@@ -124,7 +115,7 @@ def check_availability(writes: dict[str, Json]) -> None:
                                               for debit in debits), region, start, end)
     for call in select_calls("alarms"):
         alarms = call["response"]["alarms"]
-        require("no_safety_alarm", not re.search("conservation|differs|forked|malformed", str(alarms)), call["node"], call["start"], alarms)
+        require("no_safety_alarm", not re.search(SAFETY_ALARM_PATTERN + "|clock.*differs", str(alarms)), call["node"], call["start"], alarms)
 
 
 def check_funds(writes: dict[str, Json], postings: Postings) -> None:
@@ -134,22 +125,13 @@ def check_funds(writes: dict[str, Json], postings: Postings) -> None:
         for _, amount in sorted((write["start"] if amount > 0 else write["end"], amount) for write, amount in changes):
             balance += amount
             require("no_overdraft", balance >= 0, account, balance)
-    # The fault of one node only causes an election. It explains a refusal only together with another in its region.
-    restarts = find_intervals(["kill", "stop"], "start")
-    node_faults = restarts + find_intervals(["pause"], "resume")
-    # A region whose nodes return needs up to 1 s to elect leaders.
-    disconnections = find_intervals(["isolate", "partition"], "heal", "end") + [
-        (node, start, 1 + (find_witness_wait_end(node[:2], end) if (node, start, end) in restarts else end)) for node, start, end in node_faults
-        if any(other != node and other[:2] == node[:2] and other_start < end and start < other_end
-               for other, other_start, other_end in node_faults)]
-    outages = disconnections + find_intervals(["block", "loss"], "heal", "end")
+    partitions, silences = find_intervals(["isolate", "partition"], "heal", "end"), find_region_silences()
     for write in writes.values():
         reason = write["response"]["reason"]
         if reason == "rights_unavailable" and not write["body"].get("local_only"):
-            require("unavailable_needs_fault", any(start < write["end"] and write["start"] < end for _, start, end in outages), write)
-            # A third region relays around a blocked link, and packet loss may only cause timeouts.
-            require("unavailable_needs_partition",
-                    any(start < write["end"] and write["start"] < end for _, start, end in disconnections), write)
+            # A third region relays around a blocked link. Packet loss, and a region without a majority, may only cause timeouts.
+            disconnections = partitions + [silence for silence in silences if silence[0] != write["id"][:2]]
+            require("unavailable_needs_partition", any(start < write["end"] and write["start"] < end for _, start, end in disconnections), write)
         if "rule" in write:
             require(write["rule"], reason in write["reasons"], write)
         if write["body"].get("local_only"):

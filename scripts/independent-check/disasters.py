@@ -52,6 +52,7 @@ def lose_and_restore_region(deployment: Deployment, region: str) -> None:
     for node in deployment.list_nodes(region):
         deployment.start_process(node, "restore-node")
     deployment.run_command("restore", region, "--on-nodes", "--output", deployment.directory / "restored", "--accept-data-loss")
+    shutil.copy(deployment.directory / "restored" / "report.json", deployment.record_directory / f"report-{region}.json")
     for node in deployment.list_nodes(region):
         if status := deployment.processes.pop(node).wait():
             raise AssertionError(f"restore-node exited with status {status} on {node}")

@@ -12,6 +12,8 @@ from typing import Any
 Json = dict[str, Any]
 Postings = dict[str, list[tuple[Json, int]]]
 
+# Matches the alarms of docs/operations.md that report wrong or unusable data. The alarm of a clock also has the word "differs".
+SAFETY_ALARM_PATTERN = "conservation|differs(?! from this region's)|forked|malformed|cannot be decoded|has no archive|repair keeps failing"
 BASE62_DIGITS = string.digits + string.ascii_uppercase + string.ascii_lowercase
 OPERATIONS_BY_ROUTE = {
     "deposits": "deposit", "withdrawals": "withdraw", "transfers": "transfer", "holds": "create_hold", "captures": "capture_hold",

@@ -6,22 +6,22 @@ import math
 import re
 import sys
 from collections import Counter, defaultdict
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
-from ledger_api import Json, collect_postings, compute_effects, normalize_time
-from remote_clients import RING_BALANCE
-from remote_history import CONVERGENCE_SECONDS, BalanceBounds, History, Interval, RunningSum, load_faults, overlaps
-from remote_session import RETRYABLE_STATUSES, load_calls
+from ledger_api import SAFETY_ALARM_PATTERN, Json, collect_postings, compute_effects, normalize_time
+from remote_clients import ACCOUNT_MARKER, RING_BALANCE
+from remote_history import CLOCK_TOLERANCE_SECONDS, CONVERGENCE_SECONDS, STARTUP_SECONDS, BalanceBounds, History, Interval, RunningSum, load_history, overlaps
+from remote_session import RETRYABLE_STATUSES
 from rules import check_counts, require, violation_counts
 
 # The timeout of 2 s, and the 400 ms that the guarantees allow.
 DEADLINE_SECONDS = 2.4
-CLOCK_TOLERANCE_SECONDS = 1
 # A deposit may fail for this long after one node of its region has stopped.
 FAILOVER_SECONDS = 3
-# The IDs of a restore's advances and of their repayments have this text. The rule durability requires that they cancel out.
-ADVANCE_MARKER = ".restore-"
+# Matches the IDs of a replay's advances, and of all repayments. No report lists them. The rule durability requires that they cancel out.
+LEDGER_ADVANCE_PATTERN = r"[^.]+\.restore-(advance|repayment)-\d+"
 # These rules apply only to certain answers. A record without such answers would satisfy them vacuously.
 REQUIRED_RULES = """account_frozen account_unfrozen atomic_snapshot conflict conservation durability exact_rights expiry_not_early final_balance_stable
     hold_lifecycle hold_state invalid_payee live_feed_exactly_once lookup monotonic_read no_false_refusal refunds_within_payment token_read""".split()
@@ -42,7 +42,7 @@ def check_answers(history: History) -> None:
         else:
             require("deadline", call["end"] - call["start"] < DEADLINE_SECONDS, call["end"] - call["start"], call)
     for call in history.select_calls("status"):
-        require("no_safety_alarm", not re.search("conservation|differs(?! from this region's)|forked|malformed|quarantine|damaged", str(call["response"]["alarms"])), call)
+        require("no_safety_alarm", not re.search(SAFETY_ALARM_PATTERN + "|quarantine|damaged", str(call["response"]["alarms"])), call)
 
 
 def check_outcomes(history: History) -> None:
@@ -67,36 +67,47 @@ def check_outcomes(history: History) -> None:
         require("lookup", is_subset(expected, call["response"]), expected, call)
 
 
-def compute_ring_surpluses(history: History) -> set[int]:
-    """Returns the possible sums of the outstanding advances that a restore gave to the ring accounts."""
-    advances: dict[str, dict[str, int]] = defaultdict(dict)
-    for call in history.select_calls("statement"):
-        for entry in call["response"]["entries"]:
-            if "-ring" in call["path"] and ADVANCE_MARKER in entry["payment_id"]:
-                advances[call["response"]["account_id"]][entry["payment_id"]] = int(entry["amount"])
-    surpluses = {0}
-    for amounts in advances.values():
-        surpluses = {surplus + outstanding for surplus in surpluses for outstanding in itertools.accumulate(amounts.values(), initial=0)}
-    return surpluses
+def is_advance(history: History, account: str, payment_id: str) -> bool:
+    """Returns whether payment_id is an advance or a repayment that the repairs of account explain."""
+    repairs = [repair for repair in history.repairs if repair["account_id"] == account and repair["kind"] in ("advance", "debit")]
+    return any((repair["kind"], repair["id"]) == ("advance", payment_id) or re.fullmatch(LEDGER_ADVANCE_PATTERN, payment_id) for repair in repairs)
+
+
+def collect_ring_advances(history: History) -> RunningSum:
+    """Returns the advances and repayments of the ring accounts by their time."""
+    entries = {(call["response"]["account_id"], entry["payment_id"]): entry for call in history.select_calls("statement") if "-ring" in call["path"]
+               for entry in call["response"]["entries"] if is_advance(history, call["response"]["account_id"], entry["payment_id"])}
+    return RunningSum((datetime.fromisoformat(normalize_time(entry["time"])[:-3] + "+00:00").timestamp(), int(entry["amount"])) for entry in entries.values())
+
+
+def list_ring_surpluses(history: History, advances: RunningSum, call: Json) -> list[int]:
+    """Returns the outstanding advances at each cut that call can have read. Only a restored region that has started publishes any."""
+    restart_times = [restart_time for restore in history.restores
+                     if (restart_time := history.find_restart_time(restore)) < call["end"] and call["start"] < restore.end + CONVERGENCE_SECONDS]
+    if not restart_times:
+        return [0]
+    has_caught_up = max(restart_times) + STARTUP_SECONDS + CONVERGENCE_SECONDS < call["start"]
+    first_index = bisect.bisect_left(advances.times, call["start"] - CONVERGENCE_SECONDS) if has_caught_up else 0
+    return advances.sums[first_index:bisect.bisect_right(advances.times, call["end"] + CLOCK_TOLERANCE_SECONDS) + 1]
 
 
 def check_reads(history: History) -> None:
-    ring_surpluses = compute_ring_surpluses(history)
+    advances = collect_ring_advances(history)
     reads = defaultdict(list)
     for call in history.select_calls("account", "snapshot", "balances"):
         accounts = call["response"].get("accounts", [call["response"]])
         for account in accounts:
             shares, held = [int(share) for share in account["rights"].values()], int(account["held"])
             require("shares", min(*shares, held) >= 0 and sum(shares) == int(account["available"]) == int(account["balance"]) - held, account)
+        if call["label"] == "snapshot":
+            ring = [int(account["balance"]) for account in accounts if "-ring" in account["id"]]
+            surplus = sum(ring) - RING_BALANCE * len(ring)
+            require("atomic_snapshot", surplus in list_ring_surpluses(history, advances, call), surplus, call)
         # Between a restore and its replay, writes are missing, and a repair may have advanced money.
         if overlaps(call, history.restores, call["region"]):
             continue
         for account in accounts:
             reads[call["region"], account["id"]].append((call, int(account["balance"])))
-        if call["label"] == "snapshot":
-            ring = [int(account["balance"]) for account in accounts if "-ring" in account["id"]]
-            surplus = sum(ring) - RING_BALANCE * len(ring)
-            require("atomic_snapshot", surplus in (ring_surpluses if overlaps(call, history.restores, margin_seconds=CONVERGENCE_SECONDS) else {0}), surplus, call)
     for (region, account), observations in reads.items():
         bounds = BalanceBounds(history.postings[account], partial(history.compute_visible_time, region=region))
         for call, balance in observations:
@@ -130,7 +141,8 @@ def check_funds(history: History) -> None:
             balance = bounds[write["account"]].get_maximum(dict.fromkeys(("start", "end"), math.nextafter(write["end"], math.inf)))
             require("no_overdraft", balance >= 0, balance, write)
         elif reason == "rights_unavailable":
-            require("unavailable_needs_partition", overlaps(write, history.disconnections), write)
+            peer_outages = [outage for outage in history.silences + history.restores if outage.target != write["owner"]]
+            require("unavailable_needs_partition", overlaps(write, history.partitions + peer_outages), write)
         elif reason == "insufficient_funds" and not re.search("-card|-holder", write["account"]):
             balance = bounds[write["account"]].get_minimum(write)
             require("no_false_refusal", balance < -compute_effects(write, history.writes)[write["account"]], balance, write)
@@ -158,11 +170,14 @@ def check_availability(history: History) -> None:
     # Another region must be able to read its store.
     for start, end, region in history.find_certain_intervals("stop_store", "start_store"):
         other_outages = [outage for outage in history.find_intervals("stop_store", "start_store") if outage.target != region]
-        statuses = Counter(call["status"] for call in history.calls_by_label["repeat"] if start < call["start"] and call["end"] < end
-                           and not overlaps(call, history.outages + history.disconnections + other_outages, margin_seconds=1))
-        if statuses:
-            measurements[f"statuses of retries while only the store of {region} was down"] = dict(statuses)
-            require("retries_without_store", set(statuses) <= {200, 402}, statuses)
+        if any(outage.start < start + 1 and end < outage.end + 1 for outage in other_outages):
+            continue
+        retries = [call for call in history.calls_by_label["repeat"] if start < call["start"] and call["end"] < end
+                   and not overlaps(call, history.outages + history.disconnections + other_outages, margin_seconds=1)]
+        statuses = Counter(call["status"] for call in retries)
+        measurements[f"statuses of retries while only the store of {region} was down"] = dict(statuses)
+        has_own_retry = any(call["region"] == region and call["body"]["id"].startswith(region + ".") for call in retries)
+        require("retries_without_store", has_own_retry and set(statuses) <= {200, 402}, region, statuses)
 
 
 def check_convergence(history: History) -> None:
@@ -204,8 +219,8 @@ def check_follow_ups(history: History) -> None:
             require("valid_reason", write["response"]["reason"] in ("", "hold_expired"), write)
             if write["status"] == 200:
                 require("no_capture_after_expiry", write["start"] < expiry_time, expiry_time, write)
-                if not overlaps(original | {"end": write["end"]}, history.clock_lags, write["owner"]):
-                    require("expiry_not_late", write["start"] < original["end"] + timeout + CLOCK_TOLERANCE_SECONDS, original["end"], write)
+                tolerance = history.compute_clock_tolerance(original | {"end": write["end"]}, write["owner"])
+                require("expiry_not_late", write["start"] < original["end"] + timeout + tolerance, original["end"], write)
     for call in history.select_calls("hold"):
         hold = history.writes[call["response"]["id"]]
         captured = sum_confirmed_amounts(follow_ups[hold["id"]], call["start"])
@@ -219,8 +234,7 @@ def check_timestamps(history: History) -> None:
     for write in history.confirmed:
         if seconds := int(write["response"].get("timestamp", 0)) / 1e9:
             require("date_not_ahead", seconds < write["end"] + CLOCK_TOLERANCE_SECONDS, seconds - write["end"], write)
-            if not overlaps(write, history.clock_lags, write["owner"]):
-                require("date_not_behind", seconds > write["start"] - CLOCK_TOLERANCE_SECONDS, write["start"] - seconds, write)
+            require("date_not_behind", seconds > write["start"] - history.compute_clock_tolerance(write, write["owner"]), write["start"] - seconds, write)
 
 
 def rebuild_accounts(changes: list[Json]) -> dict[str, Json]:
@@ -243,12 +257,23 @@ def count_changes(changes: list[Json]) -> Counter[str]:
     return Counter(change["id"] or "expiry of " + change["related_id"] for change in changes)
 
 
-def count_entries(history: History, entries: list[Json]) -> Counter[tuple[str, int]]:
-    """Counts the pairs of ID and amount. A write that survived a restore in part has several entries, which count as their sum."""
-    sums: Counter[tuple[str, int]] = Counter()
-    for index, entry in enumerate(entries):
-        sums[entry["payment_id"], 0 if entry["payment_id"] in history.replayable_ids else index] += int(entry["amount"])
-    return Counter((payment_id, amount) for (payment_id, _), amount in sums.items() if ADVANCE_MARKER not in payment_id)
+def count_change_ids(changes: list[Json]) -> Counter[str]:
+    """The first release's changes have no change_id."""
+    return Counter(change["change_id"] for change in changes if "change_id" in change)
+
+
+def merge_parts(history: History, counts: Counter[str]) -> Counter[str]:
+    """Counts a write once if the restore's repairs explain its number of parts."""
+    return Counter({key: max(1, count - history.repaired_part_counts[key]) for key, count in counts.items()})
+
+
+def count_entries(history: History, account: str, entries: list[Json]) -> Counter[tuple[str, int]]:
+    """Counts the pairs of each ID and the sum of its entries. A write that survived a restore in part has several entries."""
+    sums: Counter[str] = Counter()
+    for entry in entries:
+        sums[entry["payment_id"]] += int(entry["amount"])
+    counts = merge_parts(history, Counter(entry["payment_id"] for entry in entries))
+    return Counter({(payment_id, sums[payment_id]): count for payment_id, count in counts.items() if count > 1 or not is_advance(history, account, payment_id)})
 
 
 def collect_state(history: History, phase: str) -> dict[tuple[str, str, str], list[Json]]:
@@ -264,8 +289,13 @@ def check_feed(history: History, read: Json, changes: list[Json], confirmed: lis
     context = read["phase"], read["region"]
     actual = count_changes(changes)
     expected = Counter([write["id"] for write in confirmed] + ["expiry of " + write["id"] for write in confirmed if write["body"].get("timeout") == "4s"])
-    merged = Counter({key: 1 if key in history.replayable_ids else count for key, count in actual.items() if ADVANCE_MARKER not in key})
+    expected.update({change["id"] for change in changes if is_advance(history, change["account_id"], change["id"])}
+                    | {repair["id"] for repair in history.repairs if repair["kind"] in ("advance", "void", "release") and ACCOUNT_MARKER in repair["account_id"]})
+    merged = merge_parts(history, actual)
     require("feed_exactly_once", merged == expected, context, merged - expected, expected - merged)
+    change_ids = count_change_ids(changes)
+    if change_ids:
+        require("unique_change_ids", len(change_ids) == len(changes), context, change_ids.most_common(1))
     # The first release's changes lack what they released.
     if all("released" in change for change in changes):
         rebuilt = rebuild_accounts(changes)
@@ -273,9 +303,10 @@ def check_feed(history: History, read: Json, changes: list[Json], confirmed: lis
             require("feed_rebuilds_account", all(int(account[field]) == value for field, value in rebuilt[account["id"]].items()), context, rebuilt[account["id"]], account)
     for last_page in history.select_calls("live_feed", phase=read["phase"]):
         if last_page["region"] == read["region"] and not last_page["response"]["has_more"]:
-            live = count_changes([change for call in history.select_calls("live_feed") if call["consumer"] == last_page["consumer"]
-                                  and call["start"] <= last_page["start"] for change in call["response"]["changes"]])
-            require("live_feed_exactly_once", live == actual, context, live - actual, actual - live)
+            live_changes = [change for call in history.select_calls("live_feed") if call["consumer"] == last_page["consumer"]
+                            and call["start"] <= last_page["start"] for change in call["response"]["changes"]]
+            live, live_ids = count_changes(live_changes), count_change_ids(live_changes)
+            require("live_feed_exactly_once", live == actual and not live_ids - change_ids, context, live - actual, actual - live, live_ids - change_ids)
 
 
 def check_statement(history: History, region: str, path: str, entries: list[Json], read_time: float) -> None:
@@ -300,9 +331,11 @@ def check_phase(history: History, phase: str) -> None:
             expected = sum(amount for _, amount in postings[account["id"]])
             require("durability", int(account["balance"]) == expected, phase, read["region"], expected, account)
         check_feed(history, read, state["feed", read["region"], "changes"], confirmed)
+        change_ids, first_change_ids = (count_change_ids(state["feed", region, "changes"]) for region in (read["region"], history.regions[0]))
+        require("equal_change_ids", change_ids == first_change_ids, phase, read["region"], change_ids - first_change_ids)
     for (label, region, path), entries in state.items():
         if label in ("entries", "statement"):
-            actual = count_entries(history, entries)
+            actual = count_entries(history, path.split("/")[1], entries)
             expected_entries = Counter((write["id"], amount) for write, amount in postings[path.split("/")[1]])
             require(label + "_exactly_once", actual == expected_entries, phase, region, path, actual - expected_entries, expected_entries - actual)
         if label == "statement":
@@ -352,7 +385,7 @@ CHECKS = [check_answers, check_outcomes, check_reads, check_funds, check_availab
 
 
 def main() -> None:
-    history = History(load_calls(Path(sys.argv[1])), load_faults(Path(sys.argv[1])))
+    history = load_history(Path(sys.argv[1]))
     for check in CHECKS:
         check(history)
     statuses = [call["response"] for call in history.select_calls("status")]

@@ -1,15 +1,18 @@
 """What follows from a record of remote_record.py: the faults' intervals, each write's outcome, and the bounds of each balance."""
 import bisect
 import itertools
+import json
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 from ledger_api import Json, collect_postings
+from remote_session import load_calls
 
 CONVERGENCE_SECONDS = 5
+CLOCK_TOLERANCE_SECONDS = 1
 # The time for a started process to open its disk, hear from its witnesses and elect leaders. The documentation gives no limit.
 STARTUP_SECONDS = 5
 # A write that was confirmed this long before its region's isolation must have reached another region.
@@ -33,6 +36,10 @@ def load_faults(directory: Path) -> list[Fault]:
     lines = [line.split() for line in (directory / "faults.log").read_text().splitlines()]
     return [Fault(float(words[0]), next(float(later[0]) for later in lines[index:] if later[1] == "done"), words[1], target)
             for index, words in enumerate(lines) for target in words[2:]]
+
+
+def load_repairs(directory: Path) -> list[Json]:
+    return [repair for path in directory.glob("report-*.json") for region in json.loads(path.read_text())["regions"] for repair in region["repairs"] or []]
 
 
 def overlaps(call: Json, intervals: Iterable[Interval], *targets: str, margin_seconds: float = 0) -> bool:
@@ -66,8 +73,8 @@ class BalanceBounds:
 
 
 class History:
-    def __init__(self, calls: list[Json], faults: list[Fault]) -> None:
-        self.calls, self.faults = calls, faults
+    def __init__(self, calls: list[Json], faults: list[Fault], repairs: list[Json]) -> None:
+        self.calls, self.faults, self.repairs = calls, faults, repairs
         self.regions = sorted({call["region"] for call in calls})
         self.calls_by_label: dict[str, list[Json]] = defaultdict(list)
         self.attempts: dict[str, list[Json]] = defaultdict(list)
@@ -93,8 +100,12 @@ class History:
         # A restore may lose the writes of these periods until their replay, which dates them anew.
         loss_periods = [Interval(self.widen_to_partition(restore).start - REPLICATION_SECONDS, restore.end, restore.target) for restore in self.restores]
         self.replayable_ids = {write["id"] for write in self.writes.values() if overlaps(write, loss_periods, write["owner"])}
+        # By ID, the number of parts of a write that a restore has posted. The replay may add one more change with that ID.
+        self.repaired_part_counts = Counter(repair["account_id" if repair["kind"] == "opening" else "payment_id"]
+                                            for repair in repairs if repair["kind"] in ("debit", "hold", "opening"))
+        self.silences = [outage._replace(end=self.find_first_answer_time(outage)) for outage in self.region_outages]
         # A region that restarts lags by its downtime until it reaches a majority.
-        self.clock_lags = [self.widen_to_partition(outage) for outage in self.region_outages] + self.restores
+        self.clock_lags = [outage._replace(end=self.find_majority_time(outage)) for outage in self.region_outages]
 
     def select_calls(self, *labels: str, phase: str | None = None) -> list[Json]:
         return [call for label in labels for call in self.calls_by_label[label] if call["status"] == 200 and phase in (None, call.get("phase"))]
@@ -110,9 +121,29 @@ class History:
                 for index, fault in enumerate(self.faults) if fault.action == action]
 
     def widen_to_partition(self, outage: Interval) -> Interval:
-        """A partition whose target is no region, as between two releases, may cut off any region."""
-        return next((Interval(start, max(end + 1, outage.end), outage.target) for start, end, target in self.partitions
-                     if (target == outage.target or target not in self.regions) and start < outage.start < end), outage)
+        return next((Interval(start, max(end + 1, outage.end), target) for start, end, target in self.partitions
+                     if target == outage.target and start < outage.start < end), outage)
+
+    def find_restart_time(self, outage: Interval) -> float:
+        return next((fault.start for fault in self.faults if fault[2:] == ("start", outage.target) and fault.start > outage.start), math.inf)
+
+    def find_first_answer_time(self, outage: Interval) -> float:
+        restart_time = self.find_restart_time(outage)
+        return min([outage.end, *(call["end"] for call in self.calls if call["region"] == outage.target and call["status"] and call["end"] > restart_time)])
+
+    def find_majority_time(self, outage: Interval) -> float:
+        """A partition whose target is no region divides two releases. Each restart during it moves a region to the new one."""
+        for start, end, target in self.partitions:
+            if target not in self.regions and start < outage.start < end:
+                upgrade_times = sorted(other.end for other in self.region_outages if start < other.start < end)
+                return max(outage.end, [*upgrade_times, *[end] * len(self.regions)][len(self.regions) // 2])
+        return self.widen_to_partition(outage).end
+
+    def compute_clock_tolerance(self, call: Json, region: str) -> float:
+        """Returns how far the time of region may be behind during call."""
+        # A destruction may also be logged as a kill, with the same end.
+        downtimes = {outage.end: outage.end - outage.start for outage, lag in zip(self.region_outages, self.clock_lags) if overlaps(call, [lag], region)}
+        return CLOCK_TOLERANCE_SECONDS + sum(downtimes.values())
 
     def compute_visible_time(self, write: Json, region: str) -> float:
         """Returns when region confirmed write, or else when the regions had been connected for CONVERGENCE_SECONDS after its confirmation."""
@@ -121,3 +152,7 @@ class History:
             if start < visible_time:
                 visible_time = max(visible_time, end + CONVERGENCE_SECONDS)
         return min([visible_time, *(call["end"] for call in self.attempts[write["id"]] if call["status"] == 200 and call["region"] == region)])
+
+
+def load_history(directory: Path) -> History:
+    return History(load_calls(directory), load_faults(directory), load_repairs(directory))

@@ -46,8 +46,9 @@ def main() -> None:
         backup_arguments = ("backup", "--region", "us", str(deployment.directory / "backup"))
         with deployment.record_load("old-release"):
             time.sleep(20)
-            # Both old releases refuse with rights_unavailable for up to 1 s after a heal.
-            with deployment.isolate_site("ap", heal_seconds=1):
+            # The first two releases refuse with rights_unavailable for up to 1 s after a heal.
+            old_version = json.loads(deployment.configuration_path.read_text()).get("cluster_version", 2)
+            with deployment.isolate_site("ap", heal_seconds=1 if old_version < 4 else 0):
                 time.sleep(10)
             time.sleep(10)
         tokens = {name: deployment.run_command("token", "create", name, "--scope", "read").strip() for name in ("valid", "revoked")}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
@@ -72,6 +73,10 @@ type testCluster struct {
 
 	loadStarted chan struct{}
 	confirmationLog
+
+	isUnderLoad            bool
+	cancelConvergenceWatch context.CancelFunc
+	convergenceWatches     errgroup.Group
 }
 
 // startCluster starts the first regionCount regions of the default topology, with three nodes and a witness each.
@@ -124,7 +129,9 @@ func (c *testCluster) runLoad(workloadName string, options bench.Options, inject
 	}()
 	select {
 	case <-c.loadStarted:
+		c.isUnderLoad = true
 		injectFaults()
+		c.isUnderLoad = false
 	case <-finished:
 		c.t.Fatalf("bench ended before the load started: %v", err)
 	}
@@ -133,6 +140,8 @@ func (c *testCluster) runLoad(workloadName string, options bench.Options, inject
 	require.Empty(c.t, report.Violations)
 	require.Zero(c.t, report.UnknownCount)
 	require.NoError(c.t, c.CheckProcesses())
+	require.NoError(c.t, c.convergenceWatches.Wait())
+	require.LessOrEqual(c.t, *report.ConvergenceSeconds, convergenceLimit.Seconds(), "seconds until the balances were equal after the load")
 	c.t.Logf("%d confirmed, %d attempts without an outcome, %d false refusals, %d elections, converged in %.2f s", report.ConfirmedCount,
 		report.UnknownAttemptCount, report.FalseRefusalCount, report.Counters["elections"], *report.ConvergenceSeconds)
 	c.t.Logf("generator lag: p99 %.1f ms, max %.1f ms", report.GeneratorLagP99Ms, report.GeneratorLagMaxMs)
@@ -143,6 +152,7 @@ func (c *testCluster) applyFaults(actions ...string) {
 	c.t.Helper()
 	for _, action := range actions {
 		words := strings.Fields(action)
+		c.watchConvergence(words[0], time.Now())
 		require.NoError(c.t, c.ApplyFault(words[0], words[1:]...), action)
 	}
 }
