@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"os"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -50,7 +51,9 @@ func (h *Host) loadExposure() error {
 
 func (h *Host) clearExposure() (err error) {
 	for _, name := range h.startup.exposure.fileNames {
-		err = errors.Join(err, h.options.FS.Remove(name), h.options.FS.SyncDirectory())
+		if removeErr := h.options.FS.Remove(name); !errors.Is(removeErr, os.ErrNotExist) {
+			err = errors.Join(err, removeErr, h.options.FS.SyncDirectory())
+		}
 	}
 	h.startup.exposure.fileNames = nil
 	return err

@@ -322,3 +322,14 @@ func TestDamagedLastFrameLosesNoPayment(t *testing.T) {
 	code := r.callNode(lagging, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: opening.Account}).GetCode()
 	knownbugs.ExpectFailure(t, "k16-damaged-last-frame", func(t require.TestingT) { require.NotEqual(t, wire.Code_NOT_FOUND, code) })
 }
+
+func TestNodeRejoinsAfterItsExposureFileIsDeleted(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 3, 1)
+	target := r.us[0]
+	r.withdrawAndRollBack(r.us[1], target)
+	target.startProcess()
+	r.runUntil(time.Second, func() bool { return r.counters["sim_discarded_disks"] == 1 && target.process != nil })
+	require.NoError(t, target.disk.Remove("exposed-by-local-witness"))
+	r.waitUntilRecovered()
+}
