@@ -19,3 +19,5 @@ that was made after the restart with a timeout below the downtime. Such a region
 **Tests.** `TestHoldExpiresWhileItsShardHasNoQuorum`, `TestRestartedRegionConfirmsNoCaptureThatIsOverdueByItsClock` and
 `TestRestartedRegionWithAClockAheadExpiresNoHold`. The simulator now compares every capture with its `hold_deadline`, also after faults. That alone missed the planted bug
 `capture_ignores_downtime` in 150 seeds; the final outage of every fourth seed catches it.
+A wrong clock outlasts the simulator's heal, so a write on an overdue hold could
+stay undecided (seed 132). After the load, the simulator now sets the clocks right if it meets that error while no majority is right.

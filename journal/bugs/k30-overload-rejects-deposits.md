@@ -1,10 +1,30 @@
-# A saturated node answers late, and rejects deposits (open)
+# A saturated node answers late, and rejects deposits (in part open)
 
-**Found** in the documents, by a model that did not write the code. A saturated node has answered after the deadline, and an overload or a slow disk rejects deposits with a retryable error.
+**Found** in the documents, by a model that did not write the code. A saturated node has answered after the deadline, and an overload or a slow disk rejects deposits with a retryable
+error. Another such model ran `TestOverloadKeepsThroughputAndEnds` with other seeds, and found that a leader's turns grew past 1 s and cost it its leadership. Seed 1 then failed too, with a
+p99 of 100.4 ms against a limit of 100 ms.
 
-**Cause.** A node without a free CPU can send no answer, and every queue is bounded. Deposits that arrive faster than a majority can sync them must wait or be rejected.
+**Causes.** A node that stalls for 600 ms looks like a partition. At each apparent heal, every peer sent it all unacknowledged postings again, which lengthened the next stall. Below that,
+a node's admission cannot shed most of its load: it follows other shards, and takes the postings of four other regions.
 
-**Not fixed.** The cases in which other requests crowded out deposits on a node with capacity to spare are fixed: `blocked-json-reads-reject-deposits`,
-`bulk-freezes-bypass-admission`, `expiry-entry-deposes-leader` and `staged-backlog-applied-in-one-turn`. The late answers were not reproduced.
+**What was fixed.** An interruption of under 3 s within one term no longer rewinds a flowing stream; the receiver reports a gap if something was lost. A shard's reports omit its own
+region's marker, which the coordinator never read. In the simulator, with seeds 1 to 8:
 
-**Test.** `TestEveryDepositOfABurstIsAccepted`, which is expected to fail.
+| | Seeds with a turn over 1.1 s | Seeds with several elections | Local p99 in the third second after the overload, ms |
+| --- | --- | --- | --- |
+| Before | 5 | 3 | 100, 6,657, 5,406, 59, 5,810, 6,186, 84, 5,071 |
+| No rewind | 0 | 0 | 100, 810, 233, 18, 70, 161, 78, 401 |
+| Also smaller reports | 0 | 0 | 58, 3,820, 210, 55, 71, 179, 64, 635 |
+
+Seed 1 has no such stall, so only the smaller reports made it pass. Other requests no longer crowd out deposits on a node with capacity to spare: see
+`blocked-json-reads-reject-deposits`, `bulk-freezes-bypass-admission`, `expiry-entry-deposes-leader` and `staged-backlog-applied-in-one-turn`.
+
+**Tried and dropped.** A floor of 16 instead of 128 requests in flight on a stalling node, and calling a period congested when half of its writes are slow. Each lowered most
+seeds' p99 somewhat and rejects more deposits, but the turns kept growing.
+
+**What remains.** Half of the seeds still take over 3 s to recover. Bounding a turn needs flow control toward a saturated follower and on live streams, which was not built.
+Deposits that arrive faster than a majority can sync them must wait or be rejected.
+
+**Cost.** After a real partition of under 3 s, the stream resumes one round trip later.
+
+**Tests.** `TestShortInterruptionRepeatsOnlyWhatWasLost`. `TestEveryDepositOfABurstIsAccepted` is expected to fail.

@@ -269,10 +269,13 @@ func (r *Replicator) ReceiveStatus(peer int, update link.Update) {
 			r.outgoing[peer][gap.Origin].reportGap(gap)
 		}
 	}
+	// A stall of either leader looks like a short partition, but loses nothing. Repeating the window would lengthen the next stall, and
+	// the peer reports a gap if something was lost.
+	isShortInterruption := status.Term == update.Previous.GetTerm() && r.turn.Now-r.incoming[peer].directTime < r.turn.Tuning.NetChangeAge
 	for origin := range r.incoming {
 		outgoing := &r.outgoing[peer][origin]
 		isDiscarded := r.getPeerCursor(peer, origin).Offset < outgoing.live.GetAcknowledged()
-		if update.IsNewLink || isDiscarded || !link.HasRegion(update.Previous.GetSubscriptionMask(), origin) {
+		if update.IsNewLink && (!isShortInterruption || !outgoing.isFlowing) || isDiscarded || !link.HasRegion(update.Previous.GetSubscriptionMask(), origin) {
 			outgoing.live, outgoing.netChange.sender, outgoing.netChange.tail = stream.Sender{}, stream.Sender{}, stream.Sender{}
 			outgoing.isFlowing = false
 		}

@@ -117,7 +117,12 @@ func (t *cutTracker) sendReport() {
 	for origin := range t.topology.RegionCount {
 		report.Latest = append(report.Latest, t.ledger.History.GetLatest(origin))
 		report.SummaryTimestamps = append(report.SummaryTimestamps, t.ledger.History.GetSummaryTimestamp(origin))
-		report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.topology.RegionCount))
+		// Reports are a large part of what a saturated coordinator receives, and it does not use this region's own marker.
+		if origin == t.topology.Region {
+			report.Markers = append(report.Markers, new(wire.Cut))
+		} else {
+			report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.topology.RegionCount))
+		}
 		if limit := t.ledger.History.GetApplyLimit(origin, t.tuning.CutSize); limit > 0 && t.topology.ClusterVersion >= version.V5 {
 			report.ApplyLimits = append(append(report.ApplyLimits, make([]uint64, origin-len(report.ApplyLimits))...), limit)
 		}

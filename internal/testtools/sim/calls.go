@@ -65,6 +65,7 @@ func (c *call) finish(response *wire.Response) {
 	}
 	s.scheduleAfter(clientDelay, func() {
 		s.client.callCount--
+		s.repairClocksIfNeeded(response)
 		// The checker counts equal times as concurrent, and a request that handle sends must count as later.
 		c.attempt.AnsweredAt = s.now - time.Nanosecond
 		handle(c.attempt, response)

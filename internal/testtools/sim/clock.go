@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -62,6 +64,8 @@ func (i *injector) isolateWithWrongClocks() {
 type clockMonitor struct {
 	steppedNodes []*node
 	writes       map[string]timedWrite
+	// wereClocksRepaired means that no majority of the clocks was right until repairClocksIfNeeded ran.
+	wereClocksRepaired bool
 }
 
 type timedWrite struct {
@@ -114,6 +118,19 @@ func (s *simulation) hasRightClockMajority() bool {
 		return countClockVoters(home, func(target *node) bool { return target.clockOffset != 0 }) > 1
 	})
 	return len(rightRegions) > len(s.regions)/2
+}
+
+// repairClocksIfNeeded acts as the operator after the load. Clock steps outlast the heal, and without a majority of right clocks,
+// a write on a hold that is overdue by its region's clock cannot be decided.
+func (s *simulation) repairClocksIfNeeded(response *wire.Response) {
+	if s.client.isLoading || !strings.Contains(response.GetMessage(), "the regions agree on no time") || s.hasRightClockMajority() {
+		return
+	}
+	s.counters["sim_clock_repairs"]++
+	s.clockMonitor.wereClocksRepaired = true
+	for _, target := range s.nodes {
+		target.clockOffset = 0
+	}
 }
 
 // listInformedProcesses returns the processes of the servers of home, or nil if one has never had an agreed time.
