@@ -13,6 +13,8 @@ const (
 	tokenShiftMargin = 1 << 56
 	// maxTotalTokenShift keeps the token of every timestamp within 64 bits.
 	maxTotalTokenShift = math.MaxInt64
+	// maxKeptOffsetPeriods bounds the size of the configuration of a cluster with many shards.
+	maxKeptOffsetPeriods = 8
 )
 
 // LostPeriod is a range of a region's timestamps, in Unix nanoseconds, in which a restore may have lost writes. It excludes
@@ -28,6 +30,9 @@ type LostPeriod struct {
 	RestorePointLimit uint64 `json:"restore_point_limit,string,omitempty"`
 	// HistoryID is set, from version.V5, by a restore that no region survived. See Cluster.StartHistory.
 	HistoryID uint64 `json:"history_id,omitempty"`
+	// KeptOffsets has, from version.V5, the length of the region's stream that the restore has kept unchanged, by shard. It is empty
+	// after a return to a backup's cut, and in all but the last maxKeptOffsetPeriods.
+	KeptOffsets []uint64 `json:"kept_offsets,omitempty"`
 }
 
 // AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.
@@ -37,6 +42,9 @@ func (c *Cluster) AddLostPeriod(region int, period LostPeriod, restoreTime time.
 	}
 	restore := &c.Regions[region].Restore
 	restore.LostPeriods = append(restore.LostPeriods, period)
+	if index := len(restore.LostPeriods) - 1 - maxKeptOffsetPeriods; index >= 0 {
+		restore.LostPeriods[index].KeptOffsets = nil
+	}
 }
 
 // FindRestoreTime returns the time of the first restore or fence that followed timestamp, in Unix nanoseconds, or 0 if there is none.

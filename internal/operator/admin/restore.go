@@ -140,7 +140,7 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 	}
 	r.Cluster = next
 	report, err := r.rebuildRegions(planner)
-	if err != nil && r.ReadObject != nil && !errors.Is(err, errNoAnswer) {
+	if planner.RecordKeptOffsets(next); err != nil && r.ReadObject != nil && !errors.Is(err, errNoAnswer) {
 		return nil, fmt.Errorf("%w; --full-history restores without the object stores", err)
 	} else if err != nil || r.Peers == nil {
 		return report, err

@@ -97,7 +97,7 @@ func (b *LocalBuilder) GatherStreams(continued cut.Vector) ([]GatheredShard, err
 		}
 	}
 	for origin := range b.lineages {
-		b.lineages[origin].observeTimestamp(continued[origin])
+		b.lineages[origin].observeTimestamp(continued[origin], config.MaxRestoreCount)
 	}
 	return b.Gatherer.GatherStreams()
 }

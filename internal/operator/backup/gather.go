@@ -69,9 +69,17 @@ type GatheredShard struct {
 	// UsesEarlierHistory means that a source from before a restore has extended a stream.
 	UsesEarlierHistory bool
 	// ReplacementStarts has the offsets from which the pass has replaced lost records with summaries.
-	ReplacementStarts []uint64
+	ReplacementStarts []ReplacementStart
+	// IsTrimmed means that the streams are rewritten to end at the cut of a backup.
+	IsTrimmed bool
 	// RestorePointTimestamps has, by region, that of the last record in its restore point. It is empty if the streams are trimmed.
 	RestorePointTimestamps []cut.Timestamp
+}
+
+// ReplacementStart is an offset in the stream of Origin.
+type ReplacementStart struct {
+	Origin int
+	Offset uint64
 }
 
 func (s *GatheredShard) addWarning(warning string) {
@@ -122,7 +130,7 @@ func (g *Gatherer) GatherStreams() ([]GatheredShard, error) {
 	}
 	return mapShards(g.Archive, func(shard int) (_ GatheredShard, err error) {
 		gathered := &g.shards[shard]
-		if gathered.GatheredShard, gathered.uncommitted = (GatheredShard{Shard: shard}), map[int]uncommittedTail{}; g.isTrimming() {
+		if gathered.GatheredShard, gathered.uncommitted = (GatheredShard{Shard: shard, IsTrimmed: g.isTrimming()}), map[int]uncommittedTail{}; g.isTrimming() {
 			copy(g.Archive.Shards[shard].Streams, gathered.fetched)
 			err = g.Archive.trimFrom(g.Sources[0], shard)
 		} else {
@@ -268,7 +276,7 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 		return err
 	}
 	gathered := &g.shards[nearest.Shard]
-	gathered.ReplacementStarts = append(gathered.ReplacementStarts, streams[nearest.Origin].End.Offset)
+	gathered.ReplacementStarts = append(gathered.ReplacementStarts, ReplacementStart{nearest.Origin, streams[nearest.Origin].End.Offset})
 	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
 		data, replacement = replacement, nil
 		return data, nil

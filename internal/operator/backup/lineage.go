@@ -32,13 +32,21 @@ func (m *Manifest) RecordRestores(cluster *config.Cluster) {
 	}
 }
 
-// inferRestores completes the manifest of a backup of an earlier release from its configuration.
+// inferRestores completes the manifest from the archive's configuration. That of a salvage may be newer than the disk.
 func (a *Archive) inferRestores() {
-	if a.Restores != nil || a.Cut == nil {
-		return
+	stored, err := config.Load(a.GetConfigPath())
+	if err != nil {
+		return // Earlier releases stored no configuration in a salvaged archive.
 	}
-	if stored, err := config.Load(a.GetConfigPath()); err == nil {
-		a.RecordRestores(stored)
+	if a.Restores == nil {
+		a.Restores = map[int]RestoreIdentity{}
+	}
+	for region := range stored.Regions {
+		if _, isKnown := a.Restores[region]; !isKnown {
+			identity := GetRestoreIdentity(stored, region)
+			identity.IsInferred = a.Cut == nil
+			a.Restores[region] = identity
+		}
 	}
 }
 
@@ -80,22 +88,31 @@ func newLineage(cluster *config.Cluster, origin int, sources []*Archive, hasPeer
 	}
 	for _, source := range sources {
 		identity, isKnown := source.Restores[origin]
+		if !isKnown || identity.IsInferred {
+			continue
+		}
 		if identity.Version > l.restore.Version {
 			return l, fmt.Errorf("archive %s follows the restore of %s at configuration version %d, which the configuration lacks; "+
 				"pass the newest cluster.json as --config, or omit the archive", source.Directory, cluster.Regions[origin].Name, identity.Version)
 		}
-		if isKnown && !identity.IsInferred {
+		if source.Cut == nil {
 			l.resumedCount = max(l.resumedCount, l.countRestores(source))
+			continue
+		}
+		// A peer has the identity of a restore from its fence on, and so does its backup.
+		for _, shard := range source.Shards {
+			l.observeTimestamp(shard.Streams[origin].GetLastTimestamp(origin), l.countRestores(source))
 		}
 	}
 	return l, nil
 }
 
-// observeTimestamp takes that of a record in a peer's copy or a restore point. Only a restored region reaches the end of its lost period.
-func (l *lineage) observeTimestamp(timestamp cut.Timestamp) {
+// observeTimestamp takes that of a record in a copy that follows at most restoreCount restores. Only a restored region reaches the end of its
+// lost period.
+func (l *lineage) observeTimestamp(timestamp cut.Timestamp, restoreCount uint64) {
 	for index, period := range l.restore.LostPeriods {
 		if timestamp >= period.Until {
-			l.resumedCount = max(l.resumedCount, l.restore.Count-uint64(len(l.restore.LostPeriods)-1-index))
+			l.resumedCount = max(l.resumedCount, min(restoreCount, l.restore.Count-uint64(len(l.restore.LostPeriods)-1-index)))
 		}
 	}
 }
@@ -103,30 +120,35 @@ func (l *lineage) observeTimestamp(timestamp cut.Timestamp) {
 // countRestores returns the number of the origin's restores that precede source. One that does not tell counts as current.
 func (l *lineage) countRestores(source *Archive) uint64 {
 	identity, isKnown := source.Restores[l.origin]
-	if !isKnown || identity.Version == l.restore.Version {
+	if !isKnown || identity.Version >= l.restore.Version {
 		return l.restore.Count
 	}
 	return min(identity.Count, l.restore.Count-1)
 }
 
-// keptPrefix describes the part of a source's stream that the later restores have kept: up to its first marker with timestamp.
+// keptPrefix describes the part of a source's stream that the later restores have kept: up to offset, and up to its first marker with timestamp.
 type keptPrefix struct {
+	offset    uint64
 	timestamp cut.Timestamp
 	// mayBeTrimmed means that a restore may also have dropped the later postings before that marker.
 	mayBeTrimmed bool
 }
 
-func (l *lineage) getKeptPrefix(source *Archive) keptPrefix {
-	kept, resumedCount, periods := keptPrefix{timestamp: math.MaxUint64}, l.resumedCount, l.restore.LostPeriods
+func (l *lineage) getKeptPrefix(source *Archive, shard int) keptPrefix {
+	kept, resumedCount, periods := keptPrefix{offset: math.MaxUint64, timestamp: math.MaxUint64}, l.resumedCount, l.restore.LostPeriods
 	// The fence of a region that is down ends its streams at once, since their rest may depend on another region's lost records.
 	if identity, isKnown := source.Restores[l.origin]; isKnown && identity.Version < l.restore.DownVersion {
 		resumedCount = l.restore.Count
 	}
 	for count := l.countRestores(source); count < resumedCount; count++ {
-		// A restore of the first release has left no period.
-		if laterCount := int(l.restore.Count - count); laterCount <= len(periods) {
-			period := periods[len(periods)-laterCount]
-			kept = keptPrefix{min(kept.timestamp, period.After), kept.mayBeTrimmed || period.HistoryID != 0}
+		laterCount := int(l.restore.Count - count)
+		if laterCount > len(periods) {
+			continue // A restore of the first release has left no period.
+		}
+		if period := periods[len(periods)-laterCount]; shard < len(period.KeptOffsets) {
+			kept.offset = min(kept.offset, period.KeptOffsets[shard])
+		} else {
+			kept.timestamp, kept.mayBeTrimmed = min(kept.timestamp, period.After), kept.mayBeTrimmed || period.HistoryID != 0
 		}
 	}
 	return kept

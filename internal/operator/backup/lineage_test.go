@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -182,4 +184,42 @@ func TestLaterRecordOfAnotherShardLimitsAnEarlierSource(t *testing.T) {
 	_, err = builder.GatherStreams(cut.Vector{7})
 	require.NoError(t, err)
 	require.Equal(t, encodeDeposits(1, 2), readAll(t, builder.Archive))
+}
+
+// newFenceFromSources returns the configuration of a restore of us that has gathered sources.
+func newFenceFromSources(t *testing.T, sources ...*Archive) *config.Cluster {
+	cluster := testCluster.Clone()
+	cluster.ClusterVersion = version.V5
+	planner := &Planner{Regions: []int{0}, Builder: &LocalBuilder{Gatherer: Gatherer{Archive: newArchive(t, 0, nil), Sources: sources}, Cluster: cluster}}
+	_, err := planner.GatherStreams()
+	require.NoError(t, err)
+	fence, err := planner.NewFence(cluster, time.Now())
+	require.NoError(t, err)
+	return fence
+}
+
+// No marker covers any of the deposits, so all of them are above the floor of the first attempt.
+func TestLaterRestoreKeepsWhatTheFirstKeptAboveItsFloor(t *testing.T) {
+	fence := newFenceFromSources(t, newSourceOfHistory(t, testCluster, 7, 1, 2, 3))
+	longerDisk := newSourceOfHistory(t, testCluster, 7, 1, 2, 3, 4)
+	records, _, err := gatherSources(t, fence, longerDisk, newSourceOfHistory(t, fence, 9))
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1, 2, 3), records, "beside an installed disk without this shard")
+
+	records, _, err = gatherSources(t, fence, longerDisk, newSourceOfHistory(t, fence, 0, 1))
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1, 2, 3, 4), records, "beside a backup from after the fence")
+}
+
+func TestConfigurationOfASalvageDatesItsCopiesOfOtherOrigins(t *testing.T) {
+	fence := newFenceFromSources(t, newSourceOfHistory(t, testCluster, 7, 1))
+	fence.Regions[0].Restore.DownVersion = fence.Version
+	salvaged := newArchive(t, 7, encodeDeposits(1, 2))
+	require.NoError(t, errors.Join(salvaged.Save(), testCluster.Save(salvaged.GetConfigPath()), salvaged.Close()))
+	reopened, err := Open(salvaged.Directory, fence, false)
+	require.NoError(t, err)
+	defer reopened.Close()
+	records, _, err := gatherSources(t, fence, reopened)
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1), records)
 }

@@ -81,7 +81,7 @@ func (g *Gatherer) extendFromSource(source *Archive, others []*Archive, shard, o
 		committed = *ownCommitted
 	}
 	restores, start := g.getLineage(origin), summary.End
-	kept := restores.getKeptPrefix(source)
+	kept := restores.getKeptPrefix(source, shard)
 	// Several markers can have the kept timestamp, and only the first is sure to be kept.
 	isAtKeptMarker := summary.Marker.Vector[origin] >= kept.timestamp
 	limit, hasLimit := gathered.tailLimits[origin]
@@ -90,7 +90,7 @@ func (g *Gatherer) extendFromSource(source *Archive, others []*Archive, shard, o
 		case cause != nil:
 		case !includesUncommitted && ownCommitted != nil && offset >= ownCommitted.End.Offset:
 			return false
-		case isAtKeptMarker || postings.GetTimestamp(payload) > kept.timestamp && (kept.mayBeTrimmed || postings.IsMarker(payload)):
+		case offset >= kept.offset || isAtKeptMarker || postings.GetTimestamp(payload) > kept.timestamp && (kept.mayBeTrimmed || postings.IsMarker(payload)):
 			cause = errors.New("it predates a restore, which may have discarded it")
 		case hasLimit && ownCommitted != nil && offset >= committed.End.Offset && limit.isReachedBy(payload):
 			gathered.addWarning(limit.formatWarning())

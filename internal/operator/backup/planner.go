@@ -48,12 +48,12 @@ type Planner struct {
 	Gathered Manifest
 	Warnings []string
 
-	hasRestorePoints, hasReplacement bool
+	hasRestorePoints, hasReplacement, isTrimmed bool
 	// committed has the prefixes of the streams that are known to be committed.
 	committed Summaries
 	continued cut.Vector
 	// replacementStarts is indexed by shard.
-	replacementStarts [][]uint64
+	replacementStarts map[int][]ReplacementStart
 	// restorePointTimestamps has, by region, the timestamp of the last record in the restore points that are kept whole.
 	restorePointTimestamps cut.Vector
 	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
@@ -93,10 +93,10 @@ func (p *Planner) GatherStreams() (unmetCondition string, err error) {
 
 func (p *Planner) storeGatheredShards(shards []GatheredShard) (unmetCondition string) {
 	p.Gathered.Shards, p.Warnings = make([]ShardManifest, len(shards)), nil
-	p.committed, p.replacementStarts = Summaries{}, make([][]uint64, len(shards))
+	p.committed, p.replacementStarts = Summaries{}, map[int][]ReplacementStart{}
 	for _, shard := range shards {
 		p.Gathered.Shards[shard.Shard].Streams, p.hasReplacement = shard.Streams, p.hasReplacement || len(shard.ReplacementStarts) > 0
-		p.replacementStarts[shard.Shard] = shard.ReplacementStarts
+		p.replacementStarts[shard.Shard], p.isTrimmed = shard.ReplacementStarts, shard.IsTrimmed
 		p.restorePointTimestamps.Merge(new(cut.NewVector(shard.RestorePointTimestamps)))
 		for origin, committed := range shard.Committed {
 			p.committed[[2]int{shard.Shard, origin}] = committed
@@ -114,7 +114,7 @@ func (p *Planner) ListStreamBounds() (cursors []stream.Cursor) {
 			cursors = append(cursors, manifest.Streams[region].End)
 		}
 		for _, start := range p.replacementStarts[shard] {
-			cursors = append(cursors, stream.Cursor{Offset: start})
+			cursors = append(cursors, stream.Cursor{Offset: start.Offset})
 		}
 	}
 	return cursors
@@ -155,10 +155,32 @@ func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config
 	if peerTimestamp := p.getPeerTimestamp(); peerTimestamp >= cut.MinWallTimestamp {
 		p.requiredTimestamp = min(uint64(stopTime.UnixNano()), peerTimestamp+uint64(maxMarkerAge))
 	}
+	p.RecordKeptOffsets(next)
 	if err := next.Validate(); err != nil {
 		return nil, err
 	}
 	return next, p.Builder.SetFence(next)
+}
+
+// RecordKeptOffsets modifies a result of NewFence that no node has yet. A rebuild that drops uncommitted records outdates the offsets.
+func (p *Planner) RecordKeptOffsets(fence *config.Cluster) {
+	if p.isTrimmed || fence.GetClusterVersion() < version.V5 {
+		return
+	}
+	for _, region := range p.ListFencedRegions() {
+		var offsets []uint64
+		for shard, manifest := range p.Gathered.Shards {
+			offset := manifest.Streams[region].End.Offset
+			for _, start := range p.replacementStarts[shard] {
+				if start.Origin == region {
+					offset = min(offset, start.Offset)
+				}
+			}
+			offsets = append(offsets, offset)
+		}
+		periods := fence.Regions[region].Restore.LostPeriods
+		periods[len(periods)-1].KeptOffsets = offsets
+	}
 }
 
 // getLostPeriod returns the period in which region, whose nodes were stopped at stopTime, may have lost writes. It trusts
