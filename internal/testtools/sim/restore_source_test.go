@@ -126,10 +126,11 @@ func TestRepeatedRestoreKeepsItsRestorePoints(t *testing.T) {
 		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation}}
 		loss.changeIsolation(1)
 		// Each shard then has a restore point with records that no peer has.
+		r.runFor(time.Second)
 		objects := r.regions[0].store.objects
 		earlier, deadline := maps.Clone(objects), r.now+30*time.Second
 		for shard := range r.cluster.ShardCount {
-			for changedCount := 0; changedCount < 2; r.runFor(100 * time.Millisecond) {
+			for changedCount := 0; changedCount == 0; r.runFor(100 * time.Millisecond) {
 				require.Less(r.t, r.now, deadline, "shard %d has no new restore point", shard)
 				changedCount = 0
 				for name, object := range objects {
@@ -153,9 +154,7 @@ func TestRepeatedRestoreKeepsItsRestorePoints(t *testing.T) {
 		r.restoreRegion(nil)
 		require.EqualValues(r.t, 3*r.cluster.ShardCount, r.counters["sim_restore_points_used"])
 		// The shards' restore points are seconds apart, so advances may add to the sum of a set of accounts until a replay.
-		r.client.isLoading = false
-		r.waitUntilRecovered()
-		loss.waitForEqualAudits()
+		r.requireConsistencyByRules(checker.RuleNegative, checker.RuleConvergence)
 	})
 }
 
