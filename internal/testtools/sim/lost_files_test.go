@@ -16,9 +16,6 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// fileCheckTimeout is much shorter than a pass of the scrub.
-const fileCheckTimeout = 3 * time.Second
-
 var longValue = strings.Repeat("x", 250)
 
 // Two running nodes lose files, and restart while the third is down.

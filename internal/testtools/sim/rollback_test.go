@@ -293,6 +293,14 @@ func TestRolledBackCutOffRegionDoesNotSpendTwice(t *testing.T) {
 	}
 }
 
+func TestDiskPhasesFollowTheVerification(t *testing.T) {
+	t.Parallel()
+	result := Run(Options{Seed: 1, Faults: []string{"rollback"}, Duration: time.Second})
+	require.NoError(t, result.Err)
+	require.Positive(t, result.Counters["sim_unvouched_restarts"])
+	require.Positive(t, result.Counters["sim_region_rollbacks"])
+}
+
 // The frame with the acknowledgement looks like a torn write, the leader is down, and the witness has not heard of that frame.
 func TestDamagedLastFrameLosesNoPayment(t *testing.T) {
 	t.Parallel()

@@ -231,6 +231,8 @@ func (s *simulation) runFinalPhases(injector *injector) {
 		s.requireProgressWithBrokenLink()
 	case s.options.Seed%brokenLinkSeedInterval == 2 && slices.Contains(s.options.Faults, "pause"):
 		s.checkAnswersInLongOutage()
+	case s.options.Seed%2 == 1:
+		injector.runDiskPhases()
 	}
 }
 
