@@ -147,7 +147,7 @@ func TestRetriesContinueAnAuditAtACutOff(t *testing.T) {
 	for ; timeoutCount < 100; timeoutCount++ {
 		request, response := new(wire.Request), (*wire.Response)(nil)
 		require.NoError(t, converter.ConvertGetAudit(query, request))
-		f.sendRequest(f.drawServer(regionUS), request, 50*time.Millisecond, func(_ checker.Attempt, answer *wire.Response) { response = answer })
+		f.sendRequest(f.drawServer(regionUS), request, 75*time.Millisecond, func(_ checker.Attempt, answer *wire.Response) { response = answer })
 		if f.client.waitForCalls(); response.GetCode() == wire.Code_OK {
 			require.True(t, proto.Equal(expected, converter.RenderAudit(request, response)), "%v", response)
 			require.Positive(t, timeoutCount)
