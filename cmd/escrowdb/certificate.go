@@ -25,7 +25,7 @@ func newCertificateCommand() *cobra.Command {
 		}, reissueCertificate),
 		newCredentialCommand(&cobra.Command{
 			Use:   "revoke SERIAL_NUMBER",
-			Short: "Make every node and client refuse a certificate, and close its connections",
+			Short: "Make every node, and each client with an updated endpoints file, refuse a certificate",
 			Long:  "First stop the node that uses the certificate, or restart it with a reissued one.",
 			Args:  requireArgumentCount(1),
 		}, revokeCertificate),

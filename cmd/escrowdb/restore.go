@@ -61,7 +61,7 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	flags := command.Flags()
 	flags.Lookup("timeout").Usage = "time limit of the whole command"
 	cobra.CheckErr(errors.Join(flags.MarkHidden("json"), flags.MarkHidden("region")))
-	flags.StringVar(&r.configPath, "config", "", "the newest cluster.json `file`; needed only if every region is restored")
+	flags.StringVar(&r.configPath, "config", "", "the newest cluster.json `file`; needed if every region is restored, or if no disk of the region survives")
 	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`archive` from backup or salvage; may be repeated")
 	flags.StringVar(&r.OutputDirectory, "output", "", "new `directory` for the data directories, cluster.json and report.json")
 	flags.BoolVar(&r.runsOnNodes, "on-nodes", false, "rebuild on the regions' nodes, which run \"escrowdb restore-node\"")
