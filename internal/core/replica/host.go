@@ -126,7 +126,7 @@ func (h *Host) findShardLeader(shard uint32) *shard.Leader {
 
 // Receive processes a message from another node.
 func (h *Host) Receive(from config.NodeID, payload []byte) {
-	if h.Err != nil || h.disk.stalled || h.Cluster.GetNode(from) == nil {
+	if h.Err != nil || h.Cluster.GetNode(from) == nil {
 		return
 	}
 	h.Now = h.options.Clock.Elapsed()
@@ -146,7 +146,7 @@ func (h *Host) Receive(from config.NodeID, payload []byte) {
 
 // receiveEnvelope processes the messages of from in payload. It returns nil if it rejects the envelope.
 func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelope {
-	if h.Err != nil || h.disk.stalled || h.Cluster.GetNode(from) == nil {
+	if h.Err != nil || h.Cluster.GetNode(from) == nil {
 		return nil
 	}
 	h.Now = h.options.Clock.Elapsed()
@@ -154,6 +154,10 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 	if err != nil {
 		h.RaiseAlarm(fmt.Sprintf("node %s sent a malformed message", h.Cluster.GetNode(from).Name))
 		return nil
+	}
+	if h.disk.stalled {
+		h.acknowledgeStatuses(from, envelope)
+		return envelope
 	}
 	if envelope.ClusterVersion > h.ClusterVersion {
 		if err := h.supportedVersions.Check("a peer's cluster version", envelope.ClusterVersion); err != nil {
@@ -176,6 +180,15 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 	h.outbox.ObserveEnvelope(from, envelope)
 	h.dispatchEnvelope(from, envelope)
 	return envelope
+}
+
+// acknowledgeStatuses is all that a node with a stalled disk does with envelope. Other regions would take silence for a partition.
+func (h *Host) acknowledgeStatuses(from config.NodeID, envelope *wire.Envelope) {
+	for _, message := range envelope.RegionMessages {
+		if int(message.Shard) < h.ShardCount {
+			h.sendFollowerAck(from, message)
+		}
+	}
 }
 
 // Tick runs the timers.

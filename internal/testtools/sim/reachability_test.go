@@ -94,6 +94,19 @@ func TestPeerWithoutALeaderCausesNoRefusal(t *testing.T) {
 	}
 }
 
+func TestPeerWithStalledDisksCausesNoRefusal(t *testing.T) {
+	const stallDuration = 8 * time.Second
+	run := startIdleAccounts(t, 1, 1, wholeBalance)
+	for _, target := range run.regions[regionUS].nodes {
+		target.slowDiskDelay, target.slowDiskUntil = stallDuration, run.now+stallDuration
+	}
+	run.sendPayment(pb.PaymentKind_deposit, 0, regionUS, 1)
+	run.runFor(4 * time.Second)
+	run.sendPayment(pb.PaymentKind_withdrawal, 0, regionAP, wholeBalance)
+	run.runFor(stallDuration + convergenceLimit)
+	run.requireNoRefusal()
+}
+
 func TestPeerWithoutAnyReplicaOfTheShardCausesNoRefusal(t *testing.T) {
 	run := startOneShard(t, 1, `{name: idle, accounts: 1, rate: 1, populations: [{name: all, weight: 1, balance: 1000000, homes: {us: 1}}],
   classes: [{name: unused, kind: deposit, weight: 1, payee: {population: all}, amount: 1}]}`, func(s *scenario) {

@@ -3,8 +3,6 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"woodhaven.example/escrowdb/internal/storage"
 )
 
 const (
@@ -47,7 +45,7 @@ func (s *simulation) canAnswer(target, observer *node) bool {
 	isIntact := func(path *link) bool {
 		return path.blocked+path.lossy+path.reordering == 0 && path.bottleneck == nil && path.delayQueue == nil
 	}
-	return target.process != nil && s.now >= max(target.pausedUntil, target.slowDiskUntil) && target.laneStalls[storage.LaneWAL].count == 0 &&
+	return target.process != nil && s.now >= target.pausedUntil &&
 		observer.cluster.GetNode(target.id) != nil && target.cluster.GetNode(observer.id) != nil &&
 		isIntact(&s.network.links[observer.index][target.index]) && isIntact(&s.network.links[target.index][observer.index])
 }

@@ -22,7 +22,7 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
-// smallCutSize makes the backlogs of drawn traffic take several cuts.
+// smallCutSize makes the backlogs of drawn traffic take several cuts. Half of the seeds use it.
 const smallCutSize = 16 << 10
 
 // Options selects a run.
@@ -166,7 +166,7 @@ func (s *simulation) catchFailure(run func()) (err error) {
 func (s *simulation) runPhases() {
 	s.scenario = drawScenario(s.random, s.options)
 	s.scenario.tuning.EnvelopeSize = s.options.EnvelopeSize
-	if s.options.Workload == nil {
+	if s.options.Workload == nil && s.options.Seed/4%2 == 1 {
 		s.scenario.tuning.CutSize = smallCutSize
 	}
 	hasStaticRights := s.useStaticRights()
