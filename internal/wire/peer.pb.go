@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type MirrorChunk_Action int32
+
+const (
+	// The reply tells whether the store has the part.
+	MirrorChunk_PROBE MirrorChunk_Action = 0
+	MirrorChunk_READ  MirrorChunk_Action = 1
+	MirrorChunk_WRITE MirrorChunk_Action = 2
+)
+
+// Enum value maps for MirrorChunk_Action.
+var (
+	MirrorChunk_Action_name = map[int32]string{
+		0: "PROBE",
+		1: "READ",
+		2: "WRITE",
+	}
+	MirrorChunk_Action_value = map[string]int32{
+		"PROBE": 0,
+		"READ":  1,
+		"WRITE": 2,
+	}
+)
+
+func (x MirrorChunk_Action) Enum() *MirrorChunk_Action {
+	p := new(MirrorChunk_Action)
+	*p = x
+	return p
+}
+
+func (x MirrorChunk_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MirrorChunk_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_peer_proto_enumTypes[0].Descriptor()
+}
+
+func (MirrorChunk_Action) Type() protoreflect.EnumType {
+	return &file_internal_wire_peer_proto_enumTypes[0]
+}
+
+func (x MirrorChunk_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MirrorChunk_Action.Descriptor instead.
+func (MirrorChunk_Action) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11, 0}
+}
+
 // Envelope holds everything that one node sends to another in one turn of its event loop, up to a size limit.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1243,7 +1293,9 @@ type SegmentUpload struct {
 	// From cluster version 5. If set, the leader asks a follower to read another's upload from the store, or the follower has.
 	Checked *SegmentObjects `protobuf:"bytes,7,opt,name=checked,proto3" json:"checked,omitempty"`
 	// From cluster version 5. If set, the message has only a shard besides.
-	FilterChunk   *FilterChunk `protobuf:"bytes,8,opt,name=filter_chunk,json=filterChunk,proto3" json:"filter_chunk,omitempty"`
+	FilterChunk *FilterChunk `protobuf:"bytes,8,opt,name=filter_chunk,json=filterChunk,proto3" json:"filter_chunk,omitempty"`
+	// From cluster version 5. If set, the message is between regions, and has only a shard besides.
+	MirrorChunk   *MirrorChunk `protobuf:"bytes,9,opt,name=mirror_chunk,json=mirrorChunk,proto3" json:"mirror_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,6 +1379,124 @@ func (x *SegmentUpload) GetFilterChunk() *FilterChunk {
 	return nil
 }
 
+func (x *SegmentUpload) GetMirrorChunk() *MirrorChunk {
+	if x != nil {
+		return x.MirrorChunk
+	}
+	return nil
+}
+
+// MirrorChunk asks a replica in another region about a part of an archived object that its store keeps for the sender's region.
+type MirrorChunk struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Action      MirrorChunk_Action     `protobuf:"varint,1,opt,name=action,proto3,enum=escrowdb.wire.MirrorChunk_Action" json:"action,omitempty"`
+	IsReply     bool                   `protobuf:"varint,2,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	Number      uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	UploadId    uint64                 `protobuf:"fixed64,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Section     uint32                 `protobuf:"varint,5,opt,name=section,proto3" json:"section,omitempty"`
+	ObjectIndex uint64                 `protobuf:"varint,6,opt,name=object_index,json=objectIndex,proto3" json:"object_index,omitempty"`
+	Part        uint32                 `protobuf:"varint,7,opt,name=part,proto3" json:"part,omitempty"`
+	// Set in a request to write, and in the reply to a read.
+	Data []byte `protobuf:"bytes,8,opt,name=data,proto3" json:"data,omitempty"`
+	// Set in a reply. A store that fails causes no reply.
+	IsStored      bool `protobuf:"varint,9,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorChunk) Reset() {
+	*x = MirrorChunk{}
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorChunk) ProtoMessage() {}
+
+func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorChunk.ProtoReflect.Descriptor instead.
+func (*MirrorChunk) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MirrorChunk) GetAction() MirrorChunk_Action {
+	if x != nil {
+		return x.Action
+	}
+	return MirrorChunk_PROBE
+}
+
+func (x *MirrorChunk) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *MirrorChunk) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *MirrorChunk) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *MirrorChunk) GetSection() uint32 {
+	if x != nil {
+		return x.Section
+	}
+	return 0
+}
+
+func (x *MirrorChunk) GetObjectIndex() uint64 {
+	if x != nil {
+		return x.ObjectIndex
+	}
+	return 0
+}
+
+func (x *MirrorChunk) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *MirrorChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *MirrorChunk) GetIsStored() bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return false
+}
+
 // FilterChunk asks another replica of the group for its filter, while the store cannot supply the keys.
 type FilterChunk struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1344,7 +1514,7 @@ type FilterChunk struct {
 
 func (x *FilterChunk) Reset() {
 	*x = FilterChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1526,7 @@ func (x *FilterChunk) String() string {
 func (*FilterChunk) ProtoMessage() {}
 
 func (x *FilterChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1539,7 @@ func (x *FilterChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterChunk.ProtoReflect.Descriptor instead.
 func (*FilterChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FilterChunk) GetIsReply() bool {
@@ -1427,7 +1597,7 @@ type StreamChunk struct {
 
 func (x *StreamChunk) Reset() {
 	*x = StreamChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1609,7 @@ func (x *StreamChunk) String() string {
 func (*StreamChunk) ProtoMessage() {}
 
 func (x *StreamChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1622,7 @@ func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
 func (*StreamChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamChunk) GetOrigin() uint32 {
@@ -1497,7 +1667,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1679,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1692,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1573,7 +1743,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1755,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1768,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1639,7 +1809,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1821,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1834,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1692,7 +1862,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1874,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1887,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -1749,7 +1919,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1931,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1944,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -1833,7 +2003,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2015,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2028,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -1907,7 +2077,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2089,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2102,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -1991,7 +2161,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2173,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2186,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -2080,7 +2250,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2262,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2275,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2197,7 +2367,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2379,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2392,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -2256,7 +2426,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2438,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2451,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -2325,7 +2495,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2507,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2520,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2480,7 +2650,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2662,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2675,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -2635,7 +2805,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2817,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2830,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -2745,7 +2915,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2927,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2940,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -2832,7 +3002,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +3014,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3027,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -2920,7 +3090,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3102,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3115,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -2974,7 +3144,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3156,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3169,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -3035,7 +3205,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3217,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3230,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -3090,7 +3260,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3272,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3285,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -3151,7 +3321,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3333,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3346,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -3323,7 +3493,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eimage_checksum\x18\x05 \x01(\x06R\rimageChecksum\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x06 \x01(\bR\tisDeleted\x12!\n" +
-	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\xc1\x02\n" +
+	"\fneeds_sender\x18\a \x01(\bR\vneedsSender\"\x80\x03\n" +
 	"\rSegmentUpload\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
@@ -3331,7 +3501,22 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\aobjects\x18\x04 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x120\n" +
 	"\x05chunk\x18\x06 \x01(\v2\x1a.escrowdb.wire.StreamChunkR\x05chunk\x127\n" +
 	"\achecked\x18\a \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\achecked\x12=\n" +
-	"\ffilter_chunk\x18\b \x01(\v2\x1a.escrowdb.wire.FilterChunkR\vfilterChunkJ\x04\b\x05\x10\x06\"\xa6\x01\n" +
+	"\ffilter_chunk\x18\b \x01(\v2\x1a.escrowdb.wire.FilterChunkR\vfilterChunk\x12=\n" +
+	"\fmirror_chunk\x18\t \x01(\v2\x1a.escrowdb.wire.MirrorChunkR\vmirrorChunkJ\x04\b\x05\x10\x06\"\xc4\x02\n" +
+	"\vMirrorChunk\x129\n" +
+	"\x06action\x18\x01 \x01(\x0e2!.escrowdb.wire.MirrorChunk.ActionR\x06action\x12\x19\n" +
+	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1b\n" +
+	"\tupload_id\x18\x04 \x01(\x06R\buploadId\x12\x18\n" +
+	"\asection\x18\x05 \x01(\rR\asection\x12!\n" +
+	"\fobject_index\x18\x06 \x01(\x04R\vobjectIndex\x12\x12\n" +
+	"\x04part\x18\a \x01(\rR\x04part\x12\x12\n" +
+	"\x04data\x18\b \x01(\fR\x04data\x12\x1b\n" +
+	"\tis_stored\x18\t \x01(\bR\bisStored\"(\n" +
+	"\x06Action\x12\t\n" +
+	"\x05PROBE\x10\x00\x12\b\n" +
+	"\x04READ\x10\x01\x12\t\n" +
+	"\x05WRITE\x10\x02\"\xa6\x01\n" +
 	"\vFilterChunk\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x12\n" +
@@ -3509,126 +3694,131 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_wire_peer_proto_goTypes = []any{
-	(*Envelope)(nil),              // 0: escrowdb.wire.Envelope
-	(*RelayFrame)(nil),            // 1: escrowdb.wire.RelayFrame
-	(*ProxiedEnvelope)(nil),       // 2: escrowdb.wire.ProxiedEnvelope
-	(*RouteStatus)(nil),           // 3: escrowdb.wire.RouteStatus
-	(*ClockExchange)(nil),         // 4: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),              // 5: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),           // 6: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),           // 7: escrowdb.wire.RaftMessage
-	(*SpeedReport)(nil),           // 8: escrowdb.wire.SpeedReport
-	(*LogChunk)(nil),              // 9: escrowdb.wire.LogChunk
-	(*SegmentUpload)(nil),         // 10: escrowdb.wire.SegmentUpload
-	(*FilterChunk)(nil),           // 11: escrowdb.wire.FilterChunk
-	(*StreamChunk)(nil),           // 12: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),            // 13: escrowdb.wire.BlockRange
-	(*Call)(nil),                  // 14: escrowdb.wire.Call
-	(*Reply)(nil),                 // 15: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 16: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 17: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 18: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 19: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 20: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 21: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 22: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 23: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 24: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),            // 25: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 26: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 27: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 28: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 29: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 30: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 31: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 32: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 33: escrowdb.wire.RollbackNotice
-	(*DiskPosition)(nil),          // 34: escrowdb.wire.DiskPosition
-	(*PlacementSummary)(nil),      // 35: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 36: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 37: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 38: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 39: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 40: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 41: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 42: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 43: escrowdb.wire.Request
-	(*Response)(nil),              // 44: escrowdb.wire.Response
-	(*Cursor)(nil),                // 45: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 46: escrowdb.wire.Cut
+	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
+	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
+	(*RelayFrame)(nil),            // 2: escrowdb.wire.RelayFrame
+	(*ProxiedEnvelope)(nil),       // 3: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),           // 4: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),         // 5: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),              // 6: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),           // 7: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),           // 8: escrowdb.wire.RaftMessage
+	(*SpeedReport)(nil),           // 9: escrowdb.wire.SpeedReport
+	(*LogChunk)(nil),              // 10: escrowdb.wire.LogChunk
+	(*SegmentUpload)(nil),         // 11: escrowdb.wire.SegmentUpload
+	(*MirrorChunk)(nil),           // 12: escrowdb.wire.MirrorChunk
+	(*FilterChunk)(nil),           // 13: escrowdb.wire.FilterChunk
+	(*StreamChunk)(nil),           // 14: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 15: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 16: escrowdb.wire.Call
+	(*Reply)(nil),                 // 17: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 18: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 19: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 20: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 21: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 22: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 23: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 24: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 25: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 26: escrowdb.wire.RegionMessage
+	(*LinkStatus)(nil),            // 27: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 28: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 29: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 30: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 31: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 32: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 33: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 34: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 35: escrowdb.wire.RollbackNotice
+	(*DiskPosition)(nil),          // 36: escrowdb.wire.DiskPosition
+	(*PlacementSummary)(nil),      // 37: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 38: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 39: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 40: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 41: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 42: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 43: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 44: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 45: escrowdb.wire.Request
+	(*Response)(nil),              // 46: escrowdb.wire.Response
+	(*Cursor)(nil),                // 47: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 48: escrowdb.wire.Cut
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	34, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	4,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	7,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	14, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	15, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	16, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	17, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	18, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	19, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	20, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	21, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	23, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	24, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	9,  // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	9,  // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	31, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	32, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	33, // 17: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	6,  // 18: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	35, // 19: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	35, // 20: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	36, // 21: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	37, // 22: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	5,  // 23: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	13, // 24: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	13, // 25: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	10, // 26: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	27, // 27: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	38, // 28: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	39, // 29: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	3,  // 30: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	2,  // 31: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	1,  // 32: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	40, // 33: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	41, // 34: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	8,  // 35: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	42, // 36: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	12, // 37: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	42, // 38: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	11, // 39: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	43, // 40: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	44, // 41: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	45, // 42: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	45, // 43: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	46, // 44: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	22, // 45: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	46, // 46: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	46, // 47: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	25, // 48: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	28, // 49: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	29, // 50: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	30, // 51: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	14, // 52: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	15, // 53: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	28, // 54: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	45, // 55: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	26, // 56: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	45, // 57: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	45, // 58: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	45, // 59: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	45, // 60: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	26, // 61: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	45, // 62: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	34, // 63: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	36, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	5,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	8,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	16, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	17, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	18, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	19, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	20, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	21, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	22, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	23, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	25, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	26, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	10, // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	10, // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	33, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	34, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	35, // 17: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	7,  // 18: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	37, // 19: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	37, // 20: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	38, // 21: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	39, // 22: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	6,  // 23: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	15, // 24: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	15, // 25: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	11, // 26: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	29, // 27: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	40, // 28: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	41, // 29: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	4,  // 30: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	3,  // 31: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	2,  // 32: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	42, // 33: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	43, // 34: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	9,  // 35: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	44, // 36: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	14, // 37: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	44, // 38: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	13, // 39: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	12, // 40: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 41: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	45, // 42: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	46, // 43: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	47, // 44: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	47, // 45: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	48, // 46: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	24, // 47: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	48, // 48: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	48, // 49: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	27, // 50: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	30, // 51: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	31, // 52: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	32, // 53: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	16, // 54: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	17, // 55: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	30, // 56: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	47, // 57: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	28, // 58: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	47, // 59: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	47, // 60: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	47, // 61: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	47, // 62: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	28, // 63: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	47, // 64: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	36, // 65: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -3640,19 +3830,20 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   34,
+			NumEnums:      1,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_peer_proto_goTypes,
 		DependencyIndexes: file_internal_wire_peer_proto_depIdxs,
+		EnumInfos:         file_internal_wire_peer_proto_enumTypes,
 		MessageInfos:      file_internal_wire_peer_proto_msgTypes,
 	}.Build()
 	File_internal_wire_peer_proto = out.File

@@ -13,7 +13,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 		h.receiveRegionMessage(from, message)
 	}
 	for _, message := range envelope.SegmentUploads {
-		if int(message.Shard) < h.ShardCount && h.shards[message.Shard] != nil && (from.Region() == h.Region || message.Chunk != nil) {
+		if int(message.Shard) < h.ShardCount && h.shards[message.Shard] != nil && (from.Region() == h.Region || message.Chunk != nil || message.MirrorChunk != nil) {
 			h.shards[message.Shard].ReceiveSegmentUpload(from, message)
 		}
 	}

@@ -48,7 +48,7 @@ func (s *Segment) ScrubObject(store Store, id ObjectID, random *rand.Rand, done 
 type StreamFetcher func(offset uint64, length int, done func(data []byte, err error))
 
 // Repair rewrites a damaged or missing object. It takes the payload from the other objects of its parity group. If one of those
-// is damaged too, it fetches an object of SectionStreams from another region.
+// is damaged too, it fetches the object from another region: from its streams, or from the mirror that it keeps.
 type Repair struct {
 	store        Store
 	segment      Segment
@@ -58,9 +58,11 @@ type Repair struct {
 	isFinished   bool
 	err          error
 
+	// FetchMirror may be set right after StartRepair.
+	FetchMirror MirrorFetcher
 	// IsFromPeer means that the payload came from another region.
 	IsFromPeer bool
-	// Blocker is a damaged object that has made the repair fail, if its Section is not 0.
+	// Blocker is a damaged object that has kept the repair from using the parity, if its Section is not 0.
 	Blocker ObjectID
 }
 
@@ -115,6 +117,8 @@ func (r *Repair) addObjects(sum []byte, members []ObjectID) {
 			r.addObjects(sum, members[1:])
 		case IsDamage(err) && r.id.Section == SectionStreams:
 			r.fetchFromPeer()
+		case IsDamage(err) && r.id.Section.isMirrored() && r.FetchMirror != nil:
+			r.fetchFromMirror(members[0])
 		default:
 			r.failOnObject(members[0], err)
 		}

@@ -30,7 +30,8 @@ func ReadFirstPage(store Store, location Location, done func(payload []byte, err
 	})
 }
 
-// IsEmptySlot reports whether err, the result of a read of the object name, means only that nothing has been uploaded to its slot.
+// IsEmptySlot reports whether err, the result of a read of the object name, means only that nothing has been uploaded to its slot, or to
+// its position in a mirror.
 func IsEmptySlot(name string, err error) bool {
-	return errors.Is(err, os.ErrNotExist) && strings.Contains(name, "/slot-")
+	return errors.Is(err, os.ErrNotExist) && (strings.Contains(name, "/slot-") || strings.HasPrefix(name, mirrorPrefix))
 }

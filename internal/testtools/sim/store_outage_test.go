@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"strings"
@@ -13,8 +14,6 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
-	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // failStores starts an outage of the stores of regions that does not end.
@@ -191,6 +190,7 @@ func TestLaggingRegionGetsALostSegmentFromAnother(t *testing.T) {
 	t.Parallel()
 	f, lagging := startLaggingFixture(t)
 	f.loseSegment(regionUS, f.getLeaderLedger(regionUS).History.GetArchiveProgress().DeletedCount-2)
+	maps.DeleteFunc(f.regions[regionEU].store.objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "mirror-") })
 	f.restartReplicas()
 	f.changeIsolation(lagging, -1)
 	f.runFor(20 * time.Second)
@@ -198,22 +198,29 @@ func TestLaggingRegionGetsALostSegmentFromAnother(t *testing.T) {
 	require.Zero(t, f.getLeaderLedger(lagging).History.GetMissingHistory(regionUS).Size)
 }
 
-// startLostSegmentFixture returns two regions, of which the first has lost the segments with the writes of the fixture.
-func startLostSegmentFixture(t *testing.T) *archiveFixture {
+func TestLostSegmentsAreRepairedFromAnotherRegion(t *testing.T) {
+	t.Parallel()
 	f := startArchiveFixtureWith(t, useRegions(2))
-	for number := range 3 {
+	// The mirror continues after an outage of its store, and under another leader.
+	f.failStores(storeDown, regionEU)
+	for range 4 {
+		f.growHistory()
+	}
+	f.restartReplicas()
+	f.failStores(storeHealthy, regionEU)
+	f.runFor(10 * time.Second)
+	store, state := f.regions[regionUS].store, f.getLeaderLedger(regionUS)
+	intact := maps.Clone(store.objects)
+	for number := range state.History.GetArchiveProgress().DeletedCount {
 		f.loseSegment(regionUS, number)
 	}
 	f.restartReplicas()
-	return f
-}
-
-func TestLostSegmentIsRepairedFromAnotherRegion(t *testing.T) {
-	t.Parallel()
-	f := startLostSegmentFixture(t)
-	f.runFor(20 * time.Second)
-	response := f.callNode(f.drawServer(regionUS), &wire.Request{Operation: wire.Operation_LIST_ENTRIES, Account: "us.payee", PageSize: 100})
-	knownbugs.ExpectFailure(t, "k15-lost-segment-not-repaired", func(t require.TestingT) { require.Equal(t, wire.Code_OK, response.Code) })
+	f.runFor(30 * time.Second)
+	for name, expected := range intact {
+		require.True(t, bytes.Equal(expected, store.objects[name]) || strings.Contains(name, "/slot-"), name)
+	}
+	f.requireRetriesAndConflicts(regionUS)
+	f.requireSameEntries(regionUS)
 }
 
 // Each seed loses the store of its first region during the load, for good.

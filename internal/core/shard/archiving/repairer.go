@@ -44,6 +44,7 @@ type repairer struct {
 	served  []*servedChunk
 	// rebuilder repairs what the parity cannot, while the replica has the segment.
 	rebuilder rebuilder
+	mirror    *mirrorCalls
 
 	// unscrubbed has the remaining objects of the segment scrubbed.
 	scrubbed      archive.Segment
@@ -114,6 +115,9 @@ func (r *repairer) startRepair(object *damagedObject) {
 		func(offset uint64, length int, done func([]byte, error)) {
 			r.fetchStreams(int(object.id.Number), offset, length, done)
 		})
+	if r.mirror.isEnabled() {
+		object.repair.FetchMirror = r.mirror.fetchPart
+	}
 }
 
 // continueRepair moves an object whose repair has failed to the end of the queue.
@@ -131,6 +135,7 @@ func (r *repairer) continueRepair(object *damagedObject, isHealthy bool) (isRunn
 		}
 	}
 	if err == nil {
+		r.addDamage(repair.Blocker)
 		return false
 	}
 	object.failureCount++

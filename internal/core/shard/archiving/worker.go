@@ -42,6 +42,7 @@ type Worker struct {
 	checker          uploadChecker
 	deleter          deleter
 	filterCopier     filterCopier
+	mirror           mirrorWriter
 	filterWorkingSet archive.WorkingSet
 }
 
@@ -59,10 +60,13 @@ type runningUpload struct {
 
 // NewWorker returns the idle Worker of a replica.
 func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
+	calls := &mirrorCalls{turn: environment, outbox: messages, ledger: state}
 	return &Worker{
-		turn: environment, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: environment, ledger: state},
+		mirror: mirrorWriter{turn: environment, ledger: state, calls: calls},
+		turn:   environment, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: environment, ledger: state},
 		repairer: repairer{
 			turn: environment, outbox: messages, ledger: state, rebuilder: rebuilder{turn: environment, ledger: state, conflicts: map[uint64]bool{}},
+			mirror: calls,
 		},
 		checker: uploadChecker{turn: environment, outbox: messages, ledger: state}, deleter: deleter{turn: environment, ledger: state},
 		filterCopier: filterCopier{turn: environment, outbox: messages, ledger: state},
@@ -75,8 +79,13 @@ func (w *Worker) PinBase() {
 	w.ledger.Files.SetBasePinned(true)
 }
 
-// ReceiveRequest starts or continues an upload, a check or a copy of the filter. A replica that cannot upload does not reply, so the leader asks another.
+// ReceiveRequest starts or continues an upload, a check, or a copy of the filter or to a mirror.
+// A replica that cannot upload does not reply, so the leader asks another.
 func (w *Worker) ReceiveRequest(leader config.NodeID, request *wire.SegmentUpload) {
+	if request.MirrorChunk != nil {
+		w.mirror.calls.receiveChunk(leader, request.MirrorChunk)
+		return
+	}
 	if request.FilterChunk != nil {
 		w.filterCopier.receiveChunk(leader, request.FilterChunk)
 		return
@@ -160,6 +169,8 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	w.abandoned = slices.DeleteFunc(w.abandoned, func(upload *archive.SegmentUpload) bool { return upload.DeleteObjects(w.turn.Now) })
 	w.checker.handleTick()
 	w.filterCopier.handleTick()
+	w.mirror.calls.handleTick()
+	w.mirror.handleTick(isLeader)
 	w.repairer.handleTick(isLeader, isHealthy)
 	w.runUnpacedSteps()
 	if w.ledger.Index.HasFilterStep() {

@@ -1,0 +1,136 @@
+package archiving
+
+import (
+	"bytes"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// maxServedMirrorCalls bounds the requests of other regions that wait for the store.
+const maxServedMirrorCalls = 32
+
+// mirrorCalls sends a replica's requests to its mirror, which the store of the next region keeps, and serves those of the previous region.
+type mirrorCalls struct {
+	turn   Environment
+	outbox *outbox.Outbox
+	ledger *ledger.Ledger
+
+	pending []*mirrorCall
+	// replicaIndex selects the replica in the next region. It advances when one has not answered.
+	replicaIndex, servedCount int
+}
+
+type mirrorCall struct {
+	action wire.MirrorChunk_Action
+	part   archive.MirrorPart
+	// timer ends the call.
+	timer timing.Timer
+	done  func(reply *wire.MirrorChunk)
+}
+
+func (m *mirrorCalls) isEnabled() bool {
+	return m.turn.RegionCount > 1 && m.turn.ClusterVersion >= version.V5
+}
+
+func (m *mirrorCalls) sendChunk(to config.NodeID, chunk *wire.MirrorChunk) {
+	envelope := m.outbox.GetEnvelope(to, true)
+	envelope.SegmentUploads = append(envelope.SegmentUploads, &wire.SegmentUpload{Shard: uint32(m.ledger.GetShard()), MirrorChunk: chunk})
+}
+
+func encodeMirrorChunk(action wire.MirrorChunk_Action, part archive.MirrorPart) *wire.MirrorChunk {
+	return &wire.MirrorChunk{
+		Action: action, Number: part.Number, UploadId: part.UploadID, Section: uint32(part.Section), ObjectIndex: part.Index, Part: uint32(part.Part),
+	}
+}
+
+// startCall calls done with the reply, or with nil if there is none in time.
+func (m *mirrorCalls) startCall(action wire.MirrorChunk_Action, part archive.MirrorPart, data []byte, done func(reply *wire.MirrorChunk)) {
+	started, request := &mirrorCall{action: action, part: part, done: done}, encodeMirrorChunk(action, part)
+	started.timer.TryFire(m.turn.Now, 2*timing.ReplyTimeout)
+	m.pending, request.Data = append(m.pending, started), data
+	nodes := m.turn.Placement[(m.turn.Region+1)%m.turn.RegionCount][m.ledger.GetShard()]
+	m.sendChunk(nodes[m.replicaIndex%len(nodes)], request)
+}
+
+// fetchPart is an archive.MirrorFetcher.
+func (m *mirrorCalls) fetchPart(part archive.MirrorPart, done func(payload []byte, err error)) {
+	m.startCall(wire.MirrorChunk_READ, part, nil, func(reply *wire.MirrorChunk) {
+		if payload := part.Decode(reply.GetData()); payload != nil {
+			done(slices.Clone(payload), nil)
+		} else {
+			done(nil, errNoPeerAnswer)
+		}
+	})
+}
+
+func (m *mirrorCalls) finishCalls(isFinished func(pending *mirrorCall) bool, reply *wire.MirrorChunk) (count int) {
+	var finished []*mirrorCall
+	m.pending = slices.DeleteFunc(m.pending, func(pending *mirrorCall) bool {
+		if !isFinished(pending) {
+			return false
+		}
+		finished = append(finished, pending)
+		return true
+	})
+	for _, pending := range finished {
+		pending.done(reply)
+	}
+	return len(finished)
+}
+
+func (m *mirrorCalls) handleTick() {
+	if m.finishCalls(func(pending *mirrorCall) bool { return pending.timer.TryFire(m.turn.Now, 0) }, nil) > 0 {
+		m.replicaIndex++
+	}
+}
+
+func (m *mirrorCalls) receiveChunk(from config.NodeID, chunk *wire.MirrorChunk) {
+	location := archive.Location{Shard: m.ledger.GetShard(), Number: chunk.Number, UploadID: chunk.UploadId, Section: archive.Section(chunk.Section)}
+	part := archive.MirrorPart{ObjectID: archive.ObjectID{Location: location, Index: chunk.ObjectIndex}, Part: int(chunk.Part)}
+	if !chunk.IsReply {
+		m.serveCall(from, chunk.Action, part, slices.Clone(chunk.Data))
+		return
+	}
+	// The store may be unusable on that replica alone.
+	if m.finishCalls(func(pending *mirrorCall) bool { return pending.action == chunk.Action && pending.part == part }, chunk) > 0 &&
+		chunk.Action != wire.MirrorChunk_PROBE && !chunk.IsStored {
+		m.replicaIndex++
+	}
+}
+
+func (m *mirrorCalls) serveCall(from config.NodeID, action wire.MirrorChunk_Action, part archive.MirrorPart, written []byte) {
+	if m.ledger.History.GetArchive() == nil || m.servedCount >= maxServedMirrorCalls {
+		return
+	}
+	m.servedCount++
+	store, name := m.ledger.History.GetArchive().GetStore(), part.GetMirrorName(from.Region())
+	sendReply := func(stored []byte, err error) {
+		if m.servedCount--; err != nil && !archive.IsDamage(err) {
+			return
+		}
+		reply := encodeMirrorChunk(action, part)
+		reply.IsReply, reply.IsStored = true, part.Decode(stored) != nil && (action != wire.MirrorChunk_WRITE || bytes.Equal(stored, written))
+		if action == wire.MirrorChunk_READ {
+			reply.Data = stored
+		}
+		m.sendChunk(from, reply)
+	}
+	if action != wire.MirrorChunk_WRITE {
+		store.GetRange(name, 0, archive.MirrorPartSize, sendReply)
+		return
+	}
+	store.PutObject(name, written, func(err error) {
+		if err != nil {
+			sendReply(nil, err)
+		} else {
+			store.GetRange(name, 0, archive.MirrorPartSize, sendReply)
+		}
+	})
+}
