@@ -14,6 +14,7 @@
 The disks are equal, so the messages are too. Serving in the first means serving in the second, where the withdrawals are lost without an alarm and the money is spent again. The second has two
 disk faults, after which the guarantees promise that the shard stops. Only the operator can tell them apart, and says so with `--skip-witness-check`.
 
-A witness on a fourth host avoids it, as does a reachable region.
+No later record can help, since only the lost disks saw the withdrawals. A witness on a fourth host or in a reachable region has seen them too, and its vouch starts the region.
+The alarm now names the flag.
 
 **Tests.** `TestPowerLossThatEmptiesThirdHost` is expected to fail. `TestRolledBackDiskDoesNotVoteAfterThirdHostIsEmptied` is the second history.

@@ -249,7 +249,7 @@ func TestWitnessVouchesAfterManyStartsThatItMissed(t *testing.T) {
 	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[0], "us.first"))
 }
 
-// loseThirdHost empties the disks of us-3 and its witness, and restarts the cut-off region.
+// loseThirdHost empties the disks of us-3 and its witness, and restarts the region.
 func (r *rollbackRun) loseThirdHost() {
 	killProcesses(r.us...)
 	r.us[2].disk, r.us[3].disk = memfs.New(), memfs.New()
@@ -265,6 +265,13 @@ func TestPowerLossThatEmptiesThirdHost(t *testing.T) {
 	r.loseThirdHost()
 	count := r.countConfirmedWithdrawals(r.us[0], "us.first")
 	knownbugs.ExpectFailure(t, "third-host-disk-loss-stops-restart", func(t require.TestingT) { require.Equal(t, rollbackAccountCount, count) })
+
+	r.options.SkipWitnessCheck = true
+	killProcesses(r.us[:2]...)
+	startProcesses(r.us[:2]...)
+	r.runFor(5 * time.Second)
+	require.Empty(t, r.findDefect(r.regions[regionUS]))
+	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[0], "us.first"))
 }
 
 func TestRolledBackDiskDoesNotVoteAfterThirdHostIsEmptied(t *testing.T) {
@@ -340,4 +347,11 @@ func TestNodeRejoinsAfterItsExposureFileIsDeleted(t *testing.T) {
 	r.runUntil(time.Second, func() bool { return r.counters["sim_discarded_disks"] == 1 && target.process != nil })
 	require.NoError(t, target.disk.Remove("exposed-by-local-witness"))
 	r.waitUntilRecovered()
+}
+
+func TestRemoteWitnessesVouchAfterThirdHostIsEmptied(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 3, 1)
+	r.loseThirdHost()
+	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[0], "us.first"))
 }
