@@ -43,9 +43,12 @@ const (
 	RestoreClosed RestoreState = "closed"
 	// RestoreOpen means that an operator has opened the region.
 	RestoreOpen RestoreState = "open"
+	// RestoreRestricted is RestoreOpen despite unreplayed payments, whose shards reject every ID that may be theirs. It needs version.V5.
+	// An earlier release has left such a region RestoreOpen, and may have executed some of them again, so that no replay can record them.
+	RestoreRestricted RestoreState = "restricted"
 )
 
-var restoreStates = []RestoreState{"", RestoreClosed, RestoreOpen}
+var restoreStates = []RestoreState{"", RestoreClosed, RestoreOpen, RestoreRestricted}
 
 // CountRestores returns the number of restores of all regions.
 func (c *Cluster) CountRestores() (count uint32) {
@@ -62,6 +65,13 @@ func (c *Cluster) IsClosed(region int) bool { return c.Regions[region].Restore.S
 func (c *Cluster) NewOpenSuccessor(region int) *Cluster {
 	next := c.NewSuccessor()
 	next.Regions[region].Restore.State = RestoreOpen
+	return next
+}
+
+// NewRestrictedSuccessor is NewOpenSuccessor for a region with unreplayed payments.
+func (c *Cluster) NewRestrictedSuccessor(region int) *Cluster {
+	next := c.NewSuccessor()
+	next.Regions[region].Restore.State = RestoreRestricted
 	return next
 }
 

@@ -106,7 +106,10 @@ func (c *Cluster) validateRegion(index int) error {
 		return fmt.Errorf("the token shifts in restore.lost_periods exceed %d; check the clock of the machine that restores", maxTotalTokenShift)
 	}
 	if state := region.Restore.State; state != "" && (!slices.Contains(restoreStates, state) || region.Restore.Count == 0) {
-		return fmt.Errorf("restore.state is %q, expected %q or %q, and only in a restored region", state, RestoreClosed, RestoreOpen)
+		return fmt.Errorf("restore.state is %q, expected one of %q, and only in a restored region", state, restoreStates[1:])
+	}
+	if region.Restore.State == RestoreRestricted && c.GetClusterVersion() < version.V5 {
+		return fmt.Errorf("restore.state %q needs cluster version %d", RestoreRestricted, version.V5)
 	}
 	zones := region.groupByZone()
 	nodeCount := 0

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
@@ -12,12 +13,17 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
+// isRestricted reports whether the shard has unreplayed payments, and no earlier release has opened the region despite them.
+func (l *Leader) isRestricted() bool {
+	return l.ledger.Restores.CountUnreplayedPayments() > 0 && l.turn.Cluster.Regions[l.turn.Region].Restore.State != config.RestoreOpen
+}
+
 // mayBeUnreplayed reports whether a summary may hide the write with an ID of this region that the history lacks.
 func (l *Leader) mayBeUnreplayed(id string) bool {
 	_, text := ids.Split(id)
 	name, restores := postings.NewName([]byte(text)), &l.ledger.Restores
 	now := max(l.ledger.GetClock(), cut.Timestamp(max(0, l.turn.WallTime.GetNodeTime(l.turn.Now))))
-	return restores.MayBeSummarized(l.turn.Region, &name) || restores.MayBeUnreplayed(&name, now)
+	return restores.MayBeSummarized(l.turn.Region, &name) || (l.isRestricted() && restores.MayBeUnreplayed(&name, now))
 }
 
 // newNotFoundFailure returns the failure of a lookup of an ID of this region that the history lacks.
@@ -31,7 +37,7 @@ func (l *Leader) newNotFoundFailure(id, message string) *wire.Response {
 // rejectIfSummarized reports whether it has taken over a write whose outcome may depend on an unreplayed payment. The count of those only
 // falls, so a write that passes here is still safe when it commits.
 func (l *Leader) rejectIfSummarized(operation *call.Operation) bool {
-	if l.ledger.Restores.CountUnreplayedPayments() == 0 || operation.Replay != nil {
+	if !l.isRestricted() || operation.Replay != nil {
 		return false
 	}
 	failure, err := l.findSummarizedDependency(operation)

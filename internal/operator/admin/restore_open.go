@@ -34,10 +34,12 @@ func (o *Operator) OpenRegions(ctx context.Context, names []string, acceptUnrepl
 				return err
 			}
 			o.logger.Printf("Accepted: %v. %s.", err, UnreplayedRisk)
+			next = next.NewRestrictedSuccessor(region)
 		} else if err != nil {
 			return err
+		} else {
+			next = next.NewOpenSuccessor(region)
 		}
-		next = next.NewOpenSuccessor(region)
 	}
 	// This also completes an interrupted call.
 	if err := o.Apply(ctx, next); err != nil {

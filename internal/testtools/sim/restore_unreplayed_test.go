@@ -10,6 +10,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -148,4 +149,17 @@ func TestLaterRestoreRejectsNoIDFromAfterTheFirst(t *testing.T) {
 	f.confirmWrite(unsent)
 	_, result := f.executeWrite(summarized)
 	require.Contains(t, result.GetError().GetMessage(), "replay the rest")
+}
+
+func TestRegionThatAnEarlierReleaseHasOpenedStillTakesPlainIDs(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	f.confirmWrite(`deposit {account_id: "us.a" id: "us.summarized" amount: 1}`)
+	f.summarizeAndRestore()
+	f.setConfiguration(f.cluster.NewOpenSuccessor(regionUS))
+	f.confirmWrite(`deposit {account_id: "us.a" id: "us.new" amount: 1}`)
+	knownbugs.ExpectFailure(t, "k01-accept-unreplayed-pays-twice", func(t require.TestingT) {
+		f.executeWrite(`deposit {account_id: "us.a" id: "us.summarized" amount: 1}`)
+		require.Equal(t, "9002", f.readAccount("us.a").Balance)
+	})
 }
