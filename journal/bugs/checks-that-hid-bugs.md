@@ -19,10 +19,26 @@
 
 **Cost.** `bench` takes longer to verify, and holds the hottest account's entries in memory for every region at once.
 
+**Runs,** on four cores of an overloaded machine:
+
+| Run | Result |
+| --- | --- |
+| `record.py` and `check.py`, seed 1, 40 s | 43,324 calls, no violation |
+| `upgrade.py` from `d572b19`, node by node under load | 159,193 calls, no violation |
+| The loss and restore of `disasters.py` alone, without an archive, six times | No violation. The repairs were credits and one debit. |
+| `remote_mutations.py` on the first of those | All 50 exercised rules reported each mutation. So did `retries_without_store`, with an outage added to the log. |
+| `disasters.py`, three times | Never finished: the store was too slow once, and the replay twice. The parts before the loss of two runs were checked. |
+
+Those two parts had violations that the overload may explain, but no cause was isolated:
+
+- In both, retries timed out while one store was down, also in other regions. One retry of that region's own ID got 503, "needs archived history", once after only 40 ms.
+- In both, the final audits were read during backfill, and differed in the digest of the history.
+- In one, a restarted region took about 7 s to exchange messages with its peers. That gave 15 `rights_unavailable` after its nodes answered, 38 dates that were 6 s behind, and 298 stale reads.
+  Two answers took 2.5 s.
+
 **Still weak.**
 
 - A client cannot tell whether a retried ID was archived, so `retries_without_store` relies on a random choice among old writes.
 - A closed peer excuses every `rights_unavailable`, although only a debit above the balance may get it. The checker does not know which lost writes a region had.
 - A simulation that starts below version 5 accepts both answers to such a void.
-- The bound of `date_not_behind` for the upgrade from the first release was not run.
-
+- No run had an advance, so the rules for advances have seen no real one. The bound of `date_not_behind` for the upgrade from the first release was not run.
