@@ -3,11 +3,14 @@ package backup
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -62,4 +65,39 @@ func TestBackfillDuringARestoreChangesTheStreamBounds(t *testing.T) {
 	c.ApplyEntry(c.Replicas[ledgertest.EU][0], ledger.AppendBackfill(nil, ledgertest.US, stream.Batch{Start: start, Records: records[:stream.GetRecordSize(records)]}))
 	require.NotEqual(t, bounds, gatherBounds())
 	require.Equal(t, size, planner.Gathered.GetSize())
+}
+
+func TestEarlierBackupFillsAGapUnlessARestoreHasReplacedIt(t *testing.T) {
+	c := ledgertest.NewOpenedCluster(t)
+	c.Replicate()
+	for range 20 {
+		c.RequireConfirmed(ledgertest.US, ledgertest.NewWrite(postings.KindDeposit, ledgertest.Payer, c.MintName(), 5, nil))
+	}
+	c.SendAsNetChanges()
+	cluster := configtest.NewCluster(ledgertest.ShardCount, 3, 3, "us", "eu")
+	cluster.ClusterVersion = version.V5
+	openArchive := func() *Archive {
+		archive, err := Open(t.TempDir(), cluster, true)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = archive.Close() })
+		return archive
+	}
+	source := openArchive()
+	source.RecordRestores(cluster)
+	for shard := range source.Shards {
+		require.NoError(t, source.Extend(shard, ledgertest.US, newSource(c.ReadStream(ledgertest.US, shard))))
+	}
+	gatherStreams := func(cluster *config.Cluster, sources ...*Archive) *Planner {
+		planner := &Planner{Regions: []int{ledgertest.US}, PeerRegions: []int{ledgertest.EU}, Builder: &LocalBuilder{
+			Gatherer: Gatherer{Archive: openArchive(), Peers: ledgerPeers{c}, PeerRegions: []int{ledgertest.EU}, Sources: sources}, Cluster: cluster,
+		}}
+		_, err := planner.GatherStreams()
+		require.NoError(t, err)
+		return planner
+	}
+	for _, firstSources := range [][]*Archive{{source}, nil} {
+		fence, err := gatherStreams(cluster, firstSources...).NewFence(cluster, time.Now())
+		require.NoError(t, err)
+		require.Equal(t, firstSources == nil, gatherStreams(fence.NewOpenSuccessor(ledgertest.US), source).hasReplacement)
+	}
 }

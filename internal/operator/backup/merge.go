@@ -28,9 +28,13 @@ func (g *Gatherer) sortSources(shard int, origin *lineage) []*Archive {
 // isAtGap means that a peer has later records.
 func (g *Gatherer) mergeSources(shard, origin int, isAtGap bool) error {
 	gathered, summary, restores := &g.shards[shard], &g.Archive.Shards[shard].Streams[origin], g.getLineage(origin)
-	// An earlier restore may have replaced the records of the gap, and the later ones then depend on its summaries.
+	// A restore that has recorded no offsets may have replaced the records of the gap, and the later ones then depend on its summaries.
 	sources := slices.DeleteFunc(g.sortSources(shard, restores), func(source *Archive) bool {
-		return isAtGap && restores.countRestores(source) < restores.resumedCount
+		isIgnored := isAtGap && restores.getKeptPrefix(source, shard).timestamp < math.MaxUint64 && source.getCopiedEnd(shard, origin) > summary.End.Offset
+		if isIgnored {
+			gathered.addWarning(fmt.Sprintf("%s is ignored: it predates a restore, which may have summarized it", source.getPath(shard, origin)))
+		}
+		return isIgnored
 	})
 	// No uncommitted tail may hide committed records, such as those of a disk without its Raft log. The next loop reports the causes.
 	for _, source := range sources {
