@@ -59,6 +59,13 @@ func (r *Restore) FindRestoreTime(timestamp uint64) uint64 {
 	return 0
 }
 
+// SetKeptOffsets modifies a result of NewSuccessor: it sets KeptOffsets in the last periodCount periods.
+func (r *Restore) SetKeptOffsets(offsets []uint64, periodCount int) {
+	for index := range min(periodCount, maxKeptOffsetPeriods, len(r.LostPeriods)) {
+		r.LostPeriods[len(r.LostPeriods)-1-index].KeptOffsets = offsets
+	}
+}
+
 func (r *Restore) hasValidTokenShifts() bool {
 	var total uint64
 	for _, period := range r.LostPeriods {

@@ -66,6 +66,8 @@ type GatheredShard struct {
 	Warnings []string
 	// FetchedTimestamps has, by origin, the last timestamp in a peer's copy or a restore point.
 	FetchedTimestamps cut.Vector
+	// ResumedCounts has, by origin, the Count of the last restore after which it is known to have continued its streams.
+	ResumedCounts []uint64
 	// UsesEarlierHistory means that a source from before a restore has extended a stream.
 	UsesEarlierHistory bool
 	// ReplacementStarts has the offsets from which the pass has replaced lost records with summaries.
@@ -142,6 +144,9 @@ func (g *Gatherer) GatherStreams() ([]GatheredShard, error) {
 
 func (g *Gatherer) describeShard(shard int) GatheredShard {
 	described := g.shards[shard].GatheredShard
+	for _, origin := range g.lineages {
+		described.ResumedCounts = append(described.ResumedCounts, origin.resumedCount)
+	}
 	for origin, summary := range g.Archive.Shards[shard].Streams {
 		described.Streams, described.Committed = append(described.Streams, summary), append(described.Committed, g.shards[shard].getCommitted(origin, summary))
 	}

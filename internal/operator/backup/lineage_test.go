@@ -188,7 +188,11 @@ func TestLaterRecordOfAnotherShardLimitsAnEarlierSource(t *testing.T) {
 
 // newFenceFromSources returns the configuration of a restore of us that has gathered sources.
 func newFenceFromSources(t *testing.T, sources ...*Archive) *config.Cluster {
-	cluster := testCluster.Clone()
+	return newLaterFence(t, testCluster, sources...)
+}
+
+func newLaterFence(t *testing.T, cluster *config.Cluster, sources ...*Archive) *config.Cluster {
+	cluster = cluster.Clone()
 	cluster.ClusterVersion = version.V5
 	planner := &Planner{Regions: []int{0}, Builder: &LocalBuilder{Gatherer: Gatherer{Archive: newArchive(t, 0, nil), Sources: sources}, Cluster: cluster}}
 	_, err := planner.GatherStreams()
@@ -222,4 +226,18 @@ func TestConfigurationOfASalvageDatesItsCopiesOfOtherOrigins(t *testing.T) {
 	records, _, err := gatherSources(t, fence, reopened)
 	require.NoError(t, err)
 	require.Equal(t, encodeDeposits(1), records)
+}
+
+func TestAbandonedRestoreLimitsNoLaterOne(t *testing.T) {
+	disk := newSourceOfHistory(t, testCluster, 7, 1, 2, 3)
+	first := newFenceFromSources(t, newSourceOfHistory(t, testCluster, 7, 1))
+	second := newLaterFence(t, first, disk)
+	records, _, err := gatherSources(t, second, disk, newSourceOfHistory(t, second, 9))
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1, 2, 3), records)
+
+	second = newLaterFence(t, first, disk, newSourceOfHistory(t, first, 8, 1, 20, 21))
+	records, _, err = gatherSources(t, second, disk, newSourceOfHistory(t, second, 9))
+	require.NoError(t, err)
+	require.Equal(t, encodeDeposits(1), records, "the region has continued after the first restore")
 }

@@ -50,8 +50,9 @@ type Planner struct {
 
 	hasRestorePoints, hasReplacement, isTrimmed bool
 	// committed has the prefixes of the streams that are known to be committed.
-	committed Summaries
-	continued cut.Vector
+	committed     Summaries
+	continued     cut.Vector
+	resumedCounts []uint64
 	// replacementStarts is indexed by shard.
 	replacementStarts map[int][]ReplacementStart
 	// restorePointTimestamps has, by region, the timestamp of the last record in the restore points that are kept whole.
@@ -96,7 +97,7 @@ func (p *Planner) storeGatheredShards(shards []GatheredShard) (unmetCondition st
 	p.committed, p.replacementStarts = Summaries{}, map[int][]ReplacementStart{}
 	for _, shard := range shards {
 		p.Gathered.Shards[shard.Shard].Streams, p.hasReplacement = shard.Streams, p.hasReplacement || len(shard.ReplacementStarts) > 0
-		p.replacementStarts[shard.Shard], p.isTrimmed = shard.ReplacementStarts, shard.IsTrimmed
+		p.replacementStarts[shard.Shard], p.isTrimmed, p.resumedCounts = shard.ReplacementStarts, shard.IsTrimmed, shard.ResumedCounts
 		p.restorePointTimestamps.Merge(new(cut.NewVector(shard.RestorePointTimestamps)))
 		for origin, committed := range shard.Committed {
 			p.committed[[2]int{shard.Shard, origin}] = committed
@@ -178,8 +179,12 @@ func (p *Planner) RecordKeptOffsets(fence *config.Cluster) {
 			}
 			offsets = append(offsets, offset)
 		}
-		periods := fence.Regions[region].Restore.LostPeriods
-		periods[len(periods)-1].KeptOffsets = offsets
+		// A restore after which the region has not continued has discarded nothing that this one keeps.
+		restore, periodCount := &fence.Regions[region].Restore, 1
+		if region < len(p.resumedCounts) {
+			periodCount = int(restore.Count - p.resumedCounts[region])
+		}
+		restore.SetKeptOffsets(offsets, periodCount)
 	}
 }
 
