@@ -36,6 +36,8 @@ type Miss struct {
 	IsSlow         bool
 	fetch          *fetch
 	ignoresFailure bool
+	// alternative is nil, or another source whose end also ends the wait.
+	alternative *fetch
 }
 
 // NewPendingMiss returns a Miss that ends with the call of finish.
@@ -47,6 +49,13 @@ func NewPendingMiss(shard int) (miss *Miss, finish func(err error)) {
 // IgnoreFailure returns a Miss whose reader also repeats the read after an error, and when the request turns slow, since it has another source.
 func (m *Miss) IgnoreFailure() *Miss {
 	return &Miss{Shard: m.Shard, fetch: m.fetch, ignoresFailure: true}
+}
+
+// AddAlternative returns IgnoreFailure, for a Miss that also ends with other.
+func (m *Miss) AddAlternative(other *Miss) *Miss {
+	combined := m.IgnoreFailure()
+	combined.alternative = other.fetch
+	return combined
 }
 
 func (m *Miss) Error() string {
@@ -66,6 +75,9 @@ func (m *Miss) Await(done func(err error)) {
 			isDone = true
 			done(nil)
 		}
+	}
+	if m.alternative != nil {
+		m.alternative.waiters = append(m.alternative.waiters, repeatRead)
 	}
 	if m.fetch.waiters = append(m.fetch.waiters, repeatRead); m.fetch.isRequest && !m.fetch.isSlow {
 		m.fetch.slowWaiters = append(m.fetch.slowWaiters, repeatRead)

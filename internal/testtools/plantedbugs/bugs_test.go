@@ -67,6 +67,8 @@ var scenarioBugs = []plantedBug{
 var plantedBugs = []plantedBug{
 	{"delete_before_verification", "archive", []substitution{
 		{"storage/archive/upload.go", "err == nil && bytes.Equal(data, o.data)", "true || bytes.Equal(data, o.data)"},
+		{"storage/archive/check.go", "range segments {", "range segments[:0] {"},
+		{"core/shard/archiving/rebuilder.go", "if !r.isLocal(number) ||", "if true || !r.isLocal(number) ||"},
 	}},
 	{"ignore_peer_postings", "archive", []substitution{
 		{"core/ledger/lookup/peer_lookup.go", "lookups.answers[id] = items", "lookups.answers[id] = items[:0]"},

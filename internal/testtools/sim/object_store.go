@@ -35,11 +35,12 @@ const (
 
 // objectStore is the archive of one region.
 type objectStore struct {
-	random   source
-	objects  map[string][]byte
-	maxDelay time.Duration
-	fault    storeFault
-	damage   objectDamage
+	random  source
+	objects map[string][]byte
+	// A request takes minDelay, and up to maxDelay more.
+	minDelay, maxDelay time.Duration
+	fault              storeFault
+	damage             objectDamage
 	// isFaultPermanent keeps fault, or an entry of overrides, after the load.
 	isFaultPermanent bool
 	// truncatesRestorePoints makes the store keep only half of each object of a restore point.
@@ -153,7 +154,7 @@ func (c storeClient) runRequest(execute func(store *objectStore) error, done fun
 	if private := store.overrides[c.process.id]; private != nil && (s.client.isLoading || private.isFaultPermanent) {
 		store = private
 	}
-	s.scheduleAfter(store.random.drawUniform(store.maxDelay), func() {
+	s.scheduleAfter(store.minDelay+store.random.drawUniform(store.maxDelay), func() {
 		err, delay := errStoreFault, time.Duration(0)
 		if !s.client.isLoading && !store.isFaultPermanent {
 			store.fault = storeHealthy

@@ -12,8 +12,10 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // failStores starts an outage of the stores of regions that does not end.
@@ -97,6 +99,31 @@ func TestRetriesDoNotWaitForASilentStore(t *testing.T) {
 	startTime := f.now
 	require.Equal(t, pb.Status_confirmed, f.executeWrite(regionUS, "%s", f.writes[2]).GetWrite().GetStatus())
 	require.Less(t, f.now-startTime, storeTimeout)
+}
+
+// lookUpArchivedPayment sends one request.
+func (f *archiveFixture) lookUpArchivedPayment(timeout time.Duration) (response *wire.Response) {
+	request := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: "us.payer", PaymentId: "us.plain"}
+	f.sendRequest(f.drawServer(regionUS), request, timeout, func(_ checker.Attempt, answer *wire.Response) { response = answer })
+	f.runUntil(time.Hour, func() bool { return response != nil })
+	return response
+}
+
+func TestLookupWaitsForAnotherRegionWithASlowStore(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(2))
+	f.restartReplicas()
+	f.failStores(storeDown, regionUS)
+	f.regions[regionEU].store.minDelay = 1500 * time.Millisecond
+	require.Equal(t, wire.Code_OK, f.lookUpArchivedPayment(30*time.Second).Code)
+}
+
+func TestLookupInASlowStoreDoesNotWaitForAnotherRegion(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(3))
+	f.restartReplicas()
+	f.regions[regionUS].store.minDelay, f.regions[1].store.minDelay, f.regions[2].store.minDelay = 400*time.Millisecond, time.Minute, time.Minute
+	require.Equal(t, wire.Code_OK, f.lookUpArchivedPayment(server.DefaultTimeout).Code)
 }
 
 func TestArchivedPaymentsOfAnUnreachableRegionAreAnswered(t *testing.T) {

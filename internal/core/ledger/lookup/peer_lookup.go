@@ -13,6 +13,10 @@ import (
 // PeerFinder passes another region's answer to FindPostings, or an error, to done in a later turn.
 type PeerFinder func(query *wire.KeyQuery, done func(postings []*wire.FoundPosting, err error))
 
+// ErrPeerTimeout is the error of a PeerFinder whose call to a reachable region has timed out. That region keeps what it has fetched, so the
+// readers that have time left ask again.
+var ErrPeerTimeout = errors.New("the call to another region has timed out")
+
 // peerLookups replaces the reads of a segment that fail with another region's copy of its postings. A segment has exactly the
 // keyed postings of this region between the clocks of two seals, so the answer does not depend on the order of arrival. The period
 // of another origin also has postings of other segments. That does not affect a command, which looks up only freezes of other origins.
@@ -82,7 +86,7 @@ func (x *Index) loadItemsOrAskPeer(number int, key Key) ([]evidenceItem, error) 
 		x.askPeer(id, query)
 	}
 	if !miss.IsFailing {
-		return nil, lookups.pending[id].IgnoreFailure()
+		return nil, miss.AddAlternative(lookups.pending[id])
 	}
 	return nil, lookups.pending[id]
 }
@@ -112,6 +116,9 @@ func (x *Index) askPeer(id peerLookupID, query *wire.KeyQuery) {
 				clear(lookups.unanswered)
 			}
 			lookups.unanswered[id] = true
+		}
+		if errors.Is(err, ErrPeerTimeout) {
+			err = nil
 		}
 		finishMiss(err)
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -32,7 +33,9 @@ type peerCall struct {
 	request  *wire.Request
 	// regions have not been asked yet.
 	regions []int
-	done    func(response *wire.Response, err error)
+	// hasTimedOut means that a region that was asked has not replied.
+	hasTimedOut bool
+	done        func(response *wire.Response, err error)
 }
 
 // startCall starts at a random region, so that a repeated call does not depend on one copy. It calls done in a later turn.
@@ -68,9 +71,12 @@ func (p *Peers) Tick() {
 		return p.turn.Now >= pending.deadline
 	})
 	for _, pending := range expired {
-		if len(pending.regions) > 0 {
+		switch pending.hasTimedOut = pending.hasTimedOut || pending.deadline > 0; {
+		case len(pending.regions) > 0:
 			p.sendCall(pending)
-		} else {
+		case pending.hasTimedOut:
+			pending.done(nil, lookup.ErrPeerTimeout)
+		default:
 			pending.done(nil, errNoPeerAnswer)
 		}
 	}
