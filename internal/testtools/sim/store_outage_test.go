@@ -12,7 +12,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger"
-	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -123,7 +122,7 @@ func TestLookupInASlowStoreDoesNotWaitForAnotherRegion(t *testing.T) {
 	f := startArchiveFixtureWith(t, useRegions(3))
 	f.restartReplicas()
 	f.regions[regionUS].store.minDelay, f.regions[1].store.minDelay, f.regions[2].store.minDelay = 400*time.Millisecond, time.Minute, time.Minute
-	require.Equal(t, wire.Code_OK, f.lookUpArchivedPayment(server.DefaultTimeout).Code)
+	require.Equal(t, wire.Code_OK, f.lookUpArchivedPayment(time.Second).Code)
 }
 
 func TestArchivedPaymentsOfAnUnreachableRegionAreAnswered(t *testing.T) {
