@@ -2489,6 +2489,9 @@ type RegionMessage struct {
 	IsFollowerAck bool `protobuf:"varint,14,opt,name=is_follower_ack,json=isFollowerAck,proto3" json:"is_follower_ack,omitempty"`
 	// The configuration version of the sending region's last restore.
 	RestoreVersion uint64 `protobuf:"varint,20,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	// Cluster version 5.
+	BalanceQueries []*BalanceQuery  `protobuf:"bytes,21,rep,name=balance_queries,json=balanceQueries,proto3" json:"balance_queries,omitempty"`
+	BalanceAnswers []*BalanceAnswer `protobuf:"bytes,22,rep,name=balance_answers,json=balanceAnswers,proto3" json:"balance_answers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2614,6 +2617,150 @@ func (x *RegionMessage) GetRestoreVersion() uint64 {
 	return 0
 }
 
+func (x *RegionMessage) GetBalanceQueries() []*BalanceQuery {
+	if x != nil {
+		return x.BalanceQueries
+	}
+	return nil
+}
+
+func (x *RegionMessage) GetBalanceAnswers() []*BalanceAnswer {
+	if x != nil {
+		return x.BalanceAnswers
+	}
+	return nil
+}
+
+// BalanceQuery asks by how much the receiver's postings after seen_timestamp can have raised an account's balance when it was sent.
+type BalanceQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Account       uint32                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	SeenTimestamp uint64                 `protobuf:"fixed64,3,opt,name=seen_timestamp,json=seenTimestamp,proto3" json:"seen_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BalanceQuery) Reset() {
+	*x = BalanceQuery{}
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BalanceQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BalanceQuery) ProtoMessage() {}
+
+func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
+func (*BalanceQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *BalanceQuery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BalanceQuery) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *BalanceQuery) GetSeenTimestamp() uint64 {
+	if x != nil {
+		return x.SeenTimestamp
+	}
+	return 0
+}
+
+type BalanceAnswer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Account uint32                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	// Valid only with is_known.
+	Rise          int64 `protobuf:"zigzag64,3,opt,name=rise,proto3" json:"rise,omitempty"`
+	IsKnown       bool  `protobuf:"varint,4,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BalanceAnswer) Reset() {
+	*x = BalanceAnswer{}
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BalanceAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BalanceAnswer) ProtoMessage() {}
+
+func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
+func (*BalanceAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *BalanceAnswer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BalanceAnswer) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *BalanceAnswer) GetRise() int64 {
+	if x != nil {
+		return x.Rise
+	}
+	return 0
+}
+
+func (x *BalanceAnswer) GetIsKnown() bool {
+	if x != nil {
+		return x.IsKnown
+	}
+	return false
+}
+
 // LinkStatus is the heartbeat of a link, and acknowledges replication streams. Masks have one bit per region.
 type LinkStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2650,7 +2797,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2809,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2822,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -2805,7 +2952,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2964,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2977,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -2915,7 +3062,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3074,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3087,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3002,7 +3149,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3161,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3174,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -3090,7 +3237,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3249,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3262,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -3144,7 +3291,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3303,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3316,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -3205,7 +3352,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3364,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3377,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -3260,7 +3407,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3419,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3432,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -3321,7 +3468,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3480,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3493,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -3597,7 +3744,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xd6\x04\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xe3\x05\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -3613,7 +3760,18 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	" \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\v \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12&\n" +
 	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12'\n" +
-	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersionJ\x04\b\x0f\x10\x10\"\x86\x05\n" +
+	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersion\x12D\n" +
+	"\x0fbalance_queries\x18\x15 \x03(\v2\x1b.escrowdb.wire.BalanceQueryR\x0ebalanceQueries\x12E\n" +
+	"\x0fbalance_answers\x18\x16 \x03(\v2\x1c.escrowdb.wire.BalanceAnswerR\x0ebalanceAnswersJ\x04\b\x0f\x10\x10\"_\n" +
+	"\fBalanceQuery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\rR\aaccount\x12%\n" +
+	"\x0eseen_timestamp\x18\x03 \x01(\x06R\rseenTimestamp\"h\n" +
+	"\rBalanceAnswer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
+	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x86\x05\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -3695,7 +3853,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
@@ -3724,31 +3882,33 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*StagedNetChangeReport)(nil), // 24: escrowdb.wire.StagedNetChangeReport
 	(*CutBatch)(nil),              // 25: escrowdb.wire.CutBatch
 	(*RegionMessage)(nil),         // 26: escrowdb.wire.RegionMessage
-	(*LinkStatus)(nil),            // 27: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 28: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 29: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 30: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 31: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 32: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 33: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 34: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 35: escrowdb.wire.RollbackNotice
-	(*DiskPosition)(nil),          // 36: escrowdb.wire.DiskPosition
-	(*PlacementSummary)(nil),      // 37: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 38: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 39: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 40: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 41: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 42: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 43: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 44: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 45: escrowdb.wire.Request
-	(*Response)(nil),              // 46: escrowdb.wire.Response
-	(*Cursor)(nil),                // 47: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 48: escrowdb.wire.Cut
+	(*BalanceQuery)(nil),          // 27: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 28: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 29: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 30: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 31: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 32: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 33: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 34: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 35: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 36: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 37: escrowdb.wire.RollbackNotice
+	(*DiskPosition)(nil),          // 38: escrowdb.wire.DiskPosition
+	(*PlacementSummary)(nil),      // 39: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 40: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 41: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 42: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 43: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 44: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 45: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 46: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 47: escrowdb.wire.Request
+	(*Response)(nil),              // 48: escrowdb.wire.Response
+	(*Cursor)(nil),                // 49: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 50: escrowdb.wire.Cut
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	36, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	38, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	5,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
 	8,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
 	16, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
@@ -3763,62 +3923,64 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	26, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	10, // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	10, // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	33, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	34, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	35, // 17: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	35, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	36, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	37, // 17: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
 	7,  // 18: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	37, // 19: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	37, // 20: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	38, // 21: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	39, // 22: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	39, // 19: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	39, // 20: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	40, // 21: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	41, // 22: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
 	6,  // 23: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
 	15, // 24: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
 	15, // 25: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	11, // 26: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	29, // 27: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	40, // 28: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	41, // 29: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	31, // 27: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	42, // 28: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	43, // 29: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
 	4,  // 30: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
 	3,  // 31: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
 	2,  // 32: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	42, // 33: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	43, // 34: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	44, // 33: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	45, // 34: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
 	9,  // 35: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	44, // 36: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	46, // 36: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
 	14, // 37: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	44, // 38: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	46, // 38: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
 	13, // 39: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
 	12, // 40: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
 	0,  // 41: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	45, // 42: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	46, // 43: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	47, // 44: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	47, // 45: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	48, // 46: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	47, // 42: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	48, // 43: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	49, // 44: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	49, // 45: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	50, // 46: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
 	24, // 47: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	48, // 48: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	48, // 49: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	27, // 50: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	30, // 51: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	31, // 52: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	32, // 53: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	50, // 48: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	50, // 49: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	29, // 50: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	32, // 51: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	33, // 52: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	34, // 53: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
 	16, // 54: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
 	17, // 55: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	30, // 56: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	47, // 57: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	28, // 58: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	47, // 59: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	47, // 60: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	47, // 61: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	47, // 62: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	28, // 63: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	47, // 64: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	36, // 65: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	27, // 56: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	28, // 57: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	32, // 58: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	49, // 59: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	30, // 60: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	49, // 61: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	49, // 62: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	49, // 63: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	49, // 64: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	30, // 65: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	49, // 66: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	38, // 67: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -3830,14 +3992,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
