@@ -1853,9 +1853,11 @@ func (x *Reply) GetResponse() *Response {
 
 // LeaderNotice says that the sender leads a group.
 type LeaderNotice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// In a request, which has term 0, it asks for a quorum round first. The answer repeats it. Cluster version 5.
+	QuorumNonce   uint64 `protobuf:"fixed64,3,opt,name=quorum_nonce,json=quorumNonce,proto3" json:"quorum_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1902,13 @@ func (x *LeaderNotice) GetGroup() uint32 {
 func (x *LeaderNotice) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaderNotice) GetQuorumNonce() uint64 {
+	if x != nil {
+		return x.QuorumNonce
 	}
 	return 0
 }
@@ -3692,10 +3701,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\arequest\x18\x04 \x01(\v2\x16.escrowdb.wire.RequestR\arequest\"L\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
-	"\bresponse\x18\x02 \x01(\v2\x17.escrowdb.wire.ResponseR\bresponse\"8\n" +
+	"\bresponse\x18\x02 \x01(\v2\x17.escrowdb.wire.ResponseR\bresponse\"[\n" +
 	"\fLeaderNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc7\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
+	"\fquorum_nonce\x18\x03 \x01(\x06R\vquorumNonce\"\xc7\x01\n" +
 	"\vCreditBatch\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x01 \x01(\rR\tfromShard\x12\x19\n" +
