@@ -23,6 +23,16 @@ type readQueue struct {
 // only while leading, and never calls serve if leadership ends first.
 func (g *Group) Read(serve func()) { g.reads.waiting = append(g.reads.waiting, serve) }
 
+// ConfirmQuorum calls done once a majority has followed this replica after the call, and never if it does not lead until then.
+func (g *Group) ConfirmQuorum(done func()) {
+	if !g.leading {
+		return
+	}
+	if g.Read(done); g.CanStartReads() {
+		g.StartReads()
+	}
+}
+
 func (g *Group) getReadContext() []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), g.GetTerm()), g.reads.sequence)
 }

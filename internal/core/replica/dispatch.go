@@ -96,11 +96,14 @@ func (h *Host) dispatchRaft(from config.NodeID, envelope *wire.Envelope) {
 
 func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 	if notice.Term == 0 {
-		h.answerNoticeRequest(node, notice.Group)
+		h.answerNoticeRequest(node, notice)
 		return
 	}
 	if int(notice.Group) >= len(h.Leaders) || notice.Term < h.Leaders[notice.Group].Term {
 		return
+	}
+	if notice.QuorumNonce == h.startup.nonce {
+		h.startup.confirmedGroups[int(notice.Group)] = true
 	}
 	previous := h.Leaders[notice.Group]
 	if h.Leaders[notice.Group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); notice.Term > previous.Term {

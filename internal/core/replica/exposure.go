@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
@@ -26,12 +27,21 @@ func IsExposureFile(name string) bool { return name == localExposureFile || name
 // The exposed node, on its new disk, sends a RollbackNotice to the region. A receiver that no other region has answered since its start
 // is then suspect, and takes no part in Raft. A running receiver that has such an answer refutes the notice instead. The exposed node
 // rejoins only after a refutation, and once its groups have leaders, which ends the suspicion.
+//
+// The other region's answer may rest on a record that is as old as the disk. So notices from two replicas of one group, which has then
+// lost its majority anyway, make every receiver suspect.
 type exposure struct {
 	// fileNames lists the exposure files on the disk.
 	fileNames []string
-	nonce     uint64
 	isRefuted bool
 	sendTimer timing.Timer
+	// received has the last notice from each other node.
+	received map[config.NodeID]receivedNotice
+}
+
+type receivedNotice struct {
+	incarnation uint64
+	receiveTime time.Duration
 }
 
 func (h *Host) storeExposure(witness config.NodeID) error {
@@ -43,8 +53,9 @@ func (h *Host) storeExposure(witness config.NodeID) error {
 
 func (h *Host) loadExposure() error {
 	names, err := h.options.FS.List()
+	h.startup.exposure.received = map[config.NodeID]receivedNotice{}
 	if names = slices.DeleteFunc(names, func(name string) bool { return !IsExposureFile(name) }); len(names) > 0 {
-		h.startup.exposure = exposure{fileNames: names, nonce: h.Random.Uint64() | 1}
+		h.startup.exposure.fileNames = names
 	}
 	return err
 }
@@ -86,32 +97,71 @@ func (h *Host) tickRollbackNotices() {
 	}
 	for index, node := range h.Cluster.Regions[h.Region].Nodes {
 		if id := config.NewNodeID(h.Region, index); isReporting && id != h.Node && node.State != config.NodeRemoved {
-			h.outbox.GetEnvelope(id, false).RollbackNotice = &wire.RollbackNotice{Nonce: state.nonce, Incarnation: h.startup.check.GetHighestIncarnation()}
+			h.outbox.GetEnvelope(id, false).RollbackNotice = &wire.RollbackNotice{Nonce: h.startup.nonce, Incarnation: h.startup.check.GetHighestIncarnation()}
 		}
 	}
 }
 
-func (h *Host) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelope) {
-	state, record, isChecked := &h.startup.exposure, h.disk.record, h.startup.check.HasRemoteAnswer()
-	state.isRefuted = state.isRefuted || state.nonce != 0 && envelope.RefutedRollbackNonce == state.nonce
-
-	previousCount := len(record.RollbackNotices)
-	isFromSender := func(stored *wire.WitnessRecord) bool { return config.NodeID(stored.Node) == from }
-	record.RollbackNotices = slices.DeleteFunc(record.RollbackNotices, func(stored *wire.WitnessRecord) bool {
-		return isChecked || isFromSender(stored) && envelope.Disk.GetIncarnation() > stored.Position.GetIncarnation()
-	})
-	isChanged := len(record.RollbackNotices) != previousCount
-
-	switch notice := envelope.RollbackNotice; {
-	case notice == nil || from.Region() != h.Region:
-	case isChecked && h.startup.running:
-		h.outbox.GetEnvelope(from, false).RefutedRollbackNonce = notice.Nonce
-	case !isChecked && !slices.ContainsFunc(record.RollbackNotices, isFromSender):
-		position := &wire.DiskPosition{Incarnation: notice.Incarnation}
-		record.RollbackNotices, isChanged = append(record.RollbackNotices, &wire.WitnessRecord{Node: uint32(from), Position: position}), true
-		h.Counters["rollback_notices"]++
+// findExposedMajority returns the nodes that isExposed selects in the first group where they are a majority, or nil.
+func (h *Host) findExposedMajority(isExposed func(node config.NodeID) bool) []config.NodeID {
+	for _, placement := range h.Placement[h.Region] {
+		exposed := slices.DeleteFunc(slices.Clone(placement[:config.ReplicaCount]), func(node config.NodeID) bool { return !isExposed(node) })
+		if len(exposed) > config.ReplicaCount/2 {
+			return exposed
+		}
 	}
-	if isChanged {
+	return nil
+}
+
+func (h *Host) hasStoredNotice(node config.NodeID) bool {
+	return slices.ContainsFunc(h.disk.record.RollbackNotices, func(stored *wire.WitnessRecord) bool { return config.NodeID(stored.Node) == node })
+}
+
+func (h *Host) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelope) {
+	state := &h.startup.exposure
+	state.isRefuted = state.isRefuted || envelope.RefutedRollbackNonce == h.startup.nonce
+	if len(h.disk.record.RollbackNotices)+len(state.received) > 0 {
+		h.dropRollbackNotices(from, envelope.Disk.GetIncarnation())
+	}
+	notice := envelope.RollbackNotice
+	if notice == nil || from.Region() != h.Region {
+		return
+	}
+	state.received[from] = receivedNotice{notice.Incarnation, h.Now}
+	senders := h.findExposedMajority(func(node config.NodeID) bool {
+		received, found := state.received[node]
+		return found && h.Now-received.receiveTime < timing.AlarmLifetime
+	})
+	if !h.startup.check.HasRemoteAnswer() {
+		senders = append(senders, from)
+	}
+	for _, sender := range senders {
+		if !h.hasStoredNotice(sender) {
+			position := &wire.DiskPosition{Incarnation: state.received[sender].incarnation}
+			h.disk.record.RollbackNotices = append(h.disk.record.RollbackNotices, &wire.WitnessRecord{Node: uint32(sender), Position: position})
+			h.disk.storeNodeRecord()
+			h.Counters["rollback_notices"]++
+		}
+	}
+	if h.startup.running && h.startup.check.HasRemoteAnswer() && !h.isDiskSuspect() {
+		h.outbox.GetEnvelope(from, false).RefutedRollbackNonce = notice.Nonce
+	}
+}
+
+// dropRollbackNotices forgets the notice of from if it runs with a higher incarnation, and the stored ones that a remote answer overrules.
+func (h *Host) dropRollbackNotices(from config.NodeID, incarnation uint64) {
+	record, received := h.disk.record, h.startup.exposure.received
+	if incarnation > received[from].incarnation {
+		delete(received, from)
+	}
+	previousCount := len(record.RollbackNotices)
+	record.RollbackNotices = slices.DeleteFunc(record.RollbackNotices, func(stored *wire.WitnessRecord) bool {
+		return config.NodeID(stored.Node) == from && incarnation > stored.Position.GetIncarnation()
+	})
+	if len(record.RollbackNotices) > 0 && h.startup.check.HasRemoteAnswer() && h.findExposedMajority(h.hasStoredNotice) == nil {
+		record.RollbackNotices = nil
+	}
+	if len(record.RollbackNotices) != previousCount {
 		h.disk.storeNodeRecord()
 	}
 }

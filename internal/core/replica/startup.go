@@ -40,6 +40,9 @@ type startup struct {
 	// isLoaded means that all shards of this start have loaded their images and replayed their histories.
 	isLoaded bool
 	exposure exposure
+	// nonce, which is not 0, ties answers to this start. confirmedGroups has the groups whose leader has confirmed a quorum under it.
+	nonce           uint64
+	confirmedGroups map[int]bool
 }
 
 func (h *Host) beginStartup(records map[uint32][][]byte) error {
@@ -66,6 +69,7 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 	if h.startup.check.RetainedStarts = h.disk.record.RetainedStarts; h.startup.check.HasIncarnation() {
 		h.disk.storeNodeRecord()
 	}
+	h.startup.nonce, h.startup.confirmedGroups = h.startup.check.NewQuery().Nonce|1, map[int]bool{}
 	return h.loadExposure()
 }
 
@@ -164,7 +168,10 @@ func (h *Host) listGroupsBlockingNewDisk() (groups []int) {
 	if len(groups) == 0 {
 		groups = []int{h.GetCoordinatorGroup()}
 	}
-	return slices.DeleteFunc(groups, h.HasLeader)
+	// A leader outlasts its followers by up to a second, and the disks of both may be missing for the same reason.
+	return slices.DeleteFunc(groups, func(group int) bool {
+		return h.HasLeader(group) && (h.startup.confirmedGroups[group] || h.ClusterVersion < version.V5)
+	})
 }
 
 // HasRejoined reports whether the node runs, and every group of its region has a leader. Other disks then have all committed entries, without
@@ -218,19 +225,33 @@ func (h *Host) requestLeaderNotices() {
 
 // requestLeaderNotice sends a notice of term 0 to the replicas of group. The leader answers with its own.
 func (h *Host) requestLeaderNotice(group int) {
+	request := &wire.LeaderNotice{Group: uint32(group)}
+	if !h.startup.check.HasIncarnation() && h.ClusterVersion >= version.V5 {
+		request.QuorumNonce = h.startup.nonce
+	}
 	for _, node := range h.Placement[h.Region][group] {
 		if node != h.Node {
 			envelope := h.outbox.GetEnvelope(node, false)
-			envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: uint32(group)})
+			envelope.LeaderNotices = append(envelope.LeaderNotices, request)
 		}
 	}
 }
 
-// answerNoticeRequest sends a notice to node if this node leads group.
-func (h *Host) answerNoticeRequest(node config.NodeID, group uint32) {
-	if local := h.findGroup(group); local != nil && local.IsRaftLeader() && h.Leaders[group].Term == local.GetTerm() {
+// answerNoticeRequest sends a notice to node if this node leads the group of request.
+func (h *Host) answerNoticeRequest(node config.NodeID, request *wire.LeaderNotice) {
+	local := h.findGroup(request.Group)
+	if local == nil || !local.IsRaftLeader() || h.Leaders[request.Group].Term != local.GetTerm() {
+		return
+	}
+	notice := &wire.LeaderNotice{Group: request.Group, Term: local.GetTerm(), QuorumNonce: request.QuorumNonce}
+	send := func() {
 		envelope := h.outbox.GetEnvelope(node, false)
-		envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: group, Term: local.GetTerm()})
+		envelope.LeaderNotices = append(envelope.LeaderNotices, notice)
+	}
+	if notice.QuorumNonce == 0 {
+		send()
+	} else {
+		local.ConfirmQuorum(send)
 	}
 }
 

@@ -355,3 +355,55 @@ func TestRemoteWitnessesVouchAfterThirdHostIsEmptied(t *testing.T) {
 	r.loseThirdHost()
 	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[0], "us.first"))
 }
+
+func TestRestartOnEmptyDirectoriesIgnoresLeaderWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 3, 1)
+	for _, target := range r.us[1:3] {
+		target.process.enqueueInput(target.process.host.BeginShutdown)
+	}
+	r.runFor(time.Second)
+	require.False(t, r.us[1].process.host.IsLeading() || r.us[2].process.host.IsLeading())
+	followers, disks := r.us[1:3], []*memfs.FS{r.us[1].disk, r.us[2].disk}
+	killProcesses(followers...)
+	followers[0].disk, followers[1].disk = memfs.New(), memfs.New()
+	startProcesses(followers...)
+	r.runFor(3 * time.Second)
+	killProcesses(followers...)
+	followers[0].disk, followers[1].disk = disks[0], disks[1]
+	startProcesses(followers...)
+	r.waitUntilRecovered()
+	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[0], "us.first"))
+}
+
+// eu-4 was down since before the copies, so it exposes none of us-4 to us-6.
+func TestOutdatedWitnessDoesNotOverruleExposedGroup(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 6, 2)
+	r.eu[3].killProcess()
+	r.runFor(time.Second)
+	r.withdrawAndRollBack(r.us[0], r.us...)
+	killProcesses(r.eu[4:]...)
+	startProcesses(append([]*node{r.eu[3]}, r.us...)...)
+	r.runFor(3 * time.Second)
+	require.Zero(t, r.countConfirmedWithdrawals(r.us[3], "us.second"))
+
+	killProcesses(r.us...)
+	startProcesses(r.us[3:]...)
+	r.runFor(3 * time.Second)
+	require.Zero(t, r.countConfirmedWithdrawals(r.us[3], "us.second"), "the exposure must outlast a restart")
+}
+
+// Without us-2 and us-3, the disks equal those after a rollback of us-1 alone, which ran on after the others had stopped.
+func TestOutdatedWitnessDoesNotOverruleOneExposedNode(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 6, 2)
+	r.eu[3].killProcess()
+	r.runFor(time.Second)
+	r.withdrawAndRollBack(r.us[0], r.us...)
+	killProcesses(r.eu[4:]...)
+	startProcesses(append([]*node{r.eu[3], r.us[0]}, r.us[3:]...)...)
+	r.runFor(3 * time.Second)
+	count := r.countConfirmedWithdrawals(r.us[3], "us.second")
+	knownbugs.ExpectFailure(t, "uninformed-witness-cancels-rollback-notice", func(t require.TestingT) { require.Zero(t, count) })
+}
