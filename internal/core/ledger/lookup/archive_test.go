@@ -5,12 +5,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/annotation"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -232,4 +234,43 @@ func TestExpiriesOfArchivedHoldsFormSmallEntries(t *testing.T) {
 		c.ApplyEntry(target, entry)
 	}
 	require.Greater(t, entryCount, 1)
+}
+
+func TestPrunedHoldHasItsLastFollowUpFromEveryBase(t *testing.T) {
+	for seed := range uint64(8) {
+		c, random := NewArchivingCluster(t), rand.New(rand.NewPCG(seed, 0))
+		c.RequireResult(NewDeposit("funds", 10_000))
+		state := c.GetShard(US)
+		baseOffsets := []uint64{state.History.GetOwnLength()}
+		c.RequireResult(NewHold(Alice, "hold", Shop, 1000))
+		for sequence := uint64(1); sequence <= 300; sequence++ {
+			write := NewCapture(Alice, fmt.Sprint("change-", sequence), "hold", 1, true)
+			if random.IntN(70) == 0 {
+				write = NewWrite(postings.KindAdjustment, Alice, fmt.Sprint("change-", sequence), 1000, postings.AppendAdjustmentDetail(nil, "hold", HoldTimeout))
+				baseOffsets = append(baseOffsets, state.History.GetOwnLength())
+			}
+			write.Annotation = annotation.Encode("", map[string]string{"note": strings.Repeat("x", 900)})
+			require.Equal(t, pb.Reason_none, c.RequireResult(write).Refusal)
+			if sequence%25 > 0 {
+				continue
+			}
+			c.ArchiveHistory(US)
+			for index, offset := range baseOffsets {
+				// Only a replaced deadline may need the store.
+				c.ClearCache(US)
+				c.Stores[US].IsDown = index == len(baseOffsets)-1
+				require.NoError(t, c.RepeatAfterMisses(func() error {
+					hold, err := state.Index.ReadOwnHold(offset)
+					require.True(t, err != nil || hold.Last.GetSequence() == sequence, "seed %d, base %d, sequence %d", seed, index, sequence)
+					return err
+				}))
+			}
+			var hold lookup.Hold
+			_, err := state.Index.FindHold([]byte(Alice), US, []byte("hold"), &hold)
+			require.NoError(t, err)
+			require.Equal(t, sequence, hold.Last.GetSequence())
+			c.Stores[US].IsDown = false
+			c.ClearCache(US)
+		}
+	}
 }

@@ -36,7 +36,12 @@ func (x *Index) FindLastFollowUp(sibling *postings.Posting, origin int, base uin
 
 // FindFollowUp reads into record the follow-up with the account and subject of sibling, and with origin and sequence.
 func (x *Index) FindFollowUp(sibling *postings.Posting, origin int, sequence uint64, record *postings.Record) (bool, error) {
-	found, err := x.findRecord(newFollowUpKey(sibling, origin, sequence), record, func() bool {
+	key := newFollowUpKey(sibling, origin, sequence)
+	if retained := x.RetainedHolds.current; x.RetainedHolds.lacksFollowUp(key, sequence) {
+		x.deselectRetainedHold()
+		defer func() { x.RetainedHolds.current = retained }()
+	}
+	found, err := x.findRecord(key, record, func() bool {
 		return record.Account == sibling.Account && record.Origin == origin && !record.IsRefused() &&
 			record.Kind.FollowsHold() == sibling.Kind.FollowsHold() && record.Kind != postings.KindCredit &&
 			bytes.Equal(record.GetSubject(), sibling.GetSubject()) && record.GetSequence() == sequence

@@ -80,8 +80,8 @@ func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row,
 	}
 }
 
-// pruneHold keeps the follow-ups that FindLastFollowUp reads, now or after further ones: those whose distance from the hold is a power
-// of two, or a prefix of the bits of the last one's. It also keeps the posting that the hold's expiry reads.
+// pruneHold keeps the follow-ups that FindLastFollowUp reads, now or after further ones: those whose distance from its base is a power
+// of two, or a prefix of the bits of the last one's. The base of a write is the hold, and that of an expiry the posting with the deadline.
 func (r *RetainedHolds) pruneHold(hash uint64) {
 	items := decodeRetainedHold(r.byHash[hash])
 	sequences := make([]uint64, len(items))
@@ -95,17 +95,30 @@ func (r *RetainedHolds) pruneHold(hash uint64) {
 			last = record
 		}
 	}
+	isProbed := func(base, sequence uint64) bool {
+		distance := sequence - base
+		lowestBit := distance & -distance
+		return sequence >= base && (distance == lowestBit || last.GetSequence()-sequence < lowestBit)
+	}
+	expiryIndex := max(0, slices.IndexFunc(items, func(item evidenceItem) bool { return item.Offset == last.GetProgress().Hold.Offset }))
 	var pruned []byte
 	for index, item := range items {
-		distance, lastDistance := sequences[index]-sequences[0], last.GetSequence()-sequences[0]
-		lowestBit := distance & -distance
-		if distance == lowestBit || lastDistance-distance < lowestBit || item.Offset == last.GetProgress().Hold.Offset {
+		if isProbed(sequences[0], sequences[index]) || isProbed(sequences[expiryIndex], sequences[index]) {
 			pruned = item.appendTo(pruned)
 		} else {
 			delete(r.hashByOffset, item.Offset)
 		}
 	}
 	r.byHash[hash] = pruned
+}
+
+// lacksFollowUp reports whether the selected hold has a later follow-up than sequence, but none under key. That one is then in the archive.
+func (r *RetainedHolds) lacksFollowUp(key Key, sequence uint64) bool {
+	return len(r.current) > 1 && !slices.ContainsFunc(r.current, func(item evidenceItem) bool { return item.hash == key.Hash }) &&
+		slices.ContainsFunc(r.current[1:], func(item evidenceItem) bool {
+			var record postings.Record
+			return record.DecodeStreamRecord(item.record) != nil || record.GetSequence() > sequence
+		})
 }
 
 // selectRetainedHold makes the lookups until deselectRetainedHold use the retained postings of a hold, if there are any.
