@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -27,9 +28,11 @@ func (c *Client) startUnaryAttempt(ctx context.Context, current *call, target *n
 		}
 	}()
 	go func() {
+		isReadyPeer := func(other *node) bool {
+			return other != target && other.isResponsive() && other.reportsReadiness(attemptContext, true)
+		}
 		for timing.WaitFor(attemptContext, c.options.SilenceTimeout) {
-			other := c.selectNode("", target, 0)
-			if other != nil && other != target && target.reportsReadiness(attemptContext, false) && other.reportsReadiness(attemptContext, true) {
+			if nodes := c.getNodes(); len(nodes) > 1 && target.reportsReadiness(attemptContext, false) && slices.ContainsFunc(nodes, isReadyPeer) {
 				cancel()
 			}
 		}

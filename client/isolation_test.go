@@ -24,12 +24,18 @@ func TestOnlyConfirmedWritesEnterTheClientsToken(t *testing.T) {
 			return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Refused, ConsistencyToken: token.Format([]uint64{0, 9})})
 		}
 		requested, _ := token.Parse(b.GetConsistencyToken())
-		return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Confirmed, ConsistencyToken: token.Format(token.Merge(requested, []uint64{5}))})
+		merged := token.Format(token.Merge(requested, []uint64{5}))
+		if o.GetGetPayment() != nil {
+			return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: client.Confirmed, ConsistencyToken: merged}}}
+		}
+		return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Confirmed, ConsistencyToken: merged})
 	}})
 	response, err := ledger.Deposit(t.Context(), "us.a", 1, client.WithConsistencyToken(token.Format([]uint64{0, 7})))
 	require.NoError(t, err)
 	require.Equal(t, token.Format([]uint64{5, 7}), response.GetConsistencyToken())
 	require.Equal(t, token.Format([]uint64{5}), ledger.GetConsistencyToken())
+	_, err = ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(token.Format([]uint64{0, 7})))
+	require.NoError(t, err)
 	_, err = ledger.Withdraw(t.Context(), "us.a", 1)
 	require.ErrorIs(t, err, client.ErrRefused)
 	require.Equal(t, token.Format([]uint64{5}), ledger.GetConsistencyToken())
@@ -127,27 +133,41 @@ func TestRequestsOfVersion4WaitForThatVersion(t *testing.T) {
 	require.Equal(t, []error{nil}, slices.Compact(errs))
 }
 
-func TestAuditLeavesANodeThatIsCutOffFromItsRegion(t *testing.T) {
-	var isAssigned atomic.Bool
-	nodes := []*clienttest.Node{{}, {}}
-	for _, node := range nodes {
-		var isCutOff atomic.Bool
+func TestAuditLeavesNodesThatAreCutOffFromTheirRegion(t *testing.T) {
+	// The node that gets the first attempt and its successor are cut off.
+	var firstIndex atomic.Pointer[int]
+	nodes := []*clienttest.Node{{}, {}, {}}
+	for index, node := range nodes {
 		node.HandleUnary = func(ctx context.Context, request any) (any, error) {
+			firstIndex.CompareAndSwap(nil, &index)
+			isReady := index == (*firstIndex.Load()+2)%len(nodes)
 			if _, isStatus := request.(*pb.GetStatusRequest); isStatus {
-				return &pb.NodeStatus{Ready: !isCutOff.Load()}, nil
+				return &pb.NodeStatus{Ready: isReady}, nil
 			}
-			if !isAssigned.Swap(true) || isCutOff.Load() {
-				isCutOff.Store(true)
+			if !isReady {
 				<-ctx.Done()
-				return nil, ctx.Err()
 			}
-			return new(pb.Audit), nil
+			return new(pb.Audit), ctx.Err()
 		}
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout/4)
 	defer cancel()
 	_, err := openClient(t, client.Options{DisableLeaderRouting: true}, nodes...).GetAudit(ctx)
 	require.NoError(t, err)
+}
+
+func TestCloseCompletesAnOperationThatWaitsForTheVersion(t *testing.T) {
+	node := &clienttest.Node{HandleOperation: clienttest.Confirm}
+	node.ClusterVersion.Store(version.Negotiated)
+	ledger, errs := openClient(t, client.Options{}, node), make(chan error, 1)
+	void := &operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AllowMissing: true}}}
+	ledger.Submit(t.Context(), []*operation{void}, client.SubmitOptions{}, func(_ int, _ *result, err error) {
+		time.Sleep(50 * time.Millisecond)
+		errs <- err
+	})
+	require.NoError(t, ledger.Close())
+	require.Len(t, errs, 1)
+	require.ErrorIs(t, <-errs, client.ErrClosed)
 }
 
 func TestClientFollowsNewAddressesOfAllNodes(t *testing.T) {

@@ -120,7 +120,7 @@ func (c *Client) Submit(
 			continue
 		}
 		if !c.hasVersion4() && needsVersion4(request) {
-			go c.dispatchAtVersion4(state, request.GetUnfreezeAccount() != nil && request.GetUnfreezeAccount().GetFreezeId() == "")
+			c.deferUntilVersion4(state, request.GetUnfreezeAccount() != nil && request.GetUnfreezeAccount().GetFreezeId() == "")
 			continue
 		}
 		accepted = append(accepted, state)

@@ -90,7 +90,9 @@ func (o *operation) getToken() tokenChoice {
 func (c *Client) recordToken(pending *operation, result *pb.Result) error {
 	write, payment := result.GetWrite(), result.GetPayment()
 	text := cmp.Or(write.GetConsistencyToken(), payment.GetConsistencyToken())
-	if text != "" && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
+	// A node merges the token of a lookup into the payment's.
+	hasCallToken := payment != nil && pending.call.token.text != ""
+	if text != "" && !hasCallToken && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
 		if err := c.token.merge(text); err != nil {
 			return err
 		}

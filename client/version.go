@@ -44,6 +44,7 @@ func needsVersion4(request proto.Message) bool {
 func (c *Client) waitForVersion4(current *call, isExempt func(ctx context.Context) bool) error {
 	ctx, cancel := context.WithDeadline(current.ctx, current.deadline)
 	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
 	var lastErr error
 	for ; ctx.Err() == nil && c.lifetime.Err() == nil; timing.WaitFor(ctx, versionPollInterval) {
 		err := c.refreshVersion(ctx)
@@ -85,6 +86,19 @@ func (c *Client) refreshVersion(ctx context.Context) error {
 		c.versionTime = time.Now()
 	}
 	return err
+}
+
+// deferUntilVersion4 runs dispatchAtVersion4 on a goroutine for which Close waits.
+func (c *Client) deferUntilVersion4(pending *operation, isRepeatable bool) {
+	c.discoveryMutex.Lock()
+	isClosed := c.lifetime.Err() != nil
+	if !isClosed {
+		c.goroutines.Go(func() { c.dispatchAtVersion4(pending, isRepeatable) })
+	}
+	c.discoveryMutex.Unlock()
+	if isClosed {
+		c.abandonOperation(pending, ErrClosed)
+	}
 }
 
 // dispatchAtVersion4 is dispatchOperations for one operation that needsVersion4. An unfreeze that was decided before may be repeated

@@ -105,7 +105,7 @@ func (n *Node) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerI
 		return nil, err
 	}
 	if len(metadata.ValueFromIncomingContext(ctx, version.CheckHeader)) > 0 {
-		return &pb.NodeStatus{Version: &pb.NodeVersion{ClusterVersion: cmp.Or(n.ClusterVersion.Load(), version.Latest)}}, nil
+		return &pb.NodeStatus{Name: n.Name, Version: &pb.NodeVersion{ClusterVersion: cmp.Or(n.ClusterVersion.Load(), version.Latest)}}, nil
 	}
 	if n.HandleUnary == nil {
 		return fallback(ctx, request)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
@@ -17,7 +18,7 @@ func (r *restoreCommand) loadConfiguration() (*config.Cluster, error) {
 	if r.dataDirectory != "" {
 		return devcluster.LoadConfiguration(r.dataDirectory)
 	}
-	return config.Load(r.configPath)
+	return config.LoadAccepted(r.configPath, time.Now())
 }
 
 // replacesCredentials reports whether nothing is left that knows the latest revocations. A dev cluster has every

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +56,7 @@ Run it as the node's user, with the node's credentials for the object store. It 
 }
 
 func (r *restoreNodeCommand) serveRestore(ctx context.Context) (err error) {
-	if r.Cluster, err = config.Load(r.ConfigPath); err != nil {
+	if r.Cluster, err = config.LoadAccepted(r.ConfigPath, time.Now()); err != nil {
 		return err
 	}
 	if err := r.resolveDataDirectory(); err != nil {

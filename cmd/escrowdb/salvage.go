@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,7 @@ func newSalvageCommand() *cobra.Command {
 		Example: "  escrowdb salvage --config /etc/escrowdb/cluster.json /var/lib/escrowdb/us-3 salvaged-us-3",
 		Args:    requireArgumentCount(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, err := config.Load(configPath)
+			cluster, err := config.LoadAccepted(configPath, time.Now())
 			if err != nil {
 				return err
 			}

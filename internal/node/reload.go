@@ -114,8 +114,14 @@ func (r *reloader) synchronizeFile() error {
 	if err == nil {
 		err = r.reconcileFile(content, next, current)
 	}
-	if err == nil && r.alarm.Load() != nil {
+	switch running := r.current.Load(); {
+	case err == nil && r.alarm.Load() != nil:
 		err = config.ClearRejections(r.path)
+	// lastCluster is nil after a write of the file, or its failure.
+	case err != nil && content != nil && r.lastCluster != nil:
+		if writeErr := running.RecordRejection(r.path, content); writeErr != nil {
+			err = errors.Join(err, r.recordWriteFailure(running, writeErr))
+		}
 	}
 	return err
 }
@@ -150,10 +156,6 @@ func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) 
 	// A rejected edit must not keep a revocation from being stored.
 	if running := r.current.Load(); running != r.stored {
 		err = errors.Join(err, r.storeCluster(running))
-	} else if err != nil {
-		if writeErr := running.RecordRejection(r.path, content, file); writeErr != nil {
-			err = errors.Join(err, r.recordWriteFailure(running, writeErr))
-		}
 	}
 	return err
 }

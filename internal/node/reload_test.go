@@ -222,3 +222,16 @@ func TestRelayedChangeIsNotAttributedToItsCarrier(t *testing.T) {
 	r.adoptCluster(first)
 	require.Equal(t, first.History[0], r.current.Load().History[0])
 }
+
+func TestNodeRestartsAfterAnInvalidEditWithLaterChanges(t *testing.T) {
+	r := newStoredReloader(t)
+	replaceInFile(t, r.path, `"scope": "read"`, `"scope": "wrte"`)
+	r.reloadFile()
+	revoked := r.current.Load().NewSuccessor()
+	revoked.Tokens = nil
+	r.adoptCluster(revoked)
+	r.reloadFile()
+	cluster, err := config.LoadAccepted(r.path, time.Now())
+	require.NoError(t, err)
+	require.Empty(t, cluster.Tokens)
+}

@@ -7,8 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // While a node rejects its file, a hidden file beside it holds the running configuration, so that a restart does not adopt the edit.
@@ -20,13 +23,14 @@ func getAcceptedPath(path string, rejectedContent []byte) string {
 	return filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%.8x", getAcceptedPrefix(path), sha256.Sum256(rejectedContent)))
 }
 
-// RecordRejection makes LoadAccepted return c for as long as path has rejectedContent, which decodes to rejected. It does nothing
-// for the file of a restore, which needs a restart to take effect.
-func (c *Cluster) RecordRejection(path string, rejectedContent []byte, rejected *Cluster) error {
-	for index := range c.Regions {
-		if restore := &rejected.Regions[index].Restore; restore.GetID() != c.Regions[index].Restore.GetID() {
-			return nil
-		}
+// RecordRejection makes LoadAccepted return c for as long as path has rejectedContent. It does nothing for a file that needs a restart to
+// take effect: one of a restore, another cluster or a later release.
+func (c *Cluster) RecordRejection(path string, rejectedContent []byte) error {
+	rejected, err := Parse(rejectedContent)
+	hasSameRestore := func(a, b Region) bool { return a.Restore.GetID() == b.Restore.GetID() }
+	if errors.Is(err, version.ErrUnsupported) || err == nil && (rejected.ID != c.ID ||
+		len(rejected.Regions) == len(c.Regions) && !slices.EqualFunc(rejected.Regions, c.Regions, hasSameRestore)) {
+		return nil
 	}
 	return c.Save(getAcceptedPath(path, rejectedContent))
 }

@@ -35,8 +35,8 @@ const (
 	Latest = V5
 )
 
-// CheckHeader is the gRPC metadata key that marks the status request with which the SDK learns the cluster version. A scripted test node
-// answers that one itself.
+// CheckHeader is the gRPC metadata key that marks a status request which needs only the node's name and the cluster version. A node
+// answers it from its configuration, also in an overload.
 const CheckHeader = "version-check"
 
 // Range is the versions from Min to Max.

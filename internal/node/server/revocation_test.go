@@ -11,11 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -75,4 +77,14 @@ func TestRevokedCertificateEndsTheReuseOfReportConnections(t *testing.T) {
 		require.Equal(t, expectedCount+1, connectionCount.Load())
 		f.updateTokens(func(cluster *config.Cluster) { cluster.RevokedCertificates = []string{"serial"} })
 	}
+}
+
+func TestVersionCheckNeedsNoSlot(t *testing.T) {
+	f := startFixture(t, make(manualBackend), nil)
+	for f.server.service.queue.tryAcquireSlot(maxAcceptedCalls) {
+	}
+	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.readHeader), version.CheckHeader, "true")
+	answer, err := f.client.GetStatus(ctx, new(pb.GetStatusRequest))
+	require.NoError(t, err)
+	requireProtoEqual(t, &pb.NodeStatus{Name: "us-1", Version: &pb.NodeVersion{ClusterVersion: version.Latest}}, answer)
 }

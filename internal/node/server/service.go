@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -83,6 +85,13 @@ func (s *service) GetAudit(ctx context.Context, message *pb.GetAuditRequest) (*p
 }
 
 func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (*pb.NodeStatus, error) {
+	if len(metadata.ValueFromIncomingContext(ctx, version.CheckHeader)) > 0 {
+		if err := s.authorizeCall(ctx, config.ScopeRead); err != nil {
+			return nil, err
+		}
+		cluster := s.cluster.Load()
+		return &pb.NodeStatus{Name: cluster.GetNodeOrTombstone(s.node).Name, Version: &pb.NodeVersion{ClusterVersion: cluster.GetClusterVersion()}}, nil
+	}
 	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetStatus, renderStatus)
 }
 

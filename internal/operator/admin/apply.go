@@ -7,10 +7,12 @@ import (
 	"strings"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // Apply makes next, a successor of o.Cluster, take effect on every node that answers, also across a partition between
@@ -20,9 +22,22 @@ func (o *Operator) Apply(ctx context.Context, next *config.Cluster) error {
 	return o.applyChange(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next) })
 }
 
-// ApplyDurably is Apply, except that a node which already has next from a peer must also store it before it counts as confirmed.
+// ApplyDurably is Apply, except that a node which already has next from a peer must also store it before it counts as confirmed,
+// and that its address must lead to a node of its name.
 func (o *Operator) ApplyDurably(ctx context.Context, next *config.Cluster) error {
-	return o.applyChange(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
+	// The names are read first, since a node whose certificate the change revokes then stops answering.
+	answers := callNodes(metadata.AppendToOutgoingContext(ctx, version.CheckHeader, "true"), o, o.listNodeNames(),
+		func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
+			return node.GetStatus(ctx, new(pb.GetStatusRequest))
+		})
+	err := o.applyChange(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
+	for name, answer := range answers {
+		if answer.result.GetName() != name {
+			o.UnconfirmedNodes = append(o.UnconfirmedNodes, name)
+		}
+	}
+	o.UnconfirmedNodes = slices.Compact(slices.Sorted(slices.Values(o.UnconfirmedNodes)))
+	return err
 }
 
 // orderAdminRevocation sends next to the first node that answers, if it revokes or limits an admin token. That node then rejects the later

@@ -42,3 +42,22 @@ func TestAdminRevocationThatTheFirstNodeRejectsReachesNoOther(t *testing.T) {
 	require.ErrorContains(t, operator.ApplyDurably(t.Context(), next), "last admin token")
 	require.Zero(t, applyCount.Load())
 }
+
+func TestAnotherNodesAnswerConfirmsNothing(t *testing.T) {
+	cluster := configtest.NewCluster(1, 3, 3, "us")
+	nodes := []*clienttest.Node{{Name: "us-1"}, {Name: "us-2"}, {Name: "us-3"}}
+	for _, node := range nodes {
+		node.HandleUnary = func(_ context.Context, request any) (any, error) {
+			if _, isRead := request.(*pb.GetConfigurationRequest); isRead {
+				return &pb.Configuration{Content: string(cluster.Encode())}, nil
+			}
+			return new(pb.ApplyConfigurationResponse), nil
+		}
+	}
+	endpoints := clienttest.StartNodes(t, "us", nodes...)
+	endpoints.Regions["us"].Nodes[2].GRPC = endpoints.Regions["us"].Nodes[1].GRPC
+	operator, err := Connect(t.Context(), endpoints, log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	require.NoError(t, operator.ApplyDurably(t.Context(), operator.Cluster.NewSuccessor()))
+	require.Equal(t, []string{"us-3"}, operator.UnconfirmedNodes)
+}
