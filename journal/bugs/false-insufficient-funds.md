@@ -24,7 +24,7 @@ refusals. In the simulator, `circular` with 8 accounts, seeds 1 to 3, before ear
 | Before | 82 to 85% | 362 to 455 | 524 to 593 | 1,139 to 1,188 |
 | After | 94 to 97% | 76 to 137 | 942 to 1,140 | 3,524 to 3,976 |
 
-So `TestThinAccountsWaitForLocalCredits` now allows 0.45 grants per payment instead of 0.33, and requires 90% confirmed instead of 75%.
+That cost proved to be a [bug](overdrawn-account-never-refuses.md), and is fixed at version 5.
 `TestRegionsRaceForOneBalance` allows a refusal 100 ms more. `amount_limit` is still the sum of the shares when the refusal is applied.
 
 **Tests.** `TestDebitIsNotRefusedOnAMixOfOldCreditsAndNewDebits` and `TestDebitIsNotRefusedOnAStaleBarrier` fail without the fix.

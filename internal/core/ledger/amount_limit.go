@@ -17,6 +17,9 @@ func (l *Ledger) encodeAmountLimit(write *Write, result *Result) []byte {
 	switch result.Refusal {
 	case pb.Reason_insufficient_funds:
 		limit = new(l.Accounts.GetAccount(write.Account)).GetAvailable().Clamp()
+		if write.UncoveredAmount > 0 && limit >= write.Amount-result.PaidAmount {
+			return nil // The balance was too small at an earlier instant.
+		}
 	case pb.Reason_rights_unavailable:
 		limit = max(0, l.Accounts.GetLocalShare(write.Account, l.Accounts.GetRow(write.Account)).AddAmount(-write.Reserve).Clamp())
 	case pb.Reason_amount_exceeds_hold, pb.Reason_amount_exceeds_payment:

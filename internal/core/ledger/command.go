@@ -41,6 +41,7 @@ const (
 	commandEvidence    = 23
 	commandSettlement  = 30
 	commandWatchList   = 35
+	commandRefusal     = 36
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -57,6 +58,9 @@ type Write struct {
 	postings.Posting
 	// Reserve is the part of the local share that a debit must leave for older debits.
 	Reserve int64
+	// UncoveredAmount is 0, or an amount that the leader has proved the available balance to be below at an instant since the
+	// write arrived. Refusal is then insufficient_funds, and Answer nil. It needs version.V5.
+	UncoveredAmount int64
 	// Payees matches the payee list in Detail, or is empty if a payee does not exist.
 	Payees []Payee
 	// OriginalAmount is, for a refund, what the original payment gave the account, or 0 if there is no such payment.
@@ -89,6 +93,8 @@ func AppendWrite(entry []byte, write *Write) []byte {
 	}
 	if entry = append(entry, write.evidence...); write.Answer != nil {
 		entry = write.Answer.appendTo(entry)
+	} else if write.UncoveredAmount > 0 {
+		entry = binary.AppendUvarint(append(entry, commandRefusal), uint64(write.UncoveredAmount))
 	} else {
 		entry = append(entry, commandWrite)
 	}
@@ -215,6 +221,11 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		l.version = max(l.version, version.Number(reader.ReadUvarint(math.MaxUint32)))
 	case commandWrite:
 		return l.applyWrites(reader)
+	case commandRefusal:
+		write := Write{UncoveredAmount: int64(reader.ReadUvarint(math.MaxInt64))}
+		if l.readWrite(reader, &write); reader.Err() == nil {
+			return l.applyWrite(&write)
+		}
 	case commandReplay:
 		return l.applyReplay(reader, nil)
 	case commandSettlement:

@@ -3,6 +3,7 @@ package ledger
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -17,6 +18,7 @@ type Activity struct {
 	// IsTransferCredit marks a credit that may follow later postings in its stream, since its transfer was confirmed earlier.
 	IsTransferCredit bool
 	Origin           int
+	Timestamp        cut.Timestamp
 	// Change is the addition to the origin's share: negative for a debit, and positive for a credit.
 	Change int64
 	// Share is the origin's share before the posting. It may lack a net change that was applied seconds ago.
@@ -46,7 +48,7 @@ func (l *Ledger) notifyObserver(record *postings.Record) {
 	if record.Kind == postings.KindOpening || record.Kind == postings.KindGrant {
 		return
 	}
-	activity := Activity{Account: record.Account, Origin: record.Origin, Change: record.GetShareChange()}
+	activity := Activity{Account: record.Account, Origin: record.Origin, Timestamp: record.Timestamp, Change: record.GetShareChange()}
 	switch record.Refusal {
 	case pb.Reason_none:
 	case pb.Reason_insufficient_funds, pb.Reason_rights_unavailable:

@@ -154,7 +154,8 @@ func (l *Ledger) checkWrite(write *Write, key postings.AccountKey, exists bool) 
 	}
 	if write.Refusal == pb.Reason_insufficient_funds {
 		// A credit may have arrived since the leader looked.
-		if live := l.Accounts.GetAccount(key); live.GetAvailable().Clamp() < write.Amount {
+		if live := l.Accounts.GetAccount(key); live.GetAvailable().Clamp() < write.Amount ||
+			write.UncoveredAmount > 0 && write.UncoveredAmount <= write.Amount {
 			return Result{Refusal: write.Refusal}
 		}
 	}

@@ -236,6 +236,12 @@ func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
 	if message.BarrierAnswer != nil && l.barrier.ReceiveAnswer(peer, message.BarrierAnswer) {
 		l.pollBarrier()
 	}
+	if queries := message.BalanceQueries; len(queries) > 0 {
+		l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, func() { l.borrower.ReceiveBalanceQueries(peer, queries) })
+	}
+	for _, answer := range message.BalanceAnswers {
+		l.borrower.ReceiveBalanceAnswer(peer, answer)
+	}
 	for _, request := range message.BorrowRequests {
 		l.lender.ReceiveRequest(peer, request, message.SeenTimestamp)
 	}

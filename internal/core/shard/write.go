@@ -112,6 +112,9 @@ func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, rese
 	write := l.buildWrite(operation)
 	write.Refusal, write.Reserve, write.Answer = refusal, reserve, l.buildAnswer(operation.Request)
 	write.CrossRegion = l.turn.ClusterVersion >= version.V5 && write.Answer == nil && operation.PaymentId != "" && l.hasWaitedForPeer(operation)
+	if refusal == pb.Reason_insufficient_funds && write.Answer == nil && l.turn.ClusterVersion >= version.V5 {
+		write.UncoveredAmount = operation.UncoveredAmount
+	}
 	if err := l.ledger.CollectEvidence(write, l.archiving.GetHorizon()); err != nil {
 		// The write starts over in a later turn, since the borrower may be the caller.
 		l.reader.AwaitArchive(err, func(error) {
@@ -130,6 +133,7 @@ func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, rese
 
 // proposeFirstAttempt proposes a write optimistically. Most are decided by this one commit.
 func (l *Leader) proposeFirstAttempt(operation *call.Operation) {
+	operation.ArrivalPosition = l.ledger.History.GetArrivalCount()
 	if l.borrower.JoinEarlierAttempt(operation) {
 		return
 	}
@@ -170,6 +174,9 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	if result.Outcome == ledger.ShareTooSmall {
 		l.borrower.EnqueueDebit(operation, result.Account, operation.Amount-result.PaidAmount)
 		return
+	}
+	if result.IsConfirmed() {
+		l.borrower.ObserveDecision(operation, result.Timestamp)
 	}
 	l.borrower.DequeueDebit(operation)
 	if result.Outcome != ledger.Decided && result.Replay != pb.ReplayOutcome_outcome_unspecified {

@@ -92,6 +92,14 @@ func (m *clockMonitor) getEarliestDeadline(hold timedWrite) time.Duration {
 	return min(unlisted, last.sentAt+last.timeout)
 }
 
+// forgetListedExtensions precedes a restore, which may lose an adjustment that a feed has listed.
+func (m *clockMonitor) forgetListedExtensions() {
+	for id, write := range m.writes {
+		write.date = time.Time{}
+		m.writes[id] = write
+	}
+}
+
 func (m *clockMonitor) countSteppedServers(home *region) int {
 	return countClockVoters(home, func(target *node) bool { return slices.Contains(m.steppedNodes, target) })
 }

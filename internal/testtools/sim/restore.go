@@ -144,6 +144,7 @@ func (s *simulation) gatherAndFence(planner *backup.Planner) {
 }
 
 func (s *simulation) rebuildRegion(planner *backup.Planner, region int) *backup.RegionReport {
+	s.clockMonitor.forgetListedExtensions()
 	reports, err := planner.RebuildRegions(s.cluster, []int{region}, func(int) time.Time { return epoch.Add(s.now) })
 	requireRestoreStep(err)
 	return reports[0]

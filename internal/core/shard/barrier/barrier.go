@@ -61,6 +61,9 @@ type barrierPeer struct {
 	unsentNonce  uint64
 	unsentAnswer *wire.BarrierAnswer
 	messageTime  time.Duration
+	// unsentBalanceQueries and unsentBalanceAnswers wait with them.
+	unsentBalanceQueries []*wire.BalanceQuery
+	unsentBalanceAnswers []*wire.BalanceAnswer
 	// unsentRequests wait likewise, until requestDeadline. They account for the peer's grants up to seenTimestamp.
 	unsentRequests                   []*wire.BorrowRequest
 	seenTimestamp                    cut.Timestamp
@@ -141,7 +144,8 @@ func (b *Barrier) Flush() {
 		if isStarting && region != b.turn.Region && b.links.GetState(region) != link.Unreachable {
 			peer.unsentNonce = b.lastNonce
 		}
-		if (peer.unsentNonce != 0 || peer.unsentAnswer != nil) && b.turn.Now >= peer.messageTime {
+		hasUnsent := peer.unsentNonce != 0 || peer.unsentAnswer != nil || len(peer.unsentBalanceQueries)+len(peer.unsentBalanceAnswers) > 0
+		if hasUnsent && b.turn.Now >= peer.messageTime {
 			b.links.GetMessage(region)
 		}
 		if len(peer.unsentRequests) > 0 && b.turn.Now >= peer.requestDeadline {
@@ -167,6 +171,16 @@ func (b *Barrier) QueueBorrowRequest(donor int, request *wire.BorrowRequest) {
 	peer.requestDeadline, peer.lastRequestTime = min(peer.requestDeadline, deadline), b.turn.Now
 }
 
+// QueueBalanceQuery sends query to peer in the same way as a nonce.
+func (b *Barrier) QueueBalanceQuery(peer int, query *wire.BalanceQuery) {
+	b.peers[peer].unsentBalanceQueries = append(b.peers[peer].unsentBalanceQueries, query)
+}
+
+// QueueBalanceAnswer sends answer to peer in the same way as the answer to a nonce.
+func (b *Barrier) QueueBalanceAnswer(peer int, answer *wire.BalanceAnswer) {
+	b.peers[peer].unsentBalanceAnswers = append(b.peers[peer].unsentBalanceAnswers, answer)
+}
+
 // attachToMessage adds the unsent nonce, answer and requests for its receiver to a message that goes to the region hop.
 func (b *Barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 	if route, _ := b.links.FindRoute(int(message.ToRegion)); int(message.FromRegion) != b.turn.Region || route != hop {
@@ -180,6 +194,8 @@ func (b *Barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 		peer.messageTime = max(peer.messageTime, b.turn.Now+2*b.turn.Tuning.CutInterval)
 	}
 	message.BarrierNonce, message.BarrierAnswer, peer.unsentNonce, peer.unsentAnswer = peer.unsentNonce, peer.unsentAnswer, 0, nil
+	message.BalanceQueries, peer.unsentBalanceQueries = peer.unsentBalanceQueries, nil
+	message.BalanceAnswers, peer.unsentBalanceAnswers = peer.unsentBalanceAnswers, nil
 	if len(peer.unsentRequests) > 0 {
 		message.BorrowRequests, message.SeenTimestamp, peer.unsentRequests = peer.unsentRequests, peer.seenTimestamp, nil
 	}

@@ -66,6 +66,7 @@ func New(options Options) (*Borrower, *Lender, *Placer) {
 		turn: options.Turn, ledger: options.Ledger, links: options.Links, barrier: options.Barrier,
 		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount,
 		queuesByID: map[string]*debitQueue{}, queuesByKey: map[postings.AccountKey]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
+		bounds: balanceBounds{accounts: map[postings.AccountKey]*loggedAccount{}, appliedDebits: map[cut.Timestamp]appliedDebit{}},
 	}
 	lender := newLender(borrower, options.Proposer)
 	placer := newPlacer(borrower, lender)
@@ -94,6 +95,9 @@ type Borrower struct {
 	// waitingCount includes the repeats.
 	waitingCount int
 	reviewTime   time.Duration
+	// debitCount is the number of debits that were ever queued.
+	debitCount uint64
+	bounds     balanceBounds
 }
 
 type debitID struct{ accountID, paymentID string }
@@ -113,6 +117,10 @@ type debitQueue struct {
 	expired map[string]expiredDebit
 	// drawdowns is in the order of their barriers.
 	drawdowns []*drawdown
+	query     *balanceQuery
+	executed  []executedDebit
+	// peerDebits is the sum of other regions' debits since the queue was created. It may wrap around.
+	peerDebits int64
 }
 
 // sentRequest is the last borrow request to a donor, whose share was donorShare then.
@@ -139,7 +147,17 @@ type waitingDebit struct {
 	// drawdown belongs to ticket. It is nil once the shares have covered the debit after its barrier.
 	drawdown             *drawdown
 	isWatchedSinceTicket bool
-	state                debitState
+	// isRenewed means that a drawdown has been too large for a refusal.
+	isRenewed bool
+	// number is the Borrower's debitCount at the debit's arrival.
+	number uint64
+	// earlierPeerDebits is the queue's peerDebits then.
+	earlierPeerDebits int64
+	// bounds holds the results of the last queries since then.
+	bounds []balanceBound
+	state  debitState
+	// proposalCount counts the changes to debitExecuting.
+	proposalCount int
 	// releaseWatch is set once the requested watch on the account is in effect.
 	isWatchRequested bool
 	releaseWatch     func()
@@ -209,6 +227,9 @@ func (b *Borrower) isBorrowing(key postings.AccountKey) bool {
 func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountKey, amount int64) {
 	if operation.IsQueued {
 		debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
+		if amount != debit.amount {
+			debit.bounds = nil // lowerBounds depends on the amount.
+		}
 		debit.state, debit.amount = debitUncovered, amount
 		b.markDue(debit.queue)
 		return
@@ -225,7 +246,11 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 		queue = &debitQueue{accountID: strings.Clone(operation.Account), key: key, requestTime: b.turn.Now - requestInterval}
 		b.queues, b.queuesByID[queue.accountID], b.queuesByKey[key] = append(b.queues, queue), queue, queue
 	}
-	debit := &waitingDebit{operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket()}
+	debit := &waitingDebit{
+		operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket(),
+		number: b.debitCount, earlierPeerDebits: queue.peerDebits,
+	}
+	b.debitCount++
 	if earlier, found := queue.expired[operation.PaymentId]; found {
 		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
 	}
@@ -273,6 +298,7 @@ func (b *Borrower) MarkAllDue(isCatchingUp bool) {
 		return
 	}
 	b.reviewTime = b.turn.Now + reviewInterval
+	b.expireLogs()
 	b.queues = slices.DeleteFunc(b.queues, func(queue *debitQueue) bool {
 		maps.DeleteFunc(queue.expired, func(_ string, debit expiredDebit) bool { return b.turn.Now-debit.time > priorityLifetime })
 		if len(queue.debits) > 0 {
@@ -304,19 +330,21 @@ func (b *Borrower) Flush() {
 		queue.isDue = false
 	}
 	b.due = slices.Delete(b.due, 0, count)
+	b.flushAnswers()
 }
 
 // reviewQueue assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
 // covers, refuses those that nothing covers, and asks for the rights that the rest need.
 func (b *Borrower) reviewQueue(queue *debitQueue) {
 	b.dropEnded(queue)
+	queue.lowerBounds()
 	view := b.getView(queue.key)
 	local, obtainable := view.Shares[b.turn.Region], int64(0)
 	for _, share := range view.Shares[:b.turn.RegionCount] {
 		obtainable = money.AddSaturating(obtainable, share)
 	}
 	var oldestBorrower *waitingDebit
-	reachable := obtainable
+	reachable, needsQuery := obtainable, false
 	queue.reserve, queue.largestBorrow = 0, 0
 	for _, debit := range queue.debits {
 		if debit.state == debitRefusing {
@@ -325,6 +353,7 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 		if debit.state == debitExecuting || debit.amount <= local-queue.getReserve(debit.amount) {
 			if debit.state != debitExecuting {
 				debit.state = debitExecuting
+				debit.proposalCount++
 				b.proposeWrite(debit.operation, pb.Reason_none, 0)
 			}
 			local, obtainable = max(0, local-debit.amount), max(0, obtainable-debit.amount)
@@ -348,9 +377,13 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 		} else {
 			b.requireWatch(debit) // Its round fetches the credit that may fund the debit.
 		}
+		needsQuery = needsQuery || b.needsBound(debit, reachable)
 		if isPending && (debit.state == debitUncovered || b.turn.Now-debit.ticket.GetTime() >= contentionDelay) {
 			b.barrier.RequestBarrier(debit.ticket)
 		}
+	}
+	if needsQuery {
+		b.queryBalance(queue)
 	}
 	if oldestBorrower != nil && b.turn.Now-queue.requestTime >= requestInterval {
 		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
@@ -393,10 +426,14 @@ func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
 }
 
 // decideRefusal returns the reason to refuse a debit that the local share does not cover, or none to keep it waiting, and whether
-// its barrier is pending. A refusal is final, so the funds must have been too small at one instant, the start of the barrier.
+// its barrier is pending. A refusal is final, so the funds must have been too small at one instant: the start of the barrier, or of a balanceQuery.
 // If only the live shares are too small, the debit gets a new ticket. reachable is the sum of the shares in the view.
 func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal pb.Reason, isPending bool) {
-	// The bound only rises, so a barrier that can no longer justify a refusal is not waited for.
+	if debit.isProvedUncovered() && b.canBoundBalance() {
+		debit.operation.UncoveredAmount = debit.amount
+		return pb.Reason_insufficient_funds, false
+	}
+	// The drawdown only rises, so a barrier that can no longer justify a refusal is not waited for.
 	if reachable < debit.amount && b.barrier.IsPending(debit.ticket) && b.getDrawdown(debit) >= debit.amount-reachable {
 		b.renewTicket(debit)
 	}
@@ -414,7 +451,7 @@ func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal 
 }
 
 func (b *Borrower) renewTicket(debit *waitingDebit) {
-	debit.ticket = b.barrier.RenewTicket(debit.ticket)
+	debit.ticket, debit.isRenewed = b.barrier.RenewTicket(debit.ticket), true
 	b.trackDrawdown(debit)
 	b.turn.Counters["barrier_repeats"]++
 }

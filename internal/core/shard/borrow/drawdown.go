@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/barrier"
 )
 
@@ -29,7 +30,7 @@ type drawdown struct {
 	isUsed bool
 }
 
-// drawdownObserver updates the drawdowns of waiting debits, and passes every event on.
+// drawdownObserver updates the drawdowns of waiting debits and the activity logs, and passes every event on.
 type drawdownObserver struct {
 	ledger.Observer
 	borrower *Borrower
@@ -38,13 +39,25 @@ type drawdownObserver struct {
 // ObserveActivity implements ledger.Observer.
 func (o drawdownObserver) ObserveActivity(activity ledger.Activity) {
 	o.Observer.ObserveActivity(activity)
+	if activity.Origin == o.borrower.turn.Region && !activity.IsRefused {
+		o.borrower.logActivity(&activity)
+	}
 	if queue := o.borrower.queuesByKey[activity.Account]; queue != nil && !activity.IsRefused {
+		if activity.Origin != o.borrower.turn.Region && activity.Change < 0 {
+			queue.peerDebits -= activity.Change
+		}
 		for _, tracked := range queue.drawdowns {
 			if o.borrower.barrier.HasStarted(tracked.ticket) {
 				tracked.addActivity(&activity, activity.Origin == o.borrower.turn.Region)
 			}
 		}
 	}
+}
+
+// ObserveGrant implements ledger.Observer.
+func (o drawdownObserver) ObserveGrant(account postings.AccountKey, share int64) {
+	o.Observer.ObserveGrant(account, share)
+	o.borrower.logIncomingGrant(account)
 }
 
 func (d *drawdown) addActivity(activity *ledger.Activity, isLocal bool) {

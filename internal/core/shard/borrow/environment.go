@@ -1,6 +1,10 @@
 package borrow
 
-import "woodhaven.example/escrowdb/internal/core/turn"
+import (
+	"math/rand/v2"
+
+	"woodhaven.example/escrowdb/internal/core/turn"
+)
 
 // Environment is what this package uses of its node.
 type Environment struct {
@@ -8,9 +12,10 @@ type Environment struct {
 	*turn.Topology
 	*turn.Pacing
 	Counters turn.Counters
+	Random   *rand.Rand
 }
 
 // NewEnvironment returns an Environment that refers to parts of context.
 func NewEnvironment(context *turn.Context) Environment {
-	return Environment{Clock: &context.Clock, Topology: &context.Topology, Pacing: &context.Pacing, Counters: context.Counters}
+	return Environment{Clock: &context.Clock, Topology: &context.Topology, Pacing: &context.Pacing, Counters: context.Counters, Random: context.Random}
 }

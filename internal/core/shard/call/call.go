@@ -37,6 +37,10 @@ type Operation struct {
 	// Response is withheld while UncommittedCredits is positive.
 	Response           *wire.Response
 	UncommittedCredits int
+	// ArrivalPosition is the shard's arrival count at the first proposal of a write, or 0 if that is unknown.
+	ArrivalPosition uint64
+	// UncoveredAmount is the ledger.Write.UncoveredAmount for a refusal with insufficient_funds.
+	UncoveredAmount int64
 	// IsQueued means that the operation is a debit in an account's queue for rights.
 	IsQueued bool
 	// ReleaseWatch is set while the refusal of a local_only debit is proposed.
