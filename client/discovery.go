@@ -55,7 +55,9 @@ func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*no
 	}
 	// A node that has moved keeps serving at its old address until it restarts.
 	for _, known := range c.getNodes() {
-		if !isListed[known] && known.wasListed && !known.isResponsive() && !known.isRemoved.Swap(true) {
+		successor := nodesByName[known.name]
+		isReplaced := !isListed[known] && (!isListed[successor] || successor.isResponsive())
+		if isReplaced && known.wasListed && !known.isResponsive() && !known.isRemoved.Swap(true) {
 			_ = known.connection.close() // It fails only if the channel is closed already.
 		}
 		known.wasListed = known.wasListed || isListed[known]

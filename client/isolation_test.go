@@ -196,6 +196,16 @@ func TestClientFollowsNewAddressesOfAllNodes(t *testing.T) {
 	waitUntil(t, func() bool { return statusCount.Load() > 0 })
 	nodes, _ := startNodes(2)
 	waitUntil(t, func() bool { return nodes[0].GetProbeCount() > 0 && nodes[1].GetProbeCount() > 0 })
+	// A node that fails before it has moved is used again at its old address.
+	for _, node := range []*clienttest.Node{nodes[0], previousNodes[0]} {
+		node.Stop()
+	}
+	expectedCount := statusCount.Load() + 2
+	waitUntil(t, func() bool { return statusCount.Load() >= expectedCount })
+	probeCount := previousNodes[0].GetProbeCount()
+	previousNodes[0].Start(t)
+	waitUntil(t, func() bool { return previousNodes[0].GetProbeCount() > probeCount })
+	nodes[0].Start(t)
 	for _, node := range previousNodes {
 		node.Stop()
 	}

@@ -147,7 +147,12 @@ func TestStalledBulkReceiverBoundsTheQueueAndDoesNotDelayLiveTraffic(t *testing.
 	require.Positive(t, us.GetStatistics().DroppedMessageCount)
 	require.LessOrEqual(t, us.classes[bulkClass].queuedSize.Load(), int64(bulkQueueLimit))
 	sendNow(us, euNode, "live")
-	require.Equal(t, "live", string(receiveMessage(t, inbox).payload))
+	// If the stall outlasts the connection's timeout, a new connection delivers one more bulk message, and stalls too.
+	received := receiveMessage(t, inbox).payload
+	for len(received) == len(payload) {
+		received = receiveMessage(t, inbox).payload
+	}
+	require.Equal(t, "live", string(received))
 }
 
 func TestPartialWritesPreserveConcurrentSendersMessages(t *testing.T) {

@@ -55,6 +55,10 @@ type Result struct {
 }
 
 type importer struct {
+	// windows is indexed by region.
+	windows map[string]*sendWindow
+	// failure is the first opening that got no answer.
+	failure atomic.Pointer[RowError]
 	Options
 	ctx     context.Context
 	schema  Schema
@@ -138,6 +142,7 @@ type batch struct {
 func (i *importer) openAccounts() error {
 	i.display.StartPhase("Opening accounts", int64(i.result.RowCount))
 	var inFlight []*batch
+	i.windows = map[string]*sendWindow{}
 	for {
 		next, err := i.submitBatch()
 		if err != nil {
@@ -200,11 +205,27 @@ func (i *importer) submitBatch() (*batch, error) {
 				},
 			}}
 		}
-		i.clients[owner].Submit(i.ctx, operations, client.SubmitOptions{}, func(position int, _ *pb.Result, err error) {
-			if b.errs[indexes[position]] = err; b.pendingCount.Add(-1) == 0 {
-				close(b.done)
-			}
-		})
+		if i.windows[owner] == nil {
+			i.windows[owner] = newSendWindow()
+		}
+		for window := i.windows[owner]; len(indexes) > 0 && i.failure.Load() == nil; {
+			count := window.acquireRows(len(indexes))
+			sentIndexes, sendTime := indexes[:count], time.Now()
+			i.clients[owner].Submit(i.ctx, operations[:count], client.SubmitOptions{}, func(position int, _ *pb.Result, err error) {
+				if errors.Is(err, client.ErrUnknownOutcome) {
+					i.failure.CompareAndSwap(nil, &RowError{Line: b.rows[sentIndexes[position]].Line, Err: err})
+				}
+				window.releaseRow(time.Since(sendTime))
+				if b.errs[sentIndexes[position]] = err; b.pendingCount.Add(-1) == 0 {
+					close(b.done)
+				}
+			})
+			indexes, operations = indexes[count:], operations[count:]
+		}
+	}
+	// The rest of the batch would wait for its timeout one window at a time.
+	if failure := i.failure.Load(); failure != nil {
+		return nil, fmt.Errorf("line %d: %w", failure.Line, failure.Err)
 	}
 	return b, nil
 }
