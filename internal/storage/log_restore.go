@@ -15,6 +15,10 @@ const restoreStepSize = 1 << 20
 type fileCopy struct {
 	target File
 	offset int64
+	// unwritten is the content from offset on that has been read, and not written yet.
+	unwritten []byte
+	// isMove means that the source has lost the bytes before the end of unwritten.
+	isMove bool
 }
 
 func (c *fileCopy) close() error {
@@ -35,15 +39,15 @@ func hasName(fs FS, file File, name string) (bool, error) {
 }
 
 // copyStep copies the next bytes from the file offset start on, and reports whether laneFile has the log's name. It starts again if the
-// copy is deleted too. It runs on LaneHistory.
-func (l *Log) copyStep(start int64) (isLinked bool, err error) {
+// copy is deleted too. With freesSource, the log must have no reader. It runs on LaneHistory.
+func (l *Log) copyStep(start int64, freesSource bool) (isLinked bool, err error) {
 	if isLinked, err = hasName(l.fs, l.laneFile, l.name); isLinked || err != nil || l.laneFile == nil {
 		return true, err
 	}
 	progress := &l.fileCopy
 	if hasTarget, err := hasName(l.fs, progress.target, l.name); err != nil {
 		return false, err
-	} else if !hasTarget {
+	} else if !hasTarget && !progress.isMove {
 		if err := progress.close(); err != nil {
 			return false, err
 		}
@@ -56,20 +60,37 @@ func (l *Log) copyStep(start int64) (isLinked bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	buffer := make([]byte, min(max(size-progress.offset, 0), restoreStepSize))
-	if _, err := readIntactBlocks(l.laneFile, l.name, buffer, progress.offset); err != nil {
+	if progress.unwritten == nil {
+		buffer := make([]byte, min(max(size-progress.offset, 0), restoreStepSize))
+		if _, err := readIntactBlocks(l.laneFile, l.name, buffer, progress.offset); err != nil {
+			return false, err
+		}
+		progress.unwritten = buffer
+	}
+	end := progress.offset + int64(len(progress.unwritten))
+	// A deleted file is no more durable than memory. Where no hole can be punched, the copy needs room for both.
+	if freesSource && isDeleted(l.laneFile) && l.laneFile.PunchHole(0, end) == nil {
+		progress.isMove = true
+	}
+	if err := errors.Join(writeDurably(progress.target, progress.unwritten, progress.offset), l.fs.SyncDirectory()); err != nil {
 		return false, err
 	}
-	if err := errors.Join(writeDurably(progress.target, buffer, progress.offset), l.fs.SyncDirectory()); err != nil {
-		return false, err
-	}
-	if progress.offset += int64(len(buffer)); progress.offset < size {
+	if progress.offset, progress.unwritten = end, nil; end < size {
 		return false, nil
 	}
-	if isLinked, err = hasName(l.fs, progress.target, l.name); isLinked {
+	if isLinked, err = hasName(l.fs, progress.target, l.name); isLinked || progress.isMove {
 		l.laneFile, *progress = progress.target, fileCopy{}
 	}
 	return isLinked, err
+}
+
+// MoveDeletedFile gives the log's file its name again, and frees a deleted file as it goes, so that it needs no more room. All other work
+// must have ended, and the log cannot be used afterwards. It blocks, and may be repeated after an error.
+func (l *Log) MoveDeletedFile() (err error) {
+	for isLinked := false; !isLinked && err == nil; {
+		isLinked, err = l.copyStep(l.GetFileStart(), true)
+	}
+	return err
 }
 
 // RestoreFile copies the file in steps. The log stays usable meanwhile, continues in the copy, and then calls done.
@@ -87,7 +108,7 @@ func (l *Log) scheduleRestoreStep(done func()) {
 	var restored File
 	start := l.GetFileStart()
 	l.scheduler.Schedule(LaneHistory, func() error {
-		isLinked, err := l.copyStep(start)
+		isLinked, err := l.copyStep(start, false)
 		if isLinked {
 			restored = l.laneFile
 		}
@@ -111,7 +132,7 @@ func (l *Log) scheduleRestoreStep(done func()) {
 func RestoreLogFiles(scheduler Scheduler, logs []*Log, done func()) {
 	scheduler.Schedule(LaneHistory, func() error {
 		for ; len(logs) > 0; logs = logs[1:] {
-			if isLinked, err := logs[0].copyStep(logs[0].GetFileStart()); err != nil || !isLinked {
+			if isLinked, err := logs[0].copyStep(logs[0].GetFileStart(), false); err != nil || !isLinked {
 				return err
 			}
 		}

@@ -2,8 +2,10 @@ package storage_test
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -244,4 +246,47 @@ func TestWriteReportsTruncationThatItHides(t *testing.T) {
 	require.Len(t, damages, 1)
 	require.Equal(t, []int64{3 * blockSize, int64(len(content))}, []int64{damages[0].Start, damages[0].End})
 	require.Empty(t, log.TakeTruncations())
+}
+
+// interceptedFS calls beforeSync before each SyncDirectory, which follows each step of a copy.
+type interceptedFS struct {
+	storage.FS
+	beforeSync func() error
+}
+
+func (fs *interceptedFS) SyncDirectory() error {
+	if fs.beforeSync == nil {
+		return fs.FS.SyncDirectory()
+	}
+	return fs.beforeSync()
+}
+
+func TestMoveFreesOnlyADeletedFile(t *testing.T) {
+	for _, isDeleted := range []bool{true, false} {
+		fs, scheduler := &interceptedFS{FS: createOSFS(t)}, new(memfs.Scheduler)
+		log, expected := openFilledLog(t, fs, scheduler, scheduler.RunAll)
+		source, err := fs.Open("log")
+		require.NoError(t, err)
+		if err := source.PunchHole(int64(len(expected)), blockSize); err != nil {
+			t.Skipf("the file system punches no hole: %v", err)
+		}
+		if require.NoError(t, fs.Rename("log", "renamed")); isDeleted {
+			require.NoError(t, fs.Remove("renamed"))
+		}
+		// The second step fails, and the copy is deleted too.
+		stepCount := 0
+		fs.beforeSync = func() error {
+			if stepCount++; stepCount == 2 {
+				return errors.Join(syscall.ENOSPC, fs.Remove("log"))
+			}
+			return nil
+		}
+		require.ErrorIs(t, log.MoveDeletedFile(), syscall.ENOSPC)
+		firstBlock := make([]byte, blockSize)
+		_, err = source.ReadAt(firstBlock, 0)
+		require.NoError(t, err)
+		require.Equal(t, isDeleted, bytes.Equal(firstBlock, make([]byte, blockSize)))
+		require.NoError(t, log.MoveDeletedFile())
+		require.True(t, bytes.Equal(expected, readWholeFile(t, fs, "log")))
+	}
 }

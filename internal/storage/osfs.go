@@ -267,6 +267,11 @@ func (file *osFile) Size() (int64, error) {
 	return info.Size, err
 }
 
+func (file *osFile) isDeleted() bool {
+	info, err := file.GetInfo()
+	return err == nil && info.IsDeleted
+}
+
 func (file *osFile) GetID() FileID { return file.id }
 
 func (file *osFile) Close() error {

@@ -139,3 +139,5 @@ func (f *scopedFile) EvictPrefix(length int64) {
 		evicter.EvictPrefix(length)
 	}
 }
+
+func (f *scopedFile) isDeleted() bool { return isDeleted(f.File) }

@@ -91,6 +91,16 @@ type prefixEvicter interface {
 	EvictPrefix(length int64)
 }
 
+// deletionReporter is a File that knows whether it has no name left, in any directory.
+type deletionReporter interface {
+	isDeleted() bool
+}
+
+func isDeleted(file File) bool {
+	reporter, ok := file.(deletionReporter)
+	return ok && reporter.isDeleted()
+}
+
 func newCorruptError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }

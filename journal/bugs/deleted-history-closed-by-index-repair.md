@@ -1,6 +1,6 @@
 # The repair of a deleted index closed the last copy of the history
 
-This covers `deleted-history-closed-by-index-repair` and `deleted-directory-discards-open-files`.
+This covers `deleted-history-closed-by-index-repair`, `deleted-directory-discards-open-files` and `deleted-history-without-room-stops-node`.
 
 **Found by** a model that did not write the code, testing disks.
 
@@ -13,7 +13,9 @@ of the storage, and the first failure to create a file in a deleted directory ca
 driver keeps the files open and retries. A copy starts again if it is deleted too, and skips unreadable blocks. A deleted directory is created and locked again.
 Postponing the suspension would have left every reopening.
 
-**Cost.** The replica resumes only after the copy. A node without room for it stays down until it has room, or is restarted, which discards the open files. SIGTERM allows the copy 2 s.
+The first fix needed room for both files, and so stopped a well-filled node for good, as a model that tested it found. The driver's copy now punches a hole behind each step, if the file has no other name.
+
+**Cost.** The replica resumes only after the copy. Without hole punching, a node without room for it stays down until it has room, or is restarted, which discards the open files. SIGTERM allows the copy 2 s.
 
 **Tests.** `TestAllFilesDeletedOnAllReplicasAreRestored`, `TestReopeningRestoresDeletedHistory`, `TestRestoreStartsAgainIfItsCopyIsDeleted`, `TestFilesStayOpenUntilDeletedOnesAreRestored`,
-`TestDeletedDirectoryIsCreatedAndLockedAgain`.
+`TestDeletedDirectoryIsCreatedAndLockedAgain`, `TestMoveFreesOnlyADeletedFile`.

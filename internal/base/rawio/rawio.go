@@ -27,6 +27,8 @@ type FileInfo struct {
 	Inode       uint64
 	Size        int64
 	IsDirectory bool
+	// IsDeleted means that an open file has no name left.
+	IsDeleted bool
 }
 
 // ReadFile is os.ReadFile.

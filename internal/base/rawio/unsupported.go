@@ -62,7 +62,8 @@ func convertInfo(info os.FileInfo, err error) (FileInfo, error) {
 	if err != nil {
 		return FileInfo{}, err
 	}
-	return FileInfo{Inode: info.Sys().(*syscall.Stat_t).Ino, Size: info.Size(), IsDirectory: info.IsDir()}, nil
+	status := info.Sys().(*syscall.Stat_t)
+	return FileInfo{Inode: status.Ino, Size: info.Size(), IsDirectory: info.IsDir(), IsDeleted: status.Nlink == 0}, nil
 }
 
 // Rename is os.Rename.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -202,12 +203,13 @@ func (h *Host) listHistoryLogs(shard int) (logs []*storage.Log) {
 
 // RestoreDeletedFiles copies each open history log that has been deleted or replaced to its name. A driver calls it after the
 // scheduler has stopped, and before it closes the files, which may be the last copies. It blocks, and may be repeated after an error.
-func (h *Host) RestoreDeletedFiles() error {
-	scheduler := new(storage.InlineScheduler)
+func (h *Host) RestoreDeletedFiles() (err error) {
 	for shard := range h.shards {
-		storage.RestoreLogFiles(scheduler, h.listHistoryLogs(shard), func() {})
+		for _, log := range h.listHistoryLogs(shard) {
+			err = errors.Join(err, log.MoveDeletedFile())
+		}
 	}
-	return scheduler.RunAll()
+	return err
 }
 
 // countPendingRepairs returns the number of files and ranges that a restart of this node or of a peer could find missing.
