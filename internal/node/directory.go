@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -110,11 +112,9 @@ func (d *dataDirectory) resumeQuarantine() error {
 	return err
 }
 
-// removeFiles empties the directory at path. That keeps the alarm of a quarantine.
-func removeFiles(path string) error {
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		err = errors.Join(err, os.Remove(filepath.Join(path, entry.Name())))
-	}
-	return err
+func (d *dataDirectory) hasQuarantine() bool {
+	entries, _ := os.ReadDir(d.path) // An unreadable directory has none to move.
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return entry.IsDir() && strings.HasPrefix(entry.Name(), quarantinePrefix)
+	})
 }

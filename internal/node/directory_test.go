@@ -4,23 +4,24 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // restoringHost fails in its first turn, and calls restore in RestoreDeletedFiles.
 type restoringHost struct {
 	fakeHost
-	restore     func() error
-	hasRejoined bool
+	restore func() error
 }
 
 func (*restoringHost) Flush() error                 { return syscall.ENOSPC }
-func (h *restoringHost) HasRejoined() bool          { return h.hasRejoined }
 func (h *restoringHost) RestoreDeletedFiles() error { return h.restore() }
 
 // newStoppedLoop returns an event loop on path whose host calls restore with its open file system.
@@ -78,18 +79,29 @@ func TestQuarantineKeepsTheRecordOfAnExposure(t *testing.T) {
 	require.FileExists(t, filepath.Join(quarantinePath, "wal.000001"))
 }
 
-func TestFullDiskFreesItsQuarantineOnlyAfterRejoining(t *testing.T) {
-	loop := newStoppedLoop(t, t.TempDir(), nil)
-	loop.quarantinePath = t.TempDir()
-	quarantinePath, filePath := loop.quarantinePath, filepath.Join(loop.quarantinePath, "shard-0.stream-0")
-	require.NoError(t, os.WriteFile(filePath, nil, 0o600))
-	for _, hasRejoined := range []bool{false, true} {
-		require.FileExists(t, filePath)
-		loop.openHost = func(storage.FS, storage.Scheduler) (host, error) {
-			return &restoringHost{restore: succeed, hasRejoined: hasRejoined}, nil
-		}
-		require.ErrorIs(t, loop.runHost(context.Background()), syscall.ENOSPC)
+// The disk has room for the quarantine or for the new copy. The quarantine may have the last intact copy of a block.
+func TestFullDiskKeepsItsQuarantine(t *testing.T) {
+	path := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(path, "shard-0.stream-0"), nil, 0o600))
+	var writeCount atomic.Int64
+	listQuarantinedFiles := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(path, quarantinePrefix+"*", "*")) // The pattern is valid.
+		return paths
 	}
-	require.NoFileExists(t, filePath)
-	require.DirExists(t, quarantinePath)
+	loop, _ := startLoop(t, path, succeed, func() error {
+		switch {
+		case writeCount.Add(1) == 1:
+			return storage.ErrCorrupt
+		case len(listQuarantinedFiles()) > 0:
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	var response *wire.Response
+	for writeCount.Load() < 5 {
+		response = receiveValue(t, submitRequests(loop.backend, 1, testTimeout))
+	}
+	require.Len(t, listQuarantinedFiles(), 1)
+	require.Contains(t, loop.describeFailure(syscall.ENOSPC), "move its quarantine-* directory")
+	knownbugs.ExpectFailure(t, "quarantine-leaves-no-room", func(t require.TestingT) { require.Equal(t, wire.Code_OK, response.Code) })
 }

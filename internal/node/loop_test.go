@@ -49,7 +49,6 @@ func (*fakeHost) Receive(config.NodeID, []byte)        {}
 func (*fakeHost) GetFlushDelay() (time.Duration, bool) { return 0, false }
 func (*fakeHost) SetTickWait(time.Duration)            {}
 func (h *fakeHost) RestoreDeletedFiles() error         { return nil }
-func (*fakeHost) HasRejoined() bool                    { return false }
 func (*fakeHost) Tick()                                {}
 func (*fakeHost) Flush() error                         { return nil }
 func (h *fakeHost) BeginShutdown()                     { h.follower = true }

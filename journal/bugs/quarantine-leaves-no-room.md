@@ -1,15 +1,18 @@
-# A quarantine left no room to rejoin
+# Open: a quarantine leaves no room to rejoin
 
-**Found by** a model that did not write the code, testing disks.
+This also covers `full-disk-deletes-last-history-copy`, which the failed fix caused.
 
-**Symptom.** After a quarantine on a disk that was 80% full, the node failed with ENOSPC every second. The runbook allowed deleting the quarantine only once the region was healthy.
+**Found by** models that did not write the code, testing disks and then that fix.
+
+**Symptom.** After a quarantine on a disk that is 80% full, the node fails with ENOSPC every second. The region serves on two replicas.
 
 **Cause.** The quarantine and the new copy share a file system.
 
-**Fix.** If the disk fills while the node runs and every group of the region has a leader, it deletes the files of the quarantine that its own process has made. The other replicas then have every committed entry.
-The empty directory keeps the alert. A region that stays down keeps all its quarantines, and so does any earlier process's, which may hold writes from before a restore. Freeing only the indexes and images
-would not have sufficed, since history is most of a large disk.
+**Failed fix.** A node with a full disk deleted its quarantine once every group had a leader. That passed the script, and was undone: a leader has every committed entry, but its history may be damaged.
+With one block damaged on both peers, the quarantine had the last copy, and a restore then lost a confirmed deposit.
 
-**Cost.** Such a disk can no longer be examined or salvaged.
+Freeing only the ranges that the new copy has received was not built. The node discards an unfinished copy when it reopens, and a quarantine with holes cannot be replayed alone. Indexes and images are too small a part of a large disk.
 
-**Test.** `TestFullDiskFreesItsQuarantineOnlyAfterRejoining`.
+**Now.** The node deletes nothing. Its error names the remedy, which is to move the directory, and so does the runbook.
+
+**Test.** `TestFullDiskKeepsItsQuarantine`, whose last assertion is expected to fail.

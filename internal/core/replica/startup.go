@@ -174,17 +174,6 @@ func (h *Host) listGroupsBlockingNewDisk() (groups []int) {
 	})
 }
 
-// HasRejoined reports whether the node runs, and every group of its region has a leader. Other disks then have all committed entries, without
-// any earlier disk of this node.
-func (h *Host) HasRejoined() bool {
-	for group := range h.Placement[h.Region] {
-		if !h.HasLeader(group) {
-			return false
-		}
-	}
-	return h.startup.running && !h.isDiskSuspect()
-}
-
 // continueLoading loads the shards while the node waits for its witnesses, and detects the end of the load.
 func (h *Host) continueLoading() {
 	startup := &h.startup
