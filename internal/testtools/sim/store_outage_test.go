@@ -249,6 +249,51 @@ func TestLostSegmentsAreRepairedFromAnotherRegion(t *testing.T) {
 	f.requireSameEntries(regionUS)
 }
 
+// requireCompleteMirror checks the store of eu for each segment of us below the horizon.
+func (f *archiveFixture) requireCompleteMirror() {
+	state := f.getLeaderLedger(regionUS)
+	for number := range state.History.GetArchiveProgress().Horizon {
+		segment, err := state.History.DescribeSegment(number)
+		require.NoError(f.t, err)
+		for _, part := range segment.ListMirrorParts() {
+			require.NotNil(f.t, f.regions[regionEU].store.objects[part.GetMirrorName(regionUS)], part.GetMirrorName(regionUS))
+		}
+	}
+}
+
+func TestMirrorIsCompleteDespiteOneNodeWithoutTheStore(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, func(modified *scenario) {
+		useRegions(2)(modified)
+		modified.tuning.ScrubInterval = time.Hour
+	})
+	store := f.regions[regionEU].store
+	for _, fault := range []storeFault{storeHealthy, storeDown} {
+		for _, target := range f.listReplicas(regionEU) {
+			private := store.addPrivateStore(target.id)
+			private.fault, private.isFaultPermanent = fault, true
+			for range 3 {
+				f.growHistory()
+			}
+			f.runFor(10 * time.Second)
+			f.requireCompleteMirror()
+			clear(store.overrides)
+		}
+	}
+}
+
+func TestScrubFillsAGapInTheMirror(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(2))
+	f.runFor(5 * time.Second)
+	objects := f.regions[regionEU].store.objects
+	objectCount := len(objects)
+	maps.DeleteFunc(objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "mirror-0/shard-0/00000002-") })
+	require.Less(t, len(objects), objectCount)
+	f.runFor(10 * time.Second)
+	f.requireCompleteMirror()
+}
+
 // Each seed loses the store of its first region during the load, for good.
 func TestPaymentsAndConvergenceUnderFaultsWhileAStoreStaysDown(t *testing.T) {
 	t.Parallel()

@@ -23,13 +23,14 @@ type mirrorCalls struct {
 	ledger *ledger.Ledger
 
 	pending []*mirrorCall
-	// replicaIndex selects the replica in the next region. It advances when one has not answered.
-	replicaIndex, servedCount int
+	// readerIndex selects the replica in the next region for fetchPart. It advances when that has not supplied a part.
+	readerIndex, servedCount int
 }
 
 type mirrorCall struct {
 	action wire.MirrorChunk_Action
 	part   archive.MirrorPart
+	to     config.NodeID
 	// timer ends the call.
 	timer timing.Timer
 	done  func(reply *wire.MirrorChunk)
@@ -50,27 +51,34 @@ func encodeMirrorChunk(action wire.MirrorChunk_Action, part archive.MirrorPart) 
 	}
 }
 
+// getReplica returns a replica in the next region.
+func (m *mirrorCalls) getReplica(index int) config.NodeID {
+	nodes := m.turn.Placement[(m.turn.Region+1)%m.turn.RegionCount][m.ledger.GetShard()]
+	return nodes[index%len(nodes)]
+}
+
 // startCall calls done with the reply, or with nil if there is none in time.
-func (m *mirrorCalls) startCall(action wire.MirrorChunk_Action, part archive.MirrorPart, data []byte, done func(reply *wire.MirrorChunk)) {
-	started, request := &mirrorCall{action: action, part: part, done: done}, encodeMirrorChunk(action, part)
+func (m *mirrorCalls) startCall(to config.NodeID, action wire.MirrorChunk_Action, part archive.MirrorPart, data []byte, done func(reply *wire.MirrorChunk)) {
+	started, request := &mirrorCall{action: action, part: part, to: to, done: done}, encodeMirrorChunk(action, part)
 	started.timer.TryFire(m.turn.Now, 2*timing.ReplyTimeout)
 	m.pending, request.Data = append(m.pending, started), data
-	nodes := m.turn.Placement[(m.turn.Region+1)%m.turn.RegionCount][m.ledger.GetShard()]
-	m.sendChunk(nodes[m.replicaIndex%len(nodes)], request)
+	m.sendChunk(to, request)
 }
 
 // fetchPart is an archive.MirrorFetcher.
 func (m *mirrorCalls) fetchPart(part archive.MirrorPart, done func(payload []byte, err error)) {
-	m.startCall(wire.MirrorChunk_READ, part, nil, func(reply *wire.MirrorChunk) {
+	index := m.readerIndex
+	m.startCall(m.getReplica(index), wire.MirrorChunk_READ, part, nil, func(reply *wire.MirrorChunk) {
 		if payload := part.Decode(reply.GetData()); payload != nil {
 			done(slices.Clone(payload), nil)
 		} else {
+			m.readerIndex = max(m.readerIndex, index+1)
 			done(nil, errNoPeerAnswer)
 		}
 	})
 }
 
-func (m *mirrorCalls) finishCalls(isFinished func(pending *mirrorCall) bool, reply *wire.MirrorChunk) (count int) {
+func (m *mirrorCalls) finishCalls(isFinished func(pending *mirrorCall) bool, reply *wire.MirrorChunk) {
 	var finished []*mirrorCall
 	m.pending = slices.DeleteFunc(m.pending, func(pending *mirrorCall) bool {
 		if !isFinished(pending) {
@@ -82,13 +90,10 @@ func (m *mirrorCalls) finishCalls(isFinished func(pending *mirrorCall) bool, rep
 	for _, pending := range finished {
 		pending.done(reply)
 	}
-	return len(finished)
 }
 
 func (m *mirrorCalls) handleTick() {
-	if m.finishCalls(func(pending *mirrorCall) bool { return pending.timer.TryFire(m.turn.Now, 0) }, nil) > 0 {
-		m.replicaIndex++
-	}
+	m.finishCalls(func(pending *mirrorCall) bool { return pending.timer.TryFire(m.turn.Now, 0) }, nil)
 }
 
 func (m *mirrorCalls) receiveChunk(from config.NodeID, chunk *wire.MirrorChunk) {
@@ -98,11 +103,9 @@ func (m *mirrorCalls) receiveChunk(from config.NodeID, chunk *wire.MirrorChunk) 
 		m.serveCall(from, chunk.Action, part, slices.Clone(chunk.Data))
 		return
 	}
-	// The store may be unusable on that replica alone.
-	if m.finishCalls(func(pending *mirrorCall) bool { return pending.action == chunk.Action && pending.part == part }, chunk) > 0 &&
-		chunk.Action != wire.MirrorChunk_PROBE && !chunk.IsStored {
-		m.replicaIndex++
-	}
+	m.finishCalls(func(pending *mirrorCall) bool {
+		return pending.to == from && pending.action == chunk.Action && pending.part == part
+	}, chunk)
 }
 
 func (m *mirrorCalls) serveCall(from config.NodeID, action wire.MirrorChunk_Action, part archive.MirrorPart, written []byte) {
