@@ -1,4 +1,4 @@
-# Healthy shards applied their whole staged backlog in one turn
+# Healthy shards applied their whole staged backlog in one turn (in part open)
 
 **Found by** a model that did not write the code, pausing one shard under load. After its return, a healthy shard took no deposit for 5 s at 8 million staged
 postings, in the same region or in any other.
@@ -18,4 +18,5 @@ has a net change for the same period, no cut can divide that, and the backlog is
 
 **Cost.** Replication is limited to about 2 MiB per origin, shard and round of a cut. A region without cuts holds fewer copies of the others' newest payments.
 
-**Tests.** `TestBacklogOfAnOriginWithoutCutsIsAppliedInParts` and `TestRegionWithoutCutsStopsStagingAndTakesANetChange`. Drawn runs of the simulator use parts of 16 KiB.
+**Tests.** `TestBacklogOfAnOriginWithoutCutsIsAppliedInParts` and `TestRegionWithoutCutsStopsStagingAndTakesANetChange`. Drawn runs of the simulator use parts of 16 KiB in half of the seeds.
+The first test also expects the failure that the backlog is not netted. Its application at once beside another shard's net change has no test.

@@ -42,6 +42,7 @@ const (
 	commandSettlement  = 30
 	commandWatchList   = 35
 	commandRefusal     = 36
+	commandWatchedKeys = 37
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -245,8 +246,8 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		}
 	case commandTrimCredits:
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
-	case commandWatchList:
-		l.applyWatchList(reader)
+	case commandWatchList, commandWatchedKeys:
+		l.applyWatchList(reader, command == commandWatchedKeys)
 	case commandReplicate:
 		if origin, batch := l.unpacker.ReadBatch(reader, l.options.RegionCount); reader.Err() == nil {
 			return l.History.ReceivePostings(origin, batch)

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // startShardOutage returns a cluster with one account on each of three shards, on separate nodes. Shard 2 of us has no leader.
@@ -50,6 +52,21 @@ func TestNewLeaderConfirmsTransfersToAShardWithoutALeader(t *testing.T) {
 	require.Equal(t, "none", r.getOutcome(regionUS, r.formatTransfer(accountIDs[0], accountIDs[2], "")))
 }
 
+func TestShardWithoutALeaderBlocksNoOtherShard(t *testing.T) {
+	r, accountIDs := startShardOutage(t, func(*clockRun, []string) {})
+	r.runFor(time.Second)
+	require.Equal(t, "none", r.getOutcome(regionUS, fmt.Sprintf(`{"deposit": {"account_id": %q, "id": "us.deposit", "amount": 1}}`, accountIDs[0])))
+	require.Equal(t, "none", r.getOutcome(regionUS, fmt.Sprintf(`{"get_account": {"id": %q, "allow_pending_credits": true}}`, accountIDs[0])))
+	r.runFor(convergenceLimit)
+	remoteBalance := r.executeOperation(regionEU, `{"get_account": {"id": %q}}`, accountIDs[0]).GetAccount().GetBalance()
+	readOutcome := r.getOutcome(regionUS, fmt.Sprintf(`{"get_account": {"id": %q}}`, accountIDs[0]))
+	debitOutcome := r.getOutcome(regionUS, fmt.Sprintf(`{"withdraw": {"account_id": %q, "id": "us.large", "amount": 20000}}`, accountIDs[0]))
+	const bugName = "k31-leaderless-shard-blocks-its-region"
+	knownbugs.ExpectFailure(t, bugName, func(t require.TestingT) { require.Equal(t, "10001", fmt.Sprint(remoteBalance)) })
+	knownbugs.ExpectFailure(t, bugName, func(t require.TestingT) { require.Equal(t, "none", readOutcome) })
+	knownbugs.ExpectFailure(t, bugName, func(t require.TestingT) { require.Equal(t, "insufficient_funds", debitOutcome) })
+}
+
 func TestNewLeaderInheritsTheWatchesOfAnotherShard(t *testing.T) {
 	r, accountIDs := startShardOutage(t, func(r *clockRun, accountIDs []string) {
 		// This debit watches its account until the barrier has passed.
@@ -59,6 +76,25 @@ func TestNewLeaderInheritsTheWatchesOfAnotherShard(t *testing.T) {
 	})
 	r.killPreferredLeader(0)
 	require.Equal(t, "DeadlineExceeded", r.getOutcome(regionUS, r.formatTransfer(accountIDs[0], accountIDs[2], "")))
+}
+
+func TestSourceStoresOnlyTheNewKeysOfALongWatchList(t *testing.T) {
+	const debitCount = 3000
+	r := startOneShard(t, 1, fmt.Sprintf(`{name: idle, accounts: %d, rate: 1, populations: [{name: all, weight: 1, balance: 100, homes: {eu: 1}}],
+  classes: [{name: unused, kind: deposit, weight: 1, payee: {population: all}, amount: 1}]}`, debitCount), func(s *scenario) {
+		s.topology.Regions = s.topology.Regions[:2]
+		s.cluster = newCluster(s.topology.Regions, 2, func() int { return 3 })
+	})
+	r.isolateRegion(regionUS)
+	startBytes := r.sumCounter("entry_bytes_applied")
+	for account := range debitCount {
+		r.sendPayment(pb.PaymentKind_withdrawal, account, regionUS, 200)
+		r.runFor(400 * time.Microsecond)
+	}
+	r.runFor(100 * time.Millisecond)
+	state := r.regions[regionUS].servers[0].process.host
+	require.Equal(t, debitCount, len(state.GetLedger(0).GetWatchList(1).GetKeys())+len(state.GetLedger(1).GetWatchList(0).GetKeys()))
+	require.Less(t, (r.sumCounter("entry_bytes_applied")-startBytes)/debitCount, uint64(400))
 }
 
 func TestCreditsAreTrimmedWithoutCuts(t *testing.T) {

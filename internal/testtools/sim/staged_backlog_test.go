@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -48,8 +49,11 @@ func runCutOutage(t *testing.T, stoppedRegion, depositCount int) (maxTurnCount, 
 }
 
 func TestBacklogOfAnOriginWithoutCutsIsAppliedInParts(t *testing.T) {
-	maxTurnCount, _ := runCutOutage(t, regionUS, 15_000)
+	maxTurnCount, netChangeCount := runCutOutage(t, regionUS, 15_000)
 	require.Less(t, maxTurnCount, uint64(1500))
+	knownbugs.ExpectFailure(t, "staged-backlog-applied-in-one-turn", func(t require.TestingT) {
+		require.Positive(t, netChangeCount, "only a net change keeps the time to converge independent of the backlog's length")
+	})
 }
 
 func TestRegionWithoutCutsStopsStagingAndTakesANetChange(t *testing.T) {

@@ -223,14 +223,21 @@ func (e *Exchange) ReceiveRound(round *wire.CreditRound, own *Barrier) {
 	}
 }
 
-// storeWatchList proposes the adopted list of shard if that is due.
+// storeWatchList proposes the changes to the stored list of shard that are due.
 func (e *Exchange) storeWatchList(shard int) {
-	if watches := &e.peers[shard].watches; e.ledger.GetVersion() >= version.V5 && watches.isStoreDue(e.turn.Now) {
-		watches.stored, watches.storeTime = &wire.WatchedKeys{Keys: watches.adopted.WatchedKeys}, e.turn.Now
-		open := e.proposer.OpenCommand()
-		open.Entry = ledger.AppendWatchList(open.Entry, shard, watches.stored.Keys)
-		watches.storeEntryNumber = e.appliedEntryCount + e.proposer.CountEntries()
+	watches := &e.peers[shard].watches
+	missing, isReplacing := watches.planStore(e.turn.Now)
+	if e.ledger.GetVersion() < version.V5 || !isReplacing && len(missing) == 0 {
+		return
 	}
+	if open := e.proposer.OpenCommand(); isReplacing {
+		watches.stored, watches.storeTime = &wire.WatchedKeys{Keys: watches.adopted.WatchedKeys}, e.turn.Now
+		open.Entry = ledger.AppendWatchList(open.Entry, shard, watches.stored.Keys)
+	} else {
+		watches.stored = ledger.MergeWatchedKeys(watches.stored, missing)
+		open.Entry = ledger.AppendWatchedKeys(open.Entry, shard, missing)
+	}
+	watches.storeEntryNumber = e.appliedEntryCount + e.proposer.CountEntries()
 }
 
 // ResendCredits repeats what is in flight to shard, which has a new leader.

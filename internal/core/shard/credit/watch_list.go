@@ -20,7 +20,7 @@ type watchList struct {
 	// stored is the newest list that the shard has proposed, or nil. It includes the keys of every round that any of its leaders has
 	// answered, as far as those are still watched, so it stands in for the first round of a term.
 	stored *wire.WatchedKeys
-	// storeEntryNumber is the number in this term of the entry with stored, or 0 if it is older. storeTime is when it was proposed.
+	// storeEntryNumber is the number in this term of the entry with stored, or 0 if it is older. storeTime is when it was last replaced.
 	storeEntryNumber int
 	storeTime        time.Duration
 }
@@ -34,15 +34,18 @@ func (w *watchList) isWatched(key postings.AccountKey) bool {
 	return found || w.adopted == nil && w.stored == nil || key == UnknownKey
 }
 
-// isStoreDue reports whether the adopted list must replace the stored one. A key that is no longer watched stays for storedKeyLifetime,
-// so that an account which is read continuously causes few commands.
-func (w *watchList) isStoreDue(now time.Duration) bool {
-	isMissing := func(key uint32) bool {
-		_, found := slices.BinarySearch(w.stored.Keys, key)
-		return !found
+// planStore returns the keys of the adopted list that the stored one lacks, and whether the whole list is to be replaced. A key that is
+// no longer watched stays for up to storedKeyLifetime, so that the commands are few and small.
+func (w *watchList) planStore(now time.Duration) (missing []uint32, isReplacing bool) {
+	if w.adopted == nil || w.stored == nil {
+		return nil, w.adopted != nil
 	}
-	return w.adopted != nil && (w.stored == nil || slices.ContainsFunc(w.adopted.WatchedKeys, isMissing) ||
-		len(w.stored.Keys) > len(w.adopted.WatchedKeys) && now-w.storeTime >= storedKeyLifetime)
+	for _, key := range w.adopted.WatchedKeys {
+		if _, found := slices.BinarySearch(w.stored.Keys, key); !found {
+			missing = append(missing, key)
+		}
+	}
+	return missing, len(w.stored.Keys)+len(missing) > len(w.adopted.WatchedKeys) && now-w.storeTime >= storedKeyLifetime
 }
 
 // adoptRound reports whether round may be answered by the source's leader of sourceTerm.
