@@ -13,14 +13,12 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
-const inexactReplayBug = "k06-replay-is-not-exact"
-
 func TestReplayedWriteKeepsItsTimestamp(t *testing.T) {
 	f, deposit := newLedgerFixture(t), newDeposit(ledgertest.Payer, "deposit", 5)
 	first := f.loseSteps([]*pb.Operation{deposit}, holdLoss{})
 	require.Empty(t, f.replayRecord())
 	retry := f.executeOperation(deposit)
-	knownbugs.ExpectFailure(t, inexactReplayBug, func(t require.TestingT) { require.Equal(t, first.Timestamp, retry.Timestamp) })
+	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, first.Timestamp, retry.Timestamp) })
 }
 
 func TestReplayThatASecondRestoreSummarizesIsRecorded(t *testing.T) {
@@ -31,7 +29,7 @@ func TestReplayThatASecondRestoreSummarizesIsRecorded(t *testing.T) {
 	f.RestoreFromNetChanges(f.SendAsNetChanges(), 0)
 	problems := f.replayRecord()
 	f.RequireBalance(ledgertest.US, ledgertest.Payer, 1005, 0)
-	knownbugs.ExpectFailure(t, inexactReplayBug, func(t require.TestingT) { require.Empty(t, problems) })
+	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Empty(t, problems) })
 }
 
 func TestReplayedHoldWithoutAnAnswerDeadlineExpiresOnTime(t *testing.T) {
@@ -42,7 +40,7 @@ func TestReplayedHoldWithoutAnAnswerDeadlineExpiresOnTime(t *testing.T) {
 	f.advanceTime(expiryDelay)
 	require.Empty(t, f.replayRecord())
 	reason := f.executeOperation(newCapture("late", 300, 0)).Reason
-	knownbugs.ExpectFailure(t, inexactReplayBug, func(t require.TestingT) { require.Equal(t, pb.Reason_hold_expired, reason) })
+	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_expired, reason) })
 }
 
 func TestUnansweredPaymentInASummaryLeavesOtherHoldsOpen(t *testing.T) {
@@ -50,7 +48,7 @@ func TestUnansweredPaymentInASummaryLeavesOtherHoldsOpen(t *testing.T) {
 	answer := f.loseSteps([]*pb.Operation{newHold(300), deposit}, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
 	f.record = f.record[:len(f.record)-1]
 	problems := f.replayRecord()
-	knownbugs.ExpectFailure(t, inexactReplayBug, func(t require.TestingT) { require.Equal(t, []string{"unanswered us.deposit"}, problems) })
+	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, []string{"unanswered us.deposit"}, problems) })
 
 	// The workaround: the account's summary shows that the deposit was executed.
 	until := f.GetReplica(ledgertest.US, ledgertest.Payer).Restores.FindSummarizedPeriod(answer.Timestamp).Until
