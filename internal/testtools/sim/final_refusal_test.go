@@ -104,52 +104,6 @@ func TestOverdrawnAccountOfOneRegionRefusesItsExcessDebits(t *testing.T) {
 	require.Equal(t, map[string]int{"none": 210, "insufficient_funds": 190}, outcomeCounts)
 }
 
-// Each region credits the account at half the rate at which it debits it.
-func TestOverdrawnAccountOfAllRegionsRefusesItsExcessDebitsPromptly(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		creditInterval, duration time.Duration
-		usesTransfers            bool
-		maxAmount                int64
-	}{
-		{200 * time.Millisecond, 15 * time.Second, false, 100},
-		{40 * time.Millisecond, 6 * time.Second, true, 100},
-		{40 * time.Millisecond, 6 * time.Second, false, 300},
-		{2 * time.Millisecond, 4 * time.Second, true, 100},
-	} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			r := startClockRun(t, 3)
-			r.requireWrite(regionUS, pb.Reason_none, `{"create_account": {"id": "us.source", "currency": "USD", "opening_balance": 1000000000}}`)
-			r.runFor(time.Second)
-			var debitCount, refusalCount, timeoutCount int
-			for range test.duration / test.creditInterval {
-				for region := range r.regions {
-					credit := r.formatPayment("deposit", region, 100)
-					if test.usesTransfers {
-						credit = fmt.Sprintf(`{"transfer": {"account_id": "us.source", "id": %q, "to": "us.payer", "amount": 100}}`, r.newID(region))
-					}
-					r.startOperation(region, credit, func(outcome string) { require.Equal(t, "none", outcome) })
-					for range 2 {
-						amount := 100 + r.random.Int64N(test.maxAmount-99)
-						r.startOperation(region, r.formatPayment("withdraw", region, amount), func(outcome string) {
-							if debitCount++; outcome == "DeadlineExceeded" {
-								timeoutCount++
-							} else if outcome != "none" {
-								require.Equal(t, "insufficient_funds", outcome)
-								refusalCount++
-							}
-						})
-						r.runFor(test.creditInterval / 6)
-					}
-				}
-			}
-			r.client.waitForCalls()
-			require.Greater(t, refusalCount, debitCount*2/5)
-			require.Less(t, timeoutCount, debitCount/100)
-		})
-	}
-}
-
 func TestLocalOnlyDebitIgnoresTheReserveOfAWaitingDebit(t *testing.T) {
 	r := startClockRun(t, 3)
 	r.depositFunds(regionEU)

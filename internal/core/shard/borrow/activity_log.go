@@ -2,6 +2,7 @@ package borrow
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,8 +16,9 @@ const maxLoggedSum = 1 << 60
 
 // activityLog lists this region's recent postings of one watched account, and bounds what they had added to its balance.
 //
-// A debit may take effect at any instant since its arrival from which the local share covers it, and goes on covering the others.
-// So a credit that a waiting debit spends never raised the balance, although the two are separate postings.
+// A credit that a waiting debit spends at once never raised the balance, although the two are separate postings. So a debit takes
+// effect early, from when it is on its way to the log and the local share covers it. That never yields a lower sum than the postings
+// themselves reach afterwards, since reads and statements show their order.
 type activityLog struct {
 	// entries is in order of application. The first stands for all earlier postings too, and has their highest timestamp.
 	entries []activityEntry
@@ -70,7 +72,8 @@ func (l *activityLog) findIndex(position uint64) int {
 // getEarlyDebits returns the sum of the debits after position that take effect before it, as far as the log shows.
 func (l *activityLog) getEarlyDebits(position uint64) int64 {
 	if index := l.findIndex(position); index >= 0 {
-		return l.entries[index].earlyDebits
+		lowest := slices.MinFunc(l.entries[index:], func(a, b activityEntry) int { return cmp.Compare(a.sum, b.sum) })
+		return min(l.entries[index].earlyDebits, l.entries[index].sum-lowest.sum)
 	}
 	return 0
 }
@@ -102,13 +105,20 @@ func (l *activityLog) getRise(seen cut.Timestamp, endPosition uint64) (rise int6
 			return 0, false
 		}
 	}
-	highest := l.entries[first].sum - l.entries[first].earlyDebits
-	for _, entry := range l.entries[first:] {
-		if entry.position <= endPosition {
-			highest = max(highest, entry.sum-entry.earlyDebits)
+	highest, lowestSum := int64(math.MinInt64), int64(math.MaxInt64)
+	for index, entry := range slices.Backward(l.entries[first:]) {
+		if lowestSum = min(lowestSum, entry.sum); index == 0 || entry.position <= endPosition {
+			highest = max(highest, entry.sum-entry.earlyDebits, lowestSum)
 		}
 	}
 	return highest - seenSum, true
+}
+
+func (l *activityLog) sumCreditsSince(applyTime time.Duration) (sum int64) {
+	for index := len(l.entries) - 1; index > 0 && l.entries[index].applyTime >= applyTime; index-- {
+		sum = money.AddSaturating(sum, max(0, l.entries[index].sum-l.entries[index-1].sum))
+	}
+	return sum
 }
 
 // dropBefore forgets the periods that ended before applyTime.

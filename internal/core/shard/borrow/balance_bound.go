@@ -3,7 +3,6 @@ package borrow
 import (
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/money"
@@ -22,8 +21,6 @@ const (
 	activityLifetime = 3 * time.Second
 	// maxLoggedAccounts bounds the accounts of a shard with a log, and the queries that wait for their answer.
 	maxLoggedAccounts = 4096
-	// maxExecutedDebits and maxBoundsPerDebit bound the work of lowerBounds.
-	maxExecutedDebits, maxBoundsPerDebit = 32, 4
 )
 
 // balanceBounds proves refusals on an account that several regions keep crediting and debiting, where every drawdown is too large.
@@ -41,7 +38,6 @@ type balanceBounds struct {
 type appliedDebit struct {
 	account  *loggedAccount
 	position uint64
-	amount   int64
 }
 
 type loggedAccount struct {
@@ -57,24 +53,11 @@ type loggedAccount struct {
 type balanceQuery struct {
 	id       uint64
 	sendTime time.Duration
-	// position is the arrival count at sendTime.
-	position uint64
-	// bound lacks this region's early debits, and the rises of the regions in pendingMask.
-	bound       balanceBound
+	// position is the arrival count at sendTime, and debitCount that of the Borrower.
+	position, debitCount uint64
+	// bound lacks this region's early debits, and the rises of the regions in pendingMask. It is math.MaxInt64 if it is unknown.
+	bound       int64
 	pendingMask uint32
-}
-
-// balanceBound is at least the balance at an instant when the debits with a number below debitCount had arrived.
-type balanceBound struct {
-	// amount is math.MaxInt64 if it is unknown.
-	amount     int64
-	debitCount uint64
-}
-
-// executedDebit is a debit that has waited, and was confirmed since the last review of its queue.
-type executedDebit struct {
-	number uint64
-	amount int64
 }
 
 type pendingAnswer struct {
@@ -143,7 +126,9 @@ func (b *Borrower) logActivity(activity *ledger.Activity) {
 	if position := b.ledger.History.GetArrivalCount(); !account.log.addPosting(activity, position, b.turn.Now) {
 		b.resetLog(account)
 	} else if activity.Change < 0 {
-		b.bounds.appliedDebits[activity.Timestamp] = appliedDebit{account, position, -activity.Change}
+		b.bounds.appliedDebits[activity.Timestamp] = appliedDebit{account, position}
+	} else if queue := b.queuesByKey[activity.Account]; queue != nil {
+		b.markDue(queue) // The credit is spent in the next entry.
 	}
 }
 
@@ -153,7 +138,7 @@ func (b *Borrower) logIncomingGrant(key postings.AccountKey) {
 	}
 }
 
-// ObserveDecision takes a write that the last entry has decided, with the timestamp of its posting. It must precede DequeueDebit.
+// ObserveDecision takes a write that the last entry has decided, with the timestamp of its posting.
 func (b *Borrower) ObserveDecision(operation *call.Operation, timestamp cut.Timestamp) {
 	applied, found := b.bounds.appliedDebits[timestamp]
 	if !found || operation.ArrivalPosition == 0 {
@@ -161,26 +146,6 @@ func (b *Borrower) ObserveDecision(operation *call.Operation, timestamp cut.Time
 	}
 	delete(b.bounds.appliedDebits, timestamp)
 	applied.account.log.advanceDebit(applied.position, operation.ArrivalPosition)
-	if operation.IsQueued {
-		if debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]; len(debit.queue.executed) < maxExecutedDebits {
-			debit.queue.executed = append(debit.queue.executed, executedDebit{debit.number, applied.amount})
-		}
-	}
-}
-
-// lowerBounds subtracts from each debit's bounds the executed debits that had arrived at their instants and are no larger than it. Had the
-// balance covered it throughout, each of those could have taken effect at that instant.
-func (q *debitQueue) lowerBounds() {
-	for _, executed := range q.executed {
-		for _, debit := range q.debits {
-			for index := range debit.bounds {
-				if bound := &debit.bounds[index]; executed.number < bound.debitCount && executed.amount <= debit.amount && bound.amount >= debit.amount {
-					bound.amount -= executed.amount
-				}
-			}
-		}
-	}
-	q.executed = q.executed[:0]
 }
 
 // canBoundBalance reports whether every region can answer a query. A closed one may have lost a deposit that is yet to be replayed.
@@ -212,11 +177,11 @@ func (b *Borrower) queryBalance(queue *debitQueue) {
 		return
 	}
 	query := &balanceQuery{
-		id: b.turn.Random.Uint64(), sendTime: b.turn.Now, bound: balanceBound{debitCount: b.debitCount},
+		id: b.turn.Random.Uint64(), sendTime: b.turn.Now, debitCount: b.debitCount,
 		position: b.ledger.History.GetArrivalCount(),
 	}
 	for region := range b.turn.RegionCount {
-		if query.bound.addAmount(b.ledger.Accounts.GetShare(queue.key, region), true); region != b.turn.Region {
+		if query.addAmount(b.ledger.Accounts.GetShare(queue.key, region), true); region != b.turn.Region {
 			b.barrier.QueueBalanceQuery(region, &wire.BalanceQuery{
 				Id: query.id, Account: uint32(queue.key), SeenTimestamp: b.ledger.History.GetCut().Vector[region],
 			})
@@ -281,7 +246,7 @@ func (b *Borrower) ReceiveBalanceAnswer(peer int, answer *wire.BalanceAnswer) {
 		return
 	}
 	query := queue.query
-	query.bound.addAmount(answer.Rise, answer.IsKnown)
+	query.addAmount(answer.Rise, answer.IsKnown)
 	if query.pendingMask &^= 1 << peer; query.pendingMask != 0 {
 		return
 	}
@@ -291,23 +256,21 @@ func (b *Borrower) ReceiveBalanceAnswer(peer int, answer *wire.BalanceAnswer) {
 	if log == nil || !b.canBoundBalance() {
 		return
 	}
-	queue.lowerBounds() // The early debits account for the debits that were executed so far.
-	query.bound.addAmount(-log.getEarlyDebits(query.position), true)
+	query.addAmount(-log.getEarlyDebits(query.position), true)
+	if query.bound < log.sumCreditsSince(b.turn.Now-creditHorizon) {
+		queue.borrowResumeTime = b.turn.Now + creditHorizon
+	}
 	for _, debit := range queue.debits {
-		if debit.number < query.bound.debitCount && query.bound.amount < math.MaxInt64 && !debit.isProvedUncovered() {
-			debit.bounds = append(debit.bounds[max(0, len(debit.bounds)+1-maxBoundsPerDebit):], query.bound)
+		if debit.number < query.debitCount {
+			debit.balanceBound = min(debit.balanceBound, query.bound)
 		}
 	}
 }
 
-func (d *waitingDebit) isProvedUncovered() bool {
-	return d.operation.Replay == nil && slices.ContainsFunc(d.bounds, func(bound balanceBound) bool { return bound.amount < d.amount })
-}
-
-func (b *balanceBound) addAmount(amount int64, isKnown bool) {
+func (q *balanceQuery) addAmount(amount int64, isKnown bool) {
 	if !isKnown {
-		b.amount = math.MaxInt64
-	} else if b.amount < math.MaxInt64 {
-		b.amount = money.AddSaturating(b.amount, amount)
+		q.bound = math.MaxInt64
+	} else if q.bound < math.MaxInt64 {
+		q.bound = money.AddSaturating(q.bound, amount)
 	}
 }

@@ -118,7 +118,9 @@ type debitQueue struct {
 	// drawdowns is in the order of their barriers.
 	drawdowns []*drawdown
 	query     *balanceQuery
-	executed  []executedDebit
+	// borrowResumeTime is in the future while the local credits of creditHorizon exceed the whole balance. Rights in flight would then
+	// serve few debits, and keep the balance too high for the refusal of the others.
+	borrowResumeTime time.Duration
 	// peerDebits is the sum of other regions' debits since the queue was created. It may wrap around.
 	peerDebits int64
 }
@@ -153,9 +155,9 @@ type waitingDebit struct {
 	number uint64
 	// earlierPeerDebits is the queue's peerDebits then.
 	earlierPeerDebits int64
-	// bounds holds the results of the last queries since then.
-	bounds []balanceBound
-	state  debitState
+	// balanceBound is at least the available balance at some instant since then.
+	balanceBound int64
+	state        debitState
 	// proposalCount counts the changes to debitExecuting.
 	proposalCount int
 	// releaseWatch is set once the requested watch on the account is in effect.
@@ -227,9 +229,6 @@ func (b *Borrower) isBorrowing(key postings.AccountKey) bool {
 func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountKey, amount int64) {
 	if operation.IsQueued {
 		debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
-		if amount != debit.amount {
-			debit.bounds = nil // lowerBounds depends on the amount.
-		}
 		debit.state, debit.amount = debitUncovered, amount
 		b.markDue(debit.queue)
 		return
@@ -248,7 +247,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	}
 	debit := &waitingDebit{
 		operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket(),
-		number: b.debitCount, earlierPeerDebits: queue.peerDebits,
+		number: b.debitCount, earlierPeerDebits: queue.peerDebits, balanceBound: math.MaxInt64,
 	}
 	b.debitCount++
 	if earlier, found := queue.expired[operation.PaymentId]; found {
@@ -337,7 +336,6 @@ func (b *Borrower) Flush() {
 // covers, refuses those that nothing covers, and asks for the rights that the rest need.
 func (b *Borrower) reviewQueue(queue *debitQueue) {
 	b.dropEnded(queue)
-	queue.lowerBounds()
 	view := b.getView(queue.key)
 	local, obtainable := view.Shares[b.turn.Region], int64(0)
 	for _, share := range view.Shares[:b.turn.RegionCount] {
@@ -359,6 +357,7 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 			local, obtainable = max(0, local-debit.amount), max(0, obtainable-debit.amount)
 			continue
 		}
+		debit.operation.ArrivalPosition = b.ledger.History.GetArrivalCount() // It is held back, so it cannot take effect yet.
 		refusal, isPending := b.decideRefusal(debit, reachable)
 		if refusal != pb.Reason_none && b.requireWatch(debit) {
 			debit.state = debitRefusing
@@ -429,7 +428,7 @@ func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
 // its barrier is pending. A refusal is final, so the funds must have been too small at one instant: the start of the barrier, or of a balanceQuery.
 // If only the live shares are too small, the debit gets a new ticket. reachable is the sum of the shares in the view.
 func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal pb.Reason, isPending bool) {
-	if debit.isProvedUncovered() && b.canBoundBalance() {
+	if debit.balanceBound < debit.amount && debit.operation.Replay == nil && b.canBoundBalance() {
 		debit.operation.UncoveredAmount = debit.amount
 		return pb.Reason_insufficient_funds, false
 	}
@@ -489,6 +488,9 @@ func (b *Borrower) getExpectedCredits(key postings.AccountKey) int64 {
 
 // sendRequests asks for shortfall. It leaves out the donors for which nothing has changed since the last request.
 func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall int64, oldestBorrower *waitingDebit) {
+	if b.turn.Now < queue.borrowResumeTime {
+		return
+	}
 	if queue.requests == nil {
 		queue.requests = make([]sentRequest, b.turn.RegionCount)
 	}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+)
+
+// overdraftLoad has each of three regions credit an account with 100 every creditInterval, and debit it twice as often.
+type overdraftLoad struct {
+	creditInterval, duration time.Duration
+	usesTransfers            bool
+	// The debits' amounts are uniform from 100 to maxAmount.
+	maxAmount int64
+}
+
+type answeredDebit struct {
+	id                   string
+	amount               int64
+	sendTime, answerTime time.Duration
+	outcome              string
+}
+
+type balanceChange struct {
+	time   time.Duration
+	amount int64
+}
+
+// runOverdraft returns the number of debits by outcome. It requires that the balance fell below the amount of each refused debit
+// while that was pending, where the others take effect with their commit, and not at any time since they were sent.
+func runOverdraft(t *testing.T, load overdraftLoad) (outcomeCounts map[string]int) {
+	// commitTime bounds the time from a debit's last proposal to its answer.
+	const commitTime = 10 * time.Millisecond
+	r := startClockRun(t, 3)
+	r.requireWrite(regionUS, pb.Reason_none, `{"create_account": {"id": "us.source", "currency": "USD", "opening_balance": 1000000000}}`)
+	r.runFor(time.Second)
+	var debits []answeredDebit
+	changes := []balanceChange{{0, 1000}}
+	for range load.duration / load.creditInterval {
+		for region := range r.regions {
+			credit := r.formatPayment("deposit", region, 100)
+			if load.usesTransfers {
+				credit = fmt.Sprintf(`{"transfer": {"account_id": "us.source", "id": %q, "to": "us.payer", "amount": 100}}`, r.newID(region))
+			}
+			r.startOperation(region, credit, func(outcome string) {
+				require.Equal(t, "none", outcome)
+				changes = append(changes, balanceChange{r.now, 100})
+			})
+			for range 2 {
+				id, sendTime, amount := r.newID(region), r.now, 100+r.random.Int64N(load.maxAmount-99)
+				r.startOperation(region, fmt.Sprintf(`{"withdraw": {"account_id": "us.payer", "id": %q, "amount": %d}}`, id, amount), func(outcome string) {
+					debits = append(debits, answeredDebit{id, amount, sendTime, r.now, outcome})
+				})
+				r.runFor(load.creditInterval / 6)
+			}
+		}
+	}
+	r.client.waitForCalls()
+	r.runFor(time.Second)
+	for _, debit := range debits {
+		if debit.outcome == "none" || debit.outcome == "DeadlineExceeded" && r.isConfirmed(debit.id) {
+			changes = append(changes, balanceChange{max(debit.sendTime, debit.answerTime-commitTime), -debit.amount})
+		}
+	}
+
+	slices.SortStableFunc(changes, func(a, b balanceChange) int { return cmp.Compare(a.time, b.time) })
+	finalBalance := r.executeOperation(regionUS, `{"get_account": {"id": "us.payer"}}`).GetAccount().GetBalance()
+	require.Equal(t, fmt.Sprint(finalBalance), fmt.Sprint(findLowestBalance(changes, r.now, r.now)))
+	outcomeCounts = map[string]int{}
+	for _, debit := range debits {
+		if outcomeCounts[debit.outcome]++; debit.outcome == "insufficient_funds" {
+			require.Less(t, findLowestBalance(changes, debit.sendTime, debit.answerTime), debit.amount, "%+v", debit)
+		}
+	}
+	return outcomeCounts
+}
+
+func (r *clockRun) isConfirmed(paymentID string) bool {
+	lookup := &pb.Operation{Request: &pb.Operation_GetPayment{GetPayment: &pb.GetPaymentRequest{AccountId: "us.payer", PaymentId: paymentID}}}
+	return blockingCluster{r.simulation}.Execute(r.getOwner(paymentID), []*pb.Operation{lookup})[0].GetPayment().GetStatus() == pb.Status_confirmed
+}
+
+// findLowestBalance returns the lowest running sum of changes, which are in order of time, from startTime to endTime.
+func findLowestBalance(changes []balanceChange, startTime, endTime time.Duration) (lowest int64) {
+	var balance int64
+	for _, change := range changes {
+		if balance += change.amount; change.time <= startTime {
+			lowest = balance
+		} else if change.time <= endTime {
+			lowest = min(lowest, balance)
+		}
+	}
+	return lowest
+}
+
+func TestOverdrawnAccountOfAllRegionsRefusesItsExcessDebits(t *testing.T) {
+	t.Parallel()
+	for _, load := range []overdraftLoad{
+		{200 * time.Millisecond, 15 * time.Second, false, 100},
+		{40 * time.Millisecond, 6 * time.Second, true, 100},
+		{2 * time.Millisecond, 3 * time.Second, true, 100},
+	} {
+		t.Run(load.creditInterval.String(), func(t *testing.T) {
+			creditCount := 3 * int(load.duration/load.creditInterval)
+			require.Equal(t, map[string]int{"none": creditCount + 10, "insufficient_funds": creditCount - 10}, runOverdraft(t, load))
+		})
+	}
+}
+
+// Expecting more local credits, us borrows for few debits at a time. The payments in eu make it send balance queries meanwhile.
+func TestDebitIsNotRefusedOnABoundFromBeforeADeposit(t *testing.T) {
+	const debitCount = 60
+	r := startClockRun(t, 4)
+	r.requireWrite(regionAP, pb.Reason_none, `{"create_account": {"id": "ap.payer", "currency": "USD", "opening_balance": 30000}}`)
+	r.runFor(time.Second)
+	formatPayment := func(kind string, region int, amount int64) string {
+		return strings.Replace(r.formatPayment(kind, region, amount), "us.payer", "ap.payer", 1)
+	}
+	runCycle := func(region int, amount int64) {
+		require.Equal(t, "none", r.getOutcome(region, formatPayment("deposit", region, amount)))
+		require.Equal(t, "none", r.getOutcome(region, formatPayment("withdraw", region, amount)))
+	}
+	for range 20 {
+		runCycle(regionUS, 100_000)
+		r.runFor(20 * time.Millisecond)
+	}
+	confirmedCount := 0
+	var sendDebit func(debit string)
+	sendDebit = func(debit string) {
+		r.startOperation(regionUS, debit, func(outcome string) {
+			if outcome == "DeadlineExceeded" {
+				sendDebit(debit)
+				return
+			}
+			require.Equal(t, "none", outcome)
+			confirmedCount++
+		})
+	}
+	for range debitCount {
+		sendDebit(formatPayment("withdraw", regionUS, 1000))
+	}
+	for endTime := r.now + 1200*time.Millisecond; r.now < endTime; {
+		runCycle(regionEU, 3001)
+	}
+	require.Equal(t, "none", r.getOutcome(regionAP, formatPayment("deposit", regionAP, 40_000)))
+	require.Less(t, confirmedCount, 30, "the balance has covered a debit so far")
+	r.runUntil(time.Minute, func() bool { return confirmedCount == debitCount })
+	require.Equal(t, debitCount, confirmedCount)
+}
+
+// Each region keeps a remainder that is too small for its next debit, so the balance covers the smaller debits nearly always.
+func TestOverdrawnAccountDecidesDebitsOfMixedAmounts(t *testing.T) {
+	outcomeCounts := runOverdraft(t, overdraftLoad{40 * time.Millisecond, 6 * time.Second, false, 300})
+	require.Greater(t, outcomeCounts["insufficient_funds"], 300)
+	knownbugs.ExpectFailure(t, "overdrawn-account-never-refuses", func(t require.TestingT) { require.Zero(t, outcomeCounts["DeadlineExceeded"]) })
+}
