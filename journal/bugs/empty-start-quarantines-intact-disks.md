@@ -10,7 +10,7 @@
 Accepting the previous incarnation again was rejected: a witness cannot know whether the new one has voted.
 
 The first fix took any leader notice. A model that tested it found `empty-restart-trusts-stale-leader`: when both followers restart at once, their leader stays one for up to a second. From cluster version 5,
-the leader answers an empty disk only after a quorum round that began after the request.
+the leader answers an empty disk only after a quorum round that began after the request. At earlier versions, the node needs a notice from over 1 s after its start.
 
 **Cost.** While one of its groups has no leader, an empty node rejoins none of the others.
 

@@ -148,15 +148,19 @@ func (h *Host) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelo
 	}
 }
 
-// dropRollbackNotices forgets the notice of from if it runs with a higher incarnation, and the stored ones that a remote answer overrules.
+// dropRollbackNotices forgets the stored notices that a remote answer overrules, and that of from if it runs with a higher incarnation.
+// With another region in reach any incarnation suffices, since from has then passed that region's check, on the disk that the copy had replaced.
 func (h *Host) dropRollbackNotices(from config.NodeID, incarnation uint64) {
 	record, received := h.disk.record, h.startup.exposure.received
-	if incarnation > received[from].incarnation {
+	isReplaced := func(exposedIncarnation uint64) bool {
+		return incarnation > exposedIncarnation || incarnation != 0 && h.startup.check.HasRemoteAnswer()
+	}
+	if isReplaced(received[from].incarnation) {
 		delete(received, from)
 	}
 	previousCount := len(record.RollbackNotices)
 	record.RollbackNotices = slices.DeleteFunc(record.RollbackNotices, func(stored *wire.WitnessRecord) bool {
-		return config.NodeID(stored.Node) == from && incarnation > stored.Position.GetIncarnation()
+		return config.NodeID(stored.Node) == from && isReplaced(stored.Position.GetIncarnation())
 	})
 	if len(record.RollbackNotices) > 0 && h.startup.check.HasRemoteAnswer() && h.findExposedMajority(h.hasStoredNotice) == nil {
 		record.RollbackNotices = nil

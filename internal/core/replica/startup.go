@@ -170,7 +170,10 @@ func (h *Host) listGroupsBlockingNewDisk() (groups []int) {
 	}
 	// A leader outlasts its followers by up to a second, and the disks of both may be missing for the same reason.
 	return slices.DeleteFunc(groups, func(group int) bool {
-		return h.HasLeader(group) && (h.startup.confirmedGroups[group] || h.ClusterVersion < version.V5)
+		if h.ClusterVersion < version.V5 { // The leader may not know quorum_nonce.
+			return h.HasLeader(group) && h.Leaders[group].NoticeTime-h.startup.beginTime > timing.ReplyTimeout
+		}
+		return h.HasLeader(group) && h.startup.confirmedGroups[group]
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -26,7 +27,13 @@ type rollbackRun struct {
 const rollbackAccountCount = 8
 
 func startRollbackRun(t *testing.T, nodeCount, shardCount int) *rollbackRun {
-	r := &rollbackRun{storedRun: newStoredRun(t, newCluster([]string{"us", "eu"}, shardCount, func() int { return nodeCount }))}
+	return startRollbackRunAt(t, nodeCount, shardCount, version.Latest)
+}
+
+func startRollbackRunAt(t *testing.T, nodeCount, shardCount int, clusterVersion version.Number) *rollbackRun {
+	cluster := newCluster([]string{"us", "eu"}, shardCount, func() int { return nodeCount })
+	cluster.ClusterVersion = clusterVersion
+	r := &rollbackRun{storedRun: newStoredRun(t, cluster)}
 	r.us, r.eu = r.regions[regionUS].nodes, r.regions[regionEU].nodes
 	r.waitUntilRecovered()
 	for index := range rollbackAccountCount {
@@ -358,7 +365,12 @@ func TestRemoteWitnessesVouchAfterThirdHostIsEmptied(t *testing.T) {
 
 func TestRestartOnEmptyDirectoriesIgnoresLeaderWithoutQuorum(t *testing.T) {
 	t.Parallel()
-	r := startRollbackRun(t, 3, 1)
+	startRollbackRunAt(t, 3, 1, version.V5).restartFollowersOnEmptyDirectories()
+	startRollbackRunAt(t, 3, 1, version.V4).restartFollowersOnEmptyDirectories()
+}
+
+func (r *rollbackRun) restartFollowersOnEmptyDirectories() {
+	t := r.t
 	for _, target := range r.us[1:3] {
 		target.process.enqueueInput(target.process.host.BeginShutdown)
 	}
@@ -406,4 +418,22 @@ func TestOutdatedWitnessDoesNotOverruleOneExposedNode(t *testing.T) {
 	r.runFor(3 * time.Second)
 	count := r.countConfirmedWithdrawals(r.us[3], "us.second")
 	knownbugs.ExpectFailure(t, "uninformed-witness-cancels-rollback-notice", func(t require.TestingT) { require.Zero(t, count) })
+}
+
+func TestRegionResumesOnceExposedNodesHaveTheirCurrentDisks(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 6, 2)
+	exposed, currentDisks := r.us[:2], []*memfs.FS{r.us[0].disk, r.us[1].disk}
+	r.withdrawAndRollBack(r.us[5], exposed...)
+	killProcesses(r.us...)
+	startProcesses(exposed...)
+	r.runFor(2 * time.Second)
+	startProcesses(r.us[2:]...)
+	r.runFor(2 * time.Second)
+	require.Positive(t, getCounter(r.us[5], "rollback_notices"))
+	killProcesses(r.us...)
+	exposed[0].disk, exposed[1].disk = currentDisks[0], currentDisks[1]
+	startProcesses(r.us...)
+	r.waitUntilRecovered()
+	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[5], "us.first"))
 }
