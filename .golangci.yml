@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [external, faultsuite, knownbugs, plantedbugs]
+  build-tags: [external, faultsuite, plantedbugs]
   allow-parallel-runners: true
 
 linters:
