@@ -7,8 +7,9 @@ client's JSON deposits got 429. Two other such models showed the same with `Exec
 **Cause.** A read keeps one of the node's 8,192 slots for its whole timeout. The router exempts such calls from its limit, but the call queue did not.
 
 **Fix.** While reads have over half of the slots, up to 1,024 writes need none. The router takes no read from three quarters of its limit on.
+Reads in their first 600 ms also filled the adaptive limit on a slow node, so it now admits 128 writes whatever the reads take.
 Failing such reads at once was not built: reads also wait for a shard without a leader.
 
 **Cost.** Up to 1,024 more calls in flight. The router's admission still applies to them.
 
-**Tests.** `TestBlockedReadsLeaveSlotsForWrites` and `TestBlockedReadsLeaveCallsForWrites`.
+**Tests.** `TestBlockedReadsLeaveSlotsForWrites`, `TestReadsAtTheLimitAdmitALightLoadOfWrites` and `TestBlockedReadsLeaveCallsForWrites`.

@@ -1,6 +1,6 @@
 # An overdrawn account in three regions refused no debit (in part open)
 
-Also covers `stale-bound-refuses-covered-debit`, which the first fix caused.
+Also covers `stale-bound-refuses-covered-debit`, which the first fix caused, and `relayed-link-never-refuses` and `partition-never-refuses`, which it missed.
 
 **Found by** a model that did not write the code, testing the fix of [false refusals](false-insufficient-funds.md), which had caused it. Each region debited
 an account at twice the rate of its credits. From 10 debits/s on, none was refused while the load ran: half timed out, and the others took 6 s.
@@ -21,6 +21,8 @@ A region does not borrow while its own credits of 0.5 s exceed the whole balance
 - For mixed amounts, a bound fell by each older debit that was confirmed later, since that could have taken effect earlier. The argument forgot reads and
   statements, which fix the order. Another model found within minutes that debits were refused after a large deposit, at a balance that had always covered them. The rule is removed.
   A debit that was held back now counts only from its last review, and never for less than the postings reach afterwards.
+- A query was replaced after 450 ms, so none completed over a longer round trip. The last six are now kept.
+- No query was sent while a peer was unreachable. It now goes to the others, and its bound yields `rights_unavailable` after the usual wait.
 
 **Not built.** Holding back the peers' debits only lets their credits add up. Holding back credits would delay deposits.
 
@@ -30,5 +32,6 @@ can be neither refused nor all paid. In the simulator, with amounts from one to 
 **Cost.** One query per round trip and contended account. Transfers to such an account wait for its shard in every region. A refusal has no
 `amount_limit` if the live balance covers it again. Until `cluster upgrade`, the bug remains in full.
 
-**Tests.** `TestOverdrawnAccountOfAllRegionsRefusesItsExcessDebits`, `TestDebitIsNotRefusedOnABoundFromBeforeADeposit` and `TestActivityLogBoundsTheRiseOfABalance`.
+**Tests.** `TestOverdrawnAccountOfAllRegionsRefusesItsExcessDebits`, its variants for a partition and a slow path,
+ `TestDebitIsNotRefusedOnABoundFromBeforeADeposit` and `TestActivityLogBoundsTheRiseOfABalance`.
 `TestDebitIsNotRefusedOnAMixOfOldCreditsAndNewDebits` fails if the peers' answers are ignored. `TestOverdrawnAccountDecidesDebitsOfMixedAmounts` is expected to fail.

@@ -46,6 +46,8 @@ type admission struct {
 	blockedCount int
 	// priorityCount is the number of calls in flight that have bypassed the limit. They do not count toward it.
 	priorityCount int
+	// activeWriteCount is the number of writes in flight that have not reached blockedCallAge.
+	activeWriteCount int
 	// usualLatency is the mean latency of the periods outside an overload.
 	usualLatency, overloadEnd time.Duration
 	usesOverloadLatency       bool
@@ -71,6 +73,12 @@ func (a *admission) admitRequest(pendingCount int) bool {
 		a.overloadEnd = a.periodEnd + overloadPeriod
 	}
 	return isAdmitted
+}
+
+// isWriteLoadLight reports whether request is a write that needs no admission. Reads that wait for a token fill any limit before
+// they count as blocked, so they must not take the minPendingCalls of the writes.
+func (a *admission) isWriteLoadLight(request *wire.Request, pendingCount int) bool {
+	return request.IsWrite() && a.activeWriteCount-a.priorityCount < minPendingCalls && pendingCount < maxPendingCalls
 }
 
 // hasPriority reports whether request may exceed the limit. A freeze must take effect during an overload too.

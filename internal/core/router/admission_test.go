@@ -128,6 +128,21 @@ func TestBulkOfFreezesCompetesBeyondItsReserve(t *testing.T) {
 	}
 }
 
+func TestReadsAtTheLimitAdmitALightLoadOfWrites(t *testing.T) {
+	r := newLeaderlessRouter(version.Latest)
+	r.admission.limit = minPendingCalls
+	for range 2 {
+		for _, operation := range []wire.Operation{wire.Operation_GET_PAYMENT, wire.Operation_DEPOSIT} {
+			admittedCount := 0
+			for submitAndAnswer(r, &wire.Request{Operation: operation, Account: "us.a", PaymentId: "us.k"}, nil) == nil {
+				admittedCount++
+			}
+			require.Equal(t, minPendingCalls, admittedCount)
+		}
+		r.FailAll("the test ends the calls")
+	}
+}
+
 func TestBlockedReadsLeaveCallsForWrites(t *testing.T) {
 	r := newLeaderlessRouter(version.Latest)
 	for submitAndAnswer(r, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a"}, nil) == nil {

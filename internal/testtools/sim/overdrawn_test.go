@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
@@ -113,6 +114,45 @@ func TestOverdrawnAccountOfAllRegionsRefusesItsExcessDebits(t *testing.T) {
 			require.Equal(t, map[string]int{"none": creditCount + 10, "insufficient_funds": creditCount - 10}, runOverdraft(t, load))
 		})
 	}
+}
+
+// countOverdraftOutcomes has each of two regions credit an account with 100, and debit it twice as often. The debits have a timeout of 5 s.
+func (r *clockRun) countOverdraftOutcomes(regions ...int) (outcomeCounts map[pb.Reason]int) {
+	outcomeCounts = map[pb.Reason]int{}
+	for range 200 {
+		for _, region := range regions {
+			r.startOperation(region, r.formatPayment("deposit", region, 100), func(string) {})
+			for range 2 {
+				debit := &pb.Operation{Request: &pb.Operation_Withdraw{Withdraw: &pb.WithdrawRequest{AccountId: "us.payer", Id: r.newID(region), Amount: 100}}}
+				r.sendOperation(region, debit, "", 5*time.Second, func(_ checker.Attempt, result *pb.Result) {
+					require.Nil(r.t, result.GetError())
+					outcomeCounts[result.GetWrite().GetReason()]++
+				})
+				r.runFor(10 * time.Millisecond)
+			}
+		}
+	}
+	r.client.waitForCalls()
+	return outcomeCounts
+}
+
+func TestOverdrawnAccountRefusesItsExcessDebitsInAPartition(t *testing.T) {
+	r := startClockRun(t, 3)
+	r.setBlockedCount(regionSA, 1)
+	outcomeCounts := r.countOverdraftOutcomes(regionUS, regionEU)
+	require.Zero(t, outcomeCounts[pb.Reason_insufficient_funds])
+	require.GreaterOrEqual(t, outcomeCounts[pb.Reason_none], 400)
+}
+
+func TestOverdrawnAccountRefusesItsExcessDebitsOverASlowPath(t *testing.T) {
+	r := startClockRun(t, 2)
+	for _, from := range r.regions[regionUS].nodes {
+		for _, to := range r.regions[regionEU].nodes {
+			r.network.links[from.index][to.index].delay, r.network.links[to.index][from.index].delay = 250*time.Millisecond, 250*time.Millisecond
+		}
+	}
+	r.runFor(3 * time.Second)
+	require.Equal(t, map[pb.Reason]int{pb.Reason_none: 410, pb.Reason_insufficient_funds: 390}, r.countOverdraftOutcomes(regionUS, regionEU))
 }
 
 // Expecting more local credits, us borrows for few debits at a time. The payments in eu make it send balance queries meanwhile.

@@ -3,15 +3,16 @@ package borrow
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
-	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -21,6 +22,8 @@ const (
 	activityLifetime = 3 * time.Second
 	// maxLoggedAccounts bounds the accounts of a shard with a log, and the queries that wait for their answer.
 	maxLoggedAccounts = 4096
+	// maxQueriesPerAccount is the number of unanswered queries that are kept, since a round trip may outlast several.
+	maxQueriesPerAccount = 6
 )
 
 // balanceBounds proves refusals on an account that several regions keep crediting and debiting, where every drawdown is too large.
@@ -49,15 +52,23 @@ type loggedAccount struct {
 	startTime, useTime time.Duration
 }
 
-// balanceQuery is this region's unanswered query for one account.
+// balanceQuery is an unanswered query of this region for one account.
 type balanceQuery struct {
 	id       uint64
 	sendTime time.Duration
 	// position is the arrival count at sendTime, and debitCount that of the Borrower.
 	position, debitCount uint64
-	// bound lacks this region's early debits, and the rises of the regions in pendingMask. It is math.MaxInt64 if it is unknown.
-	bound       int64
+	// bound lacks this region's early debits, and the rises of the regions in pendingMask.
+	bound       balanceBound
 	pendingMask uint32
+}
+
+// balanceBound is at least the sum of the shares at one instant, without those of the regions in skippedMask.
+type balanceBound struct {
+	// amount is math.MaxInt64 if it is unknown.
+	amount        int64
+	skippedMask   uint32
+	hadClosedPeer bool
 }
 
 type pendingAnswer struct {
@@ -148,14 +159,36 @@ func (b *Borrower) ObserveDecision(operation *call.Operation, timestamp cut.Time
 	applied.account.log.advanceDebit(applied.position, operation.ArrivalPosition)
 }
 
-// canBoundBalance reports whether every region can answer a query. A closed one may have lost a deposit that is yet to be replayed.
-func (b *Borrower) canBoundBalance() bool {
+// hasClosedPeer reports whether a peer may have lost a deposit that is yet to be replayed.
+func (b *Borrower) hasClosedPeer() bool {
 	for region := range b.turn.RegionCount {
-		if region != b.turn.Region && (b.turn.Cluster.IsClosed(region) || b.links.GetState(region) == link.Unreachable) {
-			return false
+		if region != b.turn.Region && b.turn.Cluster.IsClosed(region) {
+			return true
 		}
 	}
-	return b.turn.RegionCount > 1 && b.turn.ClusterVersion >= version.V5
+	return false
+}
+
+// findBoundedRefusal returns the refusal that the debit's bound justifies, or none. As after a barrier, a peer is left out only
+// once it has been silent for long enough.
+func (b *Borrower) findBoundedRefusal(debit *waitingDebit) pb.Reason {
+	bound := &debit.bound
+	if bound.amount >= debit.amount || debit.operation.Replay != nil {
+		return pb.Reason_none
+	}
+	for region := range b.turn.RegionCount {
+		if bound.skippedMask&(1<<region) != 0 && !b.links.IsUnreachable(region, debit.ticket.GetTime()) {
+			return pb.Reason_none
+		}
+	}
+	switch {
+	case bound.skippedMask != 0 || b.hasClosedPeer():
+		return pb.Reason_rights_unavailable
+	case bound.hadClosedPeer:
+		return pb.Reason_none
+	default:
+		return pb.Reason_insufficient_funds
+	}
 }
 
 // needsBound reports whether the barrier has failed to decide a waiting debit because of the peers' debits. reachable is the sum of
@@ -171,24 +204,33 @@ func (b *Borrower) needsBound(debit *waitingDebit, reachable int64) bool {
 	}
 }
 
-// queryBalance asks the peers for the debits of queue, unless an earlier query may still be answered.
+// queryBalance asks the reachable peers for the debits of queue, unless the last query is recent and unanswered.
 func (b *Borrower) queryBalance(queue *debitQueue) {
-	if queue.query != nil && b.turn.Now-queue.query.sendTime < timing.RemoteResendInterval || !b.canBoundBalance() || b.useLog(queue.key) == nil {
+	count := len(queue.queries)
+	if count > 0 && b.turn.Now-queue.queries[count-1].sendTime < timing.RemoteResendInterval || b.turn.ClusterVersion < version.V5 {
 		return
 	}
-	query := &balanceQuery{
-		id: b.turn.Random.Uint64(), sendTime: b.turn.Now, debitCount: b.debitCount,
-		position: b.ledger.History.GetArrivalCount(),
-	}
+	query := &balanceQuery{sendTime: b.turn.Now, debitCount: b.debitCount, position: b.ledger.History.GetArrivalCount()}
+	view := b.getView(queue.key)
 	for region := range b.turn.RegionCount {
-		if query.addAmount(b.ledger.Accounts.GetShare(queue.key, region), true); region != b.turn.Region {
-			b.barrier.QueueBalanceQuery(region, &wire.BalanceQuery{
-				Id: query.id, Account: uint32(queue.key), SeenTimestamp: b.ledger.History.GetCut().Vector[region],
-			})
+		if query.addAmount(view.Shares[region], true); !view.Reachable[region] {
+			query.bound.skippedMask |= 1 << region
+		} else if region != b.turn.Region {
 			query.pendingMask |= 1 << region
 		}
 	}
-	queue.query = query
+	if query.pendingMask == 0 || b.useLog(queue.key) == nil {
+		return
+	}
+	query.id, query.bound.hadClosedPeer = b.turn.Random.Uint64(), b.hasClosedPeer()
+	for region := range b.turn.RegionCount {
+		if query.pendingMask&(1<<region) != 0 {
+			b.barrier.QueueBalanceQuery(region, &wire.BalanceQuery{
+				Id: query.id, Account: uint32(queue.key), SeenTimestamp: b.ledger.History.GetCut().Vector[region],
+			})
+		}
+	}
+	queue.queries = append(queue.queries[max(0, count+1-maxQueriesPerAccount):], query)
 	b.turn.Counters["balance_queries"]++
 }
 
@@ -242,35 +284,39 @@ func (b *Borrower) sendAnswer(pending *pendingAnswer) {
 // ReceiveBalanceAnswer takes a peer's answer. The last one gives the debits of the query their bound.
 func (b *Borrower) ReceiveBalanceAnswer(peer int, answer *wire.BalanceAnswer) {
 	queue := b.queuesByKey[postings.AccountKey(answer.Account)]
-	if queue == nil || queue.query == nil || queue.query.id != answer.Id || queue.query.pendingMask&(1<<peer) == 0 {
+	if queue == nil {
 		return
 	}
-	query := queue.query
+	index := slices.IndexFunc(queue.queries, func(query *balanceQuery) bool { return query.id == answer.Id && query.pendingMask&(1<<peer) != 0 })
+	if index < 0 {
+		return
+	}
+	query := queue.queries[index]
 	query.addAmount(answer.Rise, answer.IsKnown)
 	if query.pendingMask &^= 1 << peer; query.pendingMask != 0 {
 		return
 	}
-	queue.query = nil
+	queue.queries = queue.queries[index+1:]
 	b.markDue(queue)
 	log := b.useLog(queue.key)
-	if log == nil || !b.canBoundBalance() {
+	if log == nil {
 		return
 	}
 	query.addAmount(-log.getEarlyDebits(query.position), true)
-	if query.bound < log.sumCreditsSince(b.turn.Now-creditHorizon) {
+	if query.bound.amount < log.sumCreditsSince(b.turn.Now-creditHorizon) {
 		queue.borrowResumeTime = b.turn.Now + creditHorizon
 	}
 	for _, debit := range queue.debits {
-		if debit.number < query.debitCount {
-			debit.balanceBound = min(debit.balanceBound, query.bound)
+		if debit.number < query.debitCount && b.findBoundedRefusal(debit) != pb.Reason_insufficient_funds {
+			debit.bound = query.bound
 		}
 	}
 }
 
 func (q *balanceQuery) addAmount(amount int64, isKnown bool) {
 	if !isKnown {
-		q.bound = math.MaxInt64
-	} else if q.bound < math.MaxInt64 {
-		q.bound = money.AddSaturating(q.bound, amount)
+		q.bound.amount = math.MaxInt64
+	} else if q.bound.amount < math.MaxInt64 {
+		q.bound.amount = money.AddSaturating(q.bound.amount, amount)
 	}
 }

@@ -117,7 +117,8 @@ type debitQueue struct {
 	expired map[string]expiredDebit
 	// drawdowns is in the order of their barriers.
 	drawdowns []*drawdown
-	query     *balanceQuery
+	// queries is in order of sending.
+	queries []*balanceQuery
 	// borrowResumeTime is in the future while the local credits of creditHorizon exceed the whole balance. Rights in flight would then
 	// serve few debits, and keep the balance too high for the refusal of the others.
 	borrowResumeTime time.Duration
@@ -155,9 +156,9 @@ type waitingDebit struct {
 	number uint64
 	// earlierPeerDebits is the queue's peerDebits then.
 	earlierPeerDebits int64
-	// balanceBound is at least the available balance at some instant since then.
-	balanceBound int64
-	state        debitState
+	// bound is that of an instant since then.
+	bound balanceBound
+	state debitState
 	// proposalCount counts the changes to debitExecuting.
 	proposalCount int
 	// releaseWatch is set once the requested watch on the account is in effect.
@@ -247,7 +248,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	}
 	debit := &waitingDebit{
 		operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket(),
-		number: b.debitCount, earlierPeerDebits: queue.peerDebits, balanceBound: math.MaxInt64,
+		number: b.debitCount, earlierPeerDebits: queue.peerDebits, bound: balanceBound{amount: math.MaxInt64},
 	}
 	b.debitCount++
 	if earlier, found := queue.expired[operation.PaymentId]; found {
@@ -428,9 +429,11 @@ func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
 // its barrier is pending. A refusal is final, so the funds must have been too small at one instant: the start of the barrier, or of a balanceQuery.
 // If only the live shares are too small, the debit gets a new ticket. reachable is the sum of the shares in the view.
 func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal pb.Reason, isPending bool) {
-	if debit.balanceBound < debit.amount && debit.operation.Replay == nil && b.canBoundBalance() {
-		debit.operation.UncoveredAmount = debit.amount
-		return pb.Reason_insufficient_funds, false
+	if refusal = b.findBoundedRefusal(debit); refusal != pb.Reason_none {
+		if refusal == pb.Reason_insufficient_funds {
+			debit.operation.UncoveredAmount = debit.amount
+		}
+		return refusal, false
 	}
 	// The drawdown only rises, so a barrier that can no longer justify a refusal is not waited for.
 	if reachable < debit.amount && b.barrier.IsPending(debit.ticket) && b.getDrawdown(debit) >= debit.amount-reachable {
