@@ -114,13 +114,6 @@ func (l *activityLog) getRise(seen cut.Timestamp, endPosition uint64) (rise int6
 	return highest - seenSum, true
 }
 
-func (l *activityLog) sumCreditsSince(applyTime time.Duration) (sum int64) {
-	for index := len(l.entries) - 1; index > 0 && l.entries[index].applyTime >= applyTime; index-- {
-		sum = money.AddSaturating(sum, max(0, l.entries[index].sum-l.entries[index-1].sum))
-	}
-	return sum
-}
-
 // dropBefore forgets the periods that ended before applyTime.
 func (l *activityLog) dropBefore(applyTime time.Duration) {
 	for len(l.entries) > 1 && l.entries[1].applyTime < applyTime {

@@ -170,14 +170,15 @@ func (b *Borrower) hasClosedPeer() bool {
 }
 
 // findBoundedRefusal returns the refusal that the debit's bound justifies, or none. As after a barrier, a peer is left out only
-// once it has been silent for long enough.
+// once it has been silent for long enough. The others must have passed a barrier, or amount_limit could lack their earlier deposits.
 func (b *Borrower) findBoundedRefusal(debit *waitingDebit) pb.Reason {
 	bound := &debit.bound
 	if bound.amount >= debit.amount || debit.operation.Replay != nil {
 		return pb.Reason_none
 	}
 	for region := range b.turn.RegionCount {
-		if bound.skippedMask&(1<<region) != 0 && !b.links.IsUnreachable(region, debit.ticket.GetTime()) {
+		isSkipped := bound.skippedMask&(1<<region) != 0
+		if isSkipped && !b.links.IsUnreachable(region, debit.ticket.GetTime()) || !isSkipped && !b.barrier.IsCovered(debit.firstTicket, region) {
 			return pb.Reason_none
 		}
 	}
@@ -303,11 +304,8 @@ func (b *Borrower) ReceiveBalanceAnswer(peer int, answer *wire.BalanceAnswer) {
 		return
 	}
 	query.addAmount(-log.getEarlyDebits(query.position), true)
-	if query.bound.amount < log.sumCreditsSince(b.turn.Now-creditHorizon) {
-		queue.borrowResumeTime = b.turn.Now + creditHorizon
-	}
 	for _, debit := range queue.debits {
-		if debit.number < query.debitCount && b.findBoundedRefusal(debit) != pb.Reason_insufficient_funds {
+		if debit.number < query.debitCount && (debit.bound.amount >= debit.amount || debit.bound.skippedMask != 0 || debit.bound.hadClosedPeer) {
 			debit.bound = query.bound
 		}
 	}

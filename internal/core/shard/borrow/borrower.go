@@ -119,9 +119,6 @@ type debitQueue struct {
 	drawdowns []*drawdown
 	// queries is in order of sending.
 	queries []*balanceQuery
-	// borrowResumeTime is in the future while the local credits of creditHorizon exceed the whole balance. Rights in flight would then
-	// serve few debits, and keep the balance too high for the refusal of the others.
-	borrowResumeTime time.Duration
 	// peerDebits is the sum of other regions' debits since the queue was created. It may wrap around.
 	peerDebits int64
 }
@@ -147,6 +144,8 @@ type waitingDebit struct {
 	// priority is the shard's clock when the debit first had to wait.
 	priority cut.Timestamp
 	ticket   barrier.Ticket
+	// firstTicket is ticket before any renewal.
+	firstTicket barrier.Ticket
 	// drawdown belongs to ticket. It is nil once the shares have covered the debit after its barrier.
 	drawdown             *drawdown
 	isWatchedSinceTicket bool
@@ -254,6 +253,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	if earlier, found := queue.expired[operation.PaymentId]; found {
 		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
 	}
+	debit.firstTicket = debit.ticket
 	b.trackDrawdown(debit)
 	index, _ := slices.BinarySearchFunc(queue.debits, debit.priority+1, func(queued *waitingDebit, priority cut.Timestamp) int {
 		return cmp.Compare(queued.priority, priority)
@@ -491,9 +491,6 @@ func (b *Borrower) getExpectedCredits(key postings.AccountKey) int64 {
 
 // sendRequests asks for shortfall. It leaves out the donors for which nothing has changed since the last request.
 func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall int64, oldestBorrower *waitingDebit) {
-	if b.turn.Now < queue.borrowResumeTime {
-		return
-	}
 	if queue.requests == nil {
 		queue.requests = make([]sentRequest, b.turn.RegionCount)
 	}
