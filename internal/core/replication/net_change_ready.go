@@ -36,6 +36,8 @@ type ReadySums struct {
 	isRebuilding bool
 	// backlogStarts is indexed like readyNetChanges. It saves a read at each tick, which would go to the archive in a long partition.
 	backlogStarts [config.MaxRegions][config.MaxRegions]recordTime
+	// backlogWorkingSets is indexed like readyNetChanges, and belongs to retainBacklogStart.
+	backlogWorkingSets [config.MaxRegions][config.MaxRegions]archive.WorkingSet
 }
 
 // NewReadySums returns the empty sums of a replica.
@@ -62,6 +64,7 @@ type summedRange struct {
 	isAbandoned bool
 	// hasCaughtUp means that a ready range has once been summed to its end.
 	hasCaughtUp bool
+	workingSet  archive.WorkingSet
 }
 
 // recordTime is the timestamp of the record at an offset of a stream, or 0 if it is not known.
@@ -103,7 +106,10 @@ func (s *ReadySums) Tick() {
 func (s *ReadySums) retainBacklogStart(peer, origin int) {
 	if peer != origin && peer != s.turn.Region && s.ledger.History.GetArchive() != nil && s.ledger.Files.IsCurrent() {
 		size := (readyLagFactor+1)*s.turn.Tuning.NetChangeThreshold + 2*netchange.ScanChunkSize
-		s.turn.RecordFailure(archive.IgnoreMiss(s.ledger.History.RetainBacklogStart(peer, origin, size, s.isCutOff(peer))))
+		err := s.ledger.History.GetArchive().RunAttempt(&s.backlogWorkingSets[peer][origin], func() error {
+			return s.ledger.History.RetainBacklogStart(peer, origin, size, s.isCutOff(peer))
+		})
+		s.turn.RecordFailure(archive.IgnoreMiss(err))
 	}
 }
 
@@ -211,6 +217,10 @@ func (s *ReadySums) getNetChangeBufferLength() int { return s.turn.Tuning.NetCha
 
 // moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
 func (s *ReadySums) moveRange(netChange *summedRange, origin int, start uint64, budget *int) error {
+	return s.ledger.History.GetArchive().RunAttempt(&netChange.workingSet, func() error { return s.tryMoveRange(netChange, origin, start, budget) })
+}
+
+func (s *ReadySums) tryMoveRange(netChange *summedRange, origin int, start uint64, budget *int) error {
 	limit := s.ledger.History.GetNetChangeLimit(origin)
 	if !netChange.isReusable(start, limit) {
 		builder, err := s.ledger.NetChanges.NewBuilder(origin, start, s.getNetChangeBufferLength())

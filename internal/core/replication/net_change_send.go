@@ -192,9 +192,8 @@ func (r *Replicator) continueNetChange(peer, origin int, budget *int) error {
 	if err != nil || !keepsTail || r.turn.Now < netChange.tailTime {
 		return err
 	}
-	span := r.ledger.History.GetSpan(origin, netChange.encoder.RangeEnd.Offset)
 	netChange.tailTime = r.turn.Now + r.turn.Tuning.CutInterval
-	return r.sendRecords(peer, &netChange.tail, &span, netChange.encoder.RangeEnd, replicationLimits, batchTemplate{origin: origin})
+	return r.sendStoredRecords(peer, origin, &netChange.tail, netChange.encoder.RangeEnd)
 }
 
 // recordPeerOffset keeps the replicated offset of a peer within the threshold of its status, so that a later leader can

@@ -100,6 +100,8 @@ type outgoingStream struct {
 	recordedOffset uint64
 	// needsStore means that a read for the peer has missed the archive's cache since the store was last up.
 	needsStore bool
+	// workingSet belongs to sendStoredRecords.
+	workingSet archive.WorkingSet
 }
 
 // New returns the Replicator of one term of the shard that sums belongs to.
@@ -318,11 +320,18 @@ func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 			continue
 		}
 		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNetChange(peer, origin) {
-			span := r.ledger.History.GetSpan(origin, cursor.Offset)
-			r.handleStreamError(peer, origin, r.sendRecords(peer, &outgoing.live, &span, cursor, replicationLimits,
-				batchTemplate{origin: origin}))
+			r.handleStreamError(peer, origin, r.sendStoredRecords(peer, origin, &outgoing.live, cursor))
 		}
 	}
+}
+
+// sendStoredRecords is sendRecords for the stream of origin. A batch can span several archived segments, which are fetched one after
+// another, so the working set keeps the first ones from being evicted before the last one arrives.
+func (r *Replicator) sendStoredRecords(peer, origin int, sender *stream.Sender, cursor stream.Cursor) error {
+	span := r.ledger.History.GetSpan(origin, cursor.Offset)
+	return r.ledger.History.GetArchive().RunAttempt(&r.outgoing[peer][origin].workingSet, func() error {
+		return r.sendRecords(peer, sender, &span, cursor, replicationLimits, batchTemplate{origin: origin})
+	})
 }
 
 // batchTemplate holds the fields that the batches of one sender have in common.

@@ -7,7 +7,20 @@ const maxRequestedPages = 64
 
 // WorkingSet holds what the last attempt of one reader has read, and the pages that it has missed. So every attempt gets further than
 // the one before, whatever other readers evict from the Cache. The zero value is empty.
-type WorkingSet struct{ current, previous attemptData }
+type WorkingSet struct {
+	current, previous attemptData
+	// scannedPages has the pages that the recent attempts have used. It is disabled while its maxSize is 0.
+	scannedPages generations[pageID]
+}
+
+// scannedPageCount is the size of a generation of WorkingSet.scannedPages.
+const scannedPageCount = 32
+
+// NewScanWorkingSet returns a WorkingSet for a reader that advances through several logs, and so continues in the pages that it has
+// already read from. Without them, each attempt would fetch those pages again while other readers evict them.
+func NewScanWorkingSet() WorkingSet {
+	return WorkingSet{scannedPages: generations[pageID]{maxSize: scannedPageCount * PageSize}}
+}
 
 type attemptData struct {
 	excerpts map[excerptID][]byte
@@ -24,7 +37,7 @@ func (c *Cache) RunAttempt(set *WorkingSet, read func() error) error {
 	c.workingSet, set.current, set.previous = set, attemptData{}, set.current
 	err := read()
 	if c.workingSet, set.previous = outer, (attemptData{}); err == nil {
-		set.current = attemptData{}
+		*set = WorkingSet{scannedPages: generations[pageID]{maxSize: set.scannedPages.maxSize}}
 	}
 	return err
 }
@@ -43,9 +56,18 @@ func (c *Cache) findExcerpt(id excerptID) []byte {
 
 // findPage returns nil unless the Cache or the running attempt has page.
 func (c *Cache) findPage(page pageID) []byte {
-	payload := c.pages.find(page)
-	if payload == nil && c.workingSet != nil {
-		return c.workingSet.previous.pages[page]
+	payload, set := c.pages.find(page), c.workingSet
+	if set == nil {
+		return payload
+	}
+	if scanned := set.scannedPages.find(page); scanned != nil {
+		return scanned
+	}
+	if payload == nil {
+		payload = set.previous.pages[page]
+	}
+	if payload != nil && set.scannedPages.maxSize > 0 {
+		set.scannedPages.add(page, payload)
 	}
 	return payload
 }

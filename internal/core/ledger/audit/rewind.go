@@ -30,6 +30,7 @@ func (a *Auditor) StartRewind(cutOff cut.Timestamp, arrivalCount uint64) *Rewind
 	return &Rewind{
 		auditor: a, cutOff: cutOff, examinedCount: min(a.history.FindTimeFloor(cutOff), arrivalCount),
 		totals: totals{inflows: map[money.Currency]money.Sum{}}, balanceSums: map[money.Currency]money.Sum{},
+		workingSet: archive.NewScanWorkingSet(),
 	}
 }
 

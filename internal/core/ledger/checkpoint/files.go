@@ -298,7 +298,9 @@ type DeriveFunc func(record *postings.Record, account accounts.Row) error
 
 // NewFiles returns files that need OpenCheckpoint.
 func NewFiles(options Options, table *accounts.Table, schedule *holds.Schedule, store *history.Store, index *lookup.Index, derive DeriveFunc) Files {
-	return Files{options: options, accounts: table, holds: schedule, history: store, index: index, derive: derive}
+	return Files{
+		options: options, accounts: table, holds: schedule, history: store, index: index, derive: derive, replayWorkingSet: archive.NewScanWorkingSet(),
+	}
 }
 
 // RunShortReplayStep is RunBackgroundWork, in a step that fits the background budget, for a replica that is not current.
