@@ -36,5 +36,6 @@ can be neither refused nor all paid. In the simulator, with amounts from one to 
 `amount_limit` if the live balance covers it again. Until `cluster upgrade`, the bug remains in full.
 
 **Tests.** `TestOverdrawnAccountOfAllRegionsRefusesItsExcessDebits`, its variants for a partition and a slow path,
- `TestDebitIsNotRefusedOnABoundFromBeforeADeposit` and `TestActivityLogBoundsTheRiseOfABalance`.
+ `TestDebitIsNotRefusedOnABoundFromBeforeADeposit`, `TestCoveredDebitBorrowsIdleRightsOfAContendedAccount`,
+`TestAmountLimitOfAContendedAccountIncludesEarlierDeposits` and `TestActivityLogBoundsTheRiseOfABalance`.
 `TestDebitIsNotRefusedOnAMixOfOldCreditsAndNewDebits` fails if the peers' answers are ignored. `TestOverdrawnAccountDecidesDebitsOfMixedAmounts` is expected to fail.

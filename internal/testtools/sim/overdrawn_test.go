@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -67,7 +68,7 @@ func runOverdraft(t *testing.T, load overdraftLoad) (outcomeCounts map[string]in
 	r.client.waitForCalls()
 	r.runFor(time.Second)
 	for _, debit := range debits {
-		if debit.outcome == "none" || debit.outcome == "DeadlineExceeded" && r.isConfirmed(debit.id) {
+		if debit.outcome == "none" || debit.outcome == "DeadlineExceeded" && r.findPayment(debit.id).GetStatus() == pb.Status_confirmed {
 			changes = append(changes, balanceChange{max(debit.sendTime, debit.answerTime-commitTime), -debit.amount})
 		}
 	}
@@ -84,9 +85,9 @@ func runOverdraft(t *testing.T, load overdraftLoad) (outcomeCounts map[string]in
 	return outcomeCounts
 }
 
-func (r *clockRun) isConfirmed(paymentID string) bool {
+func (r *clockRun) findPayment(paymentID string) *pb.Payment {
 	lookup := &pb.Operation{Request: &pb.Operation_GetPayment{GetPayment: &pb.GetPaymentRequest{AccountId: "us.payer", PaymentId: paymentID}}}
-	return blockingCluster{r.simulation}.Execute(r.getOwner(paymentID), []*pb.Operation{lookup})[0].GetPayment().GetStatus() == pb.Status_confirmed
+	return blockingCluster{r.simulation}.Execute(r.getOwner(paymentID), []*pb.Operation{lookup})[0].GetPayment()
 }
 
 // findLowestBalance returns the lowest running sum of changes, which are in order of time, from startTime to endTime.
@@ -194,6 +195,69 @@ func TestDebitIsNotRefusedOnABoundFromBeforeADeposit(t *testing.T) {
 	require.Less(t, confirmedCount, 30, "the balance has covered a debit so far")
 	r.runUntil(time.Minute, func() bool { return confirmedCount == debitCount })
 	require.Equal(t, debitCount, confirmedCount)
+}
+
+// startContention keeps crediting and debiting us.payer with 3,000 in us and eu, and calls sendExcessDebit ten times a second.
+func (r *clockRun) startContention(duration time.Duration, sendExcessDebit func()) {
+	r.requireWrite(regionUS, pb.Reason_none, `{"deposit": {"account_id": "us.shop", "id": "us.funds", "amount": 100000000}}`)
+	r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": "us.shop", "id": "eu.funds", "amount": 100000000}}`)
+	var runCycle func(region int)
+	runCycle = func(region int) { // A transfer's credit does not lower a drawdown, so only a bound can refuse.
+		transfer := fmt.Sprintf(`{"transfer": {"account_id": "us.shop", "id": %q, "to": "us.payer", "amount": 3000}}`, r.newID(region))
+		r.startOperation(region, transfer, func(string) {
+			r.startOperation(region, r.formatPayment("withdraw", region, 3000), func(string) {
+				r.scheduleAfter(10*time.Millisecond, func() { runCycle(region) })
+			})
+		})
+	}
+	runCycle(regionUS)
+	runCycle(regionEU)
+	for delay := time.Duration(0); delay < duration; delay += 100 * time.Millisecond {
+		r.scheduleAfter(delay, sendExcessDebit)
+	}
+}
+
+// The local credits exceed the balance, but other debits spend them.
+func TestCoveredDebitBorrowsIdleRightsOfAContendedAccount(t *testing.T) {
+	r := startClockRun(t, 4)
+	r.startContention(8*time.Second, func() { r.startOperation(regionUS, r.formatPayment("withdraw", regionUS, 11_001), func(string) {}) })
+	r.runFor(2 * time.Second)
+	require.Equal(t, "none", r.getOutcome(regionAP, r.formatPayment("deposit", regionAP, 4000)))
+	startTime := r.now
+	require.Equal(t, "none", r.getOutcome(regionUS, r.formatPayment("withdraw", regionUS, 5000)))
+	require.Less(t, r.now-startTime, time.Second)
+}
+
+func TestAmountLimitOfAContendedAccountIncludesEarlierDeposits(t *testing.T) {
+	const duration = 8 * time.Second
+	r := startClockRun(t, 4)
+	var depositCount int64
+	depositCounts := map[string]int64{}
+	for delay := time.Duration(0); delay < duration; delay += 25 * time.Millisecond {
+		r.scheduleAfter(delay, func() {
+			r.startOperation(regionAP, r.formatPayment("deposit", regionAP, 1), func(string) { depositCount++ })
+		})
+	}
+	r.startContention(duration, func() {
+		id := r.newID(regionUS)
+		depositCounts[id] = depositCount
+		r.startOperation(regionUS, fmt.Sprintf(`{"withdraw": {"account_id": "us.payer", "id": %q, "amount": 7500}}`, id), func(string) {})
+	})
+	for range 4 { // The stream from ap then has a gap, while its answers arrive.
+		r.runFor(1700 * time.Millisecond)
+		r.setBlockedCount(regionAP, 1)
+		r.runFor(300 * time.Millisecond)
+		r.setBlockedCount(regionAP, 0)
+	}
+	r.runFor(2 * time.Second)
+	limitCount := 0
+	for _, id := range slices.Sorted(maps.Keys(depositCounts)) {
+		if refusal := r.findPayment(id); refusal.GetReason() == pb.Reason_insufficient_funds && refusal.AmountLimit != nil {
+			require.GreaterOrEqual(t, refusal.GetAmountLimit()%1000, depositCounts[id])
+			limitCount++
+		}
+	}
+	require.Greater(t, limitCount, len(depositCounts)/2)
 }
 
 // Each region keeps a remainder that is too small for its next debit, so the balance covers the smaller debits nearly always.
