@@ -13,7 +13,8 @@ and 8 s late after a cut-off region had restarted.
 A leader that has had none cannot know its downtime, and its wall clock may be wrong. So it expires nothing by that clock, but gives a retryable error to an
 adjustment or a plain capture whose hold is overdue by it (`shard/overdue.go`). Holds that this leader has dated itself are compared with the lag of their dates.
 
-**Cost.** In a region that restarted while cut off, a wall clock that is ahead delays valid captures until the heal. So does a change of leader, for a hold
+**Cost.** In a region that restarted while cut off, a wall clock that is ahead delays valid captures until the heal, and without a majority of right clocks until those are
+corrected (`capture-needs-right-clocks`, open; `TestCaptureIsDecidedWithoutAMajorityOfRightClocks` is expected to fail). So does a change of leader, for a hold
 that was made after the restart with a timeout below the downtime. Such a region still dates payments early, and a hold that it makes has no `hold_deadline`.
 
 **Tests.** `TestHoldExpiresWhileItsShardHasNoQuorum`, `TestRestartedRegionConfirmsNoCaptureThatIsOverdueByItsClock` and
@@ -21,3 +22,4 @@ that was made after the restart with a timeout below the downtime. Such a region
 `capture_ignores_downtime` in 150 seeds; the final outage of every fourth seed catches it.
 A wrong clock outlasts the simulator's heal, so a write on an overdue hold could
 stay undecided (seed 132). After the load, the simulator now sets the clocks right if it meets that error while no majority is right.
+A model that did not write that change judged it weaker than the earlier check, though outside the documented assumption on clocks.

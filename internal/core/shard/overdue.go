@@ -61,7 +61,7 @@ func (l *Leader) rejectIfOverdue(operation *call.Operation) bool {
 	}
 	if !l.replyFromHistory(operation) {
 		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "hold %q is past its expire_time by this region's clock, but the regions agree on "+
-			"no time; retry once a majority of them is reachable", operation.Terms.GetRelatedId())
+			"no time; retry once a majority of them is reachable and has right clocks", operation.Terms.GetRelatedId())
 	}
 	return true
 }

@@ -149,7 +149,7 @@ func TestStalledBulkReceiverBoundsTheQueueAndDoesNotDelayLiveTraffic(t *testing.
 	sendNow(us, euNode, "live")
 	// If the stall outlasts the connection's timeout, a new connection delivers one more bulk message, and stalls too.
 	received := receiveMessage(t, inbox).payload
-	for len(received) == len(payload) {
+	for deadline := time.Now().Add(testTimeout); len(received) == len(payload) && time.Now().Before(deadline); {
 		received = receiveMessage(t, inbox).payload
 	}
 	require.Equal(t, "live", string(received))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func formatCapture(holdID, id string) string {
@@ -68,4 +69,16 @@ func TestRestartedRegionWithAClockAheadExpiresNoHold(t *testing.T) {
 	r.setBlockedCount(regionUS, 0)
 	r.runFor(convergenceLimit)
 	require.Equal(t, "none", r.getOutcome(regionUS, formatCapture(hold, "us.capture")))
+}
+
+func TestCaptureIsDecidedWithoutAMajorityOfRightClocks(t *testing.T) {
+	r := startClockRun(t, 3)
+	hold := r.createHold(regionUS, time.Hour)
+	addClockOffset(r.regions[regionUS].nodes, largeClockError)
+	addClockOffset(r.regions[regionEU].nodes, -largeClockError)
+	r.restartRegion(regionUS, time.Second)
+	r.runFor(convergenceLimit)
+	outcome := r.getOutcome(regionUS, formatCapture(hold, "us.capture"))
+	require.Contains(t, []string{"none", "Unavailable"}, outcome)
+	knownbugs.ExpectFailure(t, "capture-needs-right-clocks", func(t require.TestingT) { require.Equal(t, "none", outcome) })
 }

@@ -153,8 +153,7 @@ func TestRepeatedRestoreKeepsItsRestorePoints(t *testing.T) {
 		require.Equal(r.t, attempts[0], attempts[1])
 		r.restoreRegion(nil)
 		require.EqualValues(r.t, 3*r.cluster.ShardCount, r.counters["sim_restore_points_used"])
-		// The shards' restore points are seconds apart, so advances may add to the sum of a set of accounts until a replay.
-		r.requireConsistencyByRules(checker.RuleNegative, checker.RuleConvergence)
+		r.requireConsistency()
 	})
 }
 

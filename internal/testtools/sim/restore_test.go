@@ -102,10 +102,6 @@ func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 
 // requireConsistency ends the load, and requires equal audits that conserve money. It allows lost payments.
 func (r restoreRun) requireConsistency() {
-	r.requireConsistencyByRules(checker.RuleConservation, checker.RuleNegative, checker.RuleConvergence)
-}
-
-func (r restoreRun) requireConsistencyByRules(rules ...checker.Rule) {
 	r.waitUntilRecovered()
 	r.runFor(time.Second)
 	r.client.isLoading = false
@@ -114,7 +110,7 @@ func (r restoreRun) requireConsistencyByRules(rules ...checker.Rule) {
 		require.Equal(r.t, total.GetNetInflow(), total.GetBalanceSum())
 	}
 	for _, violation := range r.checker.Check().Violations {
-		require.NotContains(r.t, rules, violation.Rule, violation.String())
+		require.NotContains(r.t, []checker.Rule{checker.RuleConservation, checker.RuleNegative, checker.RuleConvergence}, violation.Rule, violation.String())
 	}
 }
 
