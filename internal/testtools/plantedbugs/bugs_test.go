@@ -21,7 +21,8 @@ var scenarioBugs = []plantedBug{
 		{"core/ledger/listing/holds.go", "hold.Last.Previous >= newest", "false"},
 	}},
 	{"answer_peer_without_credit_round", "", []substitution{
-		{"core/shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, ", "l.group.Read("},
+		{"core/shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, func() { l.barrier.", "l.group.Read(func() { l.barrier."},
+		{"core/shard/leader.go", "l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, func() { l.borrower.", "l.group.Read(func() { l.borrower."},
 	}},
 	{"count_own_stall_as_silence", "", []substitution{
 		{"core/link/link.go", "maxTickStep = directTimeout / 2", "maxTickStep = time.Hour"},

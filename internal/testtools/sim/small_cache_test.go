@@ -139,3 +139,12 @@ func TestAuditAtACutOffDoesNotRefetchEvictedPages(t *testing.T) {
 	require.Positive(t, coldReadCount)
 	require.LessOrEqual(t, countAuditReads(), 4*coldReadCount)
 }
+
+func TestStreamReadCompletesWhileTheCacheEvictsEveryPage(t *testing.T) {
+	t.Parallel()
+	f, _ := startEvictingFixture(t, time.Hour)
+	f.runFor(recoveryTimeout)
+	require.NoError(t, f.catchFailure(func() {
+		require.Greater(t, len(restorePeers{f.simulation}.readStream(regionUS, new(pb.ReadStreamRequest)).GetData()), 64<<10)
+	}))
+}

@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type Operation struct {
 	Caller   Caller
 	CallID   uint64
 	Deadline time.Duration
+	// WorkingSet is nil until an attempt has needed one.
+	WorkingSet *archive.WorkingSet
 	// CrossRegion means that the operation has waited for another region.
 	CrossRegion bool
 

@@ -4,6 +4,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -21,11 +22,24 @@ func readExportChunk(shard *ledger.Ledger, request *pb.ReadStreamRequest) (data 
 	return data, isNetted, err
 }
 
+// runAttempt runs read with the pages that the last attempt of operation has fetched. A chunk can span more segments than the cache holds.
+func (r *Reader) runAttempt(operation *call.Operation, read func() error) error {
+	if operation.WorkingSet == nil {
+		operation.WorkingSet = new(archive.WorkingSet)
+	}
+	return r.ledger.History.GetArchive().RunAttempt(operation.WorkingSet, read)
+}
+
 // ReplyWithStream answers READ_STREAM, whose origin must be in range and has a stream that ends at endOffset.
 // With an error it does not answer.
 func (r *Reader) ReplyWithStream(operation *call.Operation, endOffset uint64) error {
 	origin := int(operation.Stream.GetOrigin())
-	data, isNetted, err := readExportChunk(r.ledger, operation.Stream)
+	var data []byte
+	var isNetted bool
+	err := r.runAttempt(operation, func() (err error) {
+		data, isNetted, err = readExportChunk(r.ledger, operation.Stream)
+		return err
+	})
 	_, isStaged := r.ledger.History.GetStagedNetChange(origin)
 	if err == nil {
 		r.reply(operation, &wire.Response{Stream: &pb.ReadStreamResponse{
