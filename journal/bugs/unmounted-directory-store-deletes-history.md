@@ -19,3 +19,5 @@ A marker object was rejected: existing archives have none, and an unmounted node
 private directory fills that with copies of the segments. Payments do not wait for any of it.
 
 **Tests.** `TestOneNodeWithoutTheStoreNeitherLosesHistoryNorStopsArchiving`, `TestUploadsToPrivateStoresAreRepeated`, `TestLostSegmentsAreRebuiltFromTheLocalHistory`.
+
+The planted bug `delete_before_verification` now also disables these checks. With only the uploader's own check removed, 30 seeds lost nothing, so the simulator had nothing to catch.

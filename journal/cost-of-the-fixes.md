@@ -1,0 +1,19 @@
+# What the fixes of journal/bugs cost in speed
+
+`d572b19` and `50aa38b` ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores, with the `peak` and `bulk` commands of
+[docs/performance.md](../docs/performance.md#method). No run had a violation.
+
+| Workload | Figure | `d572b19` | `50aa38b` |
+| --- | --- | --- | --- |
+| `peak`, 60,000/s | `on_time_share` | 0.984, 0.988, 0.988 | 0.988, 0.987, 0.988 |
+| | `local_p50_ms` | 5.5, 4.1, 4.9 | 5.1, 5.4, 5.3 |
+| | `local_p99_ms` | 19.8, 14.1, 13.7 | 15.0, 17.6, 16.0 |
+| | `cpu_us_per_payment` | 236, 235, 232 | 235, 233, 236 |
+| `bulk` | `confirmed_per_second` | 444,000, 520,000, 462,000 | 510,000, 427,000, 451,000 |
+| | `cpu_us_per_payment` | 41.3, 32.1, 35.3 | 32.3, 36.9, 39.3 |
+
+Each median of `50aa38b` lies within the range of `d572b19`, so three runs show no cost. Both commands together took 54 s instead of 49 s. That was not profiled; `bench` now
+also checks the hottest account's history.
+
+These workloads have no fault, and few refusals. The costs elsewhere are in each bug's file, and the largest is that of
+[provable refusals](bugs/overdrawn-account-never-refuses.md). One-core machines and large clusters were not measured again.
