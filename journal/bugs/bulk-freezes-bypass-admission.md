@@ -8,4 +8,7 @@
 
 **Cost.** During a bulk of freezes that overloads a node, a single freeze can get a retryable error there.
 
+**What remains.** The reproduction passed after the fix, but showed the bug again in two later runs: the longest deposit took 2.0 s on a loaded machine, and 1.3 s
+beside seven other reproductions, with no election. The cause was not isolated, and no deterministic test shows it.
+
 **Test.** `TestBulkOfFreezesCompetesBeyondItsReserve`.
