@@ -641,8 +641,10 @@ type Hint struct {
 	// 0 means unknown.
 	Amount          int64  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, a leader at cluster version 5 posts the hint only if this is a current Response.hint_fence. 0 asks for one.
+	Fence         *uint64 `protobuf:"fixed64,5,opt,name=fence,proto3,oneof" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hint) Reset() {
@@ -692,6 +694,13 @@ func (x *Hint) GetAmount() int64 {
 func (x *Hint) GetDurationSeconds() uint32 {
 	if x != nil {
 		return x.DurationSeconds
+	}
+	return 0
+}
+
+func (x *Hint) GetFence() uint64 {
+	if x != nil && x.Fence != nil {
+		return *x.Fence
 	}
 	return 0
 }
@@ -1269,7 +1278,9 @@ type Response struct {
 	FoundPostings []*FoundPosting `protobuf:"bytes,80,rep,name=found_postings,json=foundPostings,proto3" json:"found_postings,omitempty"`
 	Listing       *ListingPage    `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
-	TokenName     string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
+	HintFence     uint64 `protobuf:"fixed64,71,opt,name=hint_fence,json=hintFence,proto3" json:"hint_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1509,13 @@ func (x *Response) GetTokenName() string {
 		return x.TokenName
 	}
 	return ""
+}
+
+func (x *Response) GetHintFence() uint64 {
+	if x != nil {
+		return x.HintFence
+	}
+	return 0
 }
 
 // AccountState holds sums in decimal.
@@ -2107,11 +2125,13 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\ris_unanswered\x18\r \x01(\bR\fisUnanswered\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenNameB\x11\n" +
-	"\x0f_hold_remaining\"g\n" +
+	"\x0f_hold_remaining\"\x8c\x01\n" +
 	"\x04Hint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
-	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSecondsJ\x04\b\x01\x10\x02\"\x94\x02\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12\x19\n" +
+	"\x05fence\x18\x05 \x01(\x06H\x00R\x05fence\x88\x01\x01B\b\n" +
+	"\x06_fenceJ\x04\b\x01\x10\x02\"\x94\x02\n" +
 	"\x05Terms\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x01 \x01(\fR\n" +
@@ -2156,7 +2176,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x8d\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xac\n" +
 	"\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
@@ -2189,7 +2209,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +
-	"token_name\x18F \x01(\tR\ttokenName\"\xf1\x02\n" +
+	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
+	"\n" +
+	"hint_fence\x18G \x01(\x06R\thintFence\"\xf1\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -2407,6 +2429,7 @@ func file_internal_wire_request_proto_init() {
 		return
 	}
 	file_internal_wire_request_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -435,6 +435,12 @@ func (m *Hint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fence != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Fence))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.DurationSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurationSeconds))
 		i--
@@ -996,6 +1002,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.HintFence != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HintFence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
 	}
 	if len(m.TokenName) > 0 {
 		i -= len(m.TokenName)
@@ -1914,6 +1928,9 @@ func (m *Hint) SizeVT() (n int) {
 	if m.DurationSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DurationSeconds))
 	}
+	if m.Fence != nil {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2219,6 +2236,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.TokenName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HintFence != 0 {
+		n += 10
 	}
 	if len(m.FoundPostings) > 0 {
 		for _, e := range m.FoundPostings {
@@ -3596,6 +3616,17 @@ func (m *Hint) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Fence = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5647,6 +5678,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TokenName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HintFence", wireType)
+			}
+			m.HintFence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HintFence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FoundPostings", wireType)
@@ -8168,6 +8209,17 @@ func (m *Hint) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Fence = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10233,6 +10285,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TokenName = stringValue
 			iNdEx = postIndex
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HintFence", wireType)
+			}
+			m.HintFence = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HintFence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FoundPostings", wireType)

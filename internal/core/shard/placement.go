@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
@@ -11,12 +13,30 @@ import (
 
 // proposeHint proposes a hint for an account that exists here. It has no ID, so the region that receives it posts it.
 func (l *Leader) proposeHint(operation *call.Operation) {
-	if key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account)); !l.ledger.Accounts.HasRoomForHint(key) {
+	key, _ := l.ledger.Accounts.FindAccount([]byte(operation.Account))
+	if !l.ledger.Accounts.HasRoomForHint(key) {
 		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has hints for %d accounts", l.shard, accounts.MaxHintedAccounts)
+		return
+	}
+	if l.needsHintFence(operation, key) {
+		l.reply(operation, &wire.Response{HintFence: l.ledger.GetClock()})
 		return
 	}
 	l.turn.Counters["hints"]++
 	l.proposeWrite(operation, pb.Reason_none, 0)
+}
+
+// needsHintFence reports whether a hint must be sent again. Its fence is this shard's clock at a time when its sender still waited
+// for it. If another hint was posted or proposed since, this may be a delayed attempt, which only a waiting sender will repeat.
+func (l *Leader) needsHintFence(operation *call.Operation, key postings.AccountKey) bool {
+	hint := operation.Hint
+	if hint == nil || hint.Fence == nil || l.turn.ClusterVersion < version.V5 {
+		return false
+	}
+	return !l.ledger.Accounts.IsHintFenceCurrent(key, int(hint.Region), *hint.Fence, l.ledger.GetClock()) ||
+		slices.ContainsFunc(l.proposed, func(other *call.Operation) bool {
+			return other.Hint != nil && other.Hint.Region == hint.Region && other.Account == operation.Account
+		})
 }
 
 // buildAuthor returns the postings.Posting.Author of a write. Cluster version 3 cannot store one.

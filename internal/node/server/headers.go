@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	batchIntervalHeader = "Batch-Interval"
 	acceptLargeHeader   = "Accept-Large-Response"
 	acceptPaceHeader    = "Accept-Pace"
+	hintFenceHeader     = "Hint-Fence"
 )
 
 // callOptions holds the parsed HTTP headers or gRPC metadata of a call.
@@ -44,6 +46,8 @@ type callOptions struct {
 	acceptsPace bool
 	// acceptsLargeResponse means that the client reads more than MaxMessageSize.
 	acceptsLargeResponse bool
+	// hintFence is nil unless the client repeats a hint with each new fence itself.
+	hintFence *uint64
 }
 
 type callOptionsKey struct{}
@@ -78,6 +82,13 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 		if options.acceptsPace = text == "true"; !options.acceptsPace && text != "false" {
 			return ctx, newFieldError(acceptPaceHeader, text, "expected true or false")
 		}
+	}
+	for _, text := range getValues(hintFenceHeader) {
+		fence, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return ctx, newFieldError(hintFenceHeader, text, "expected 0, or the value of an earlier response's trailer")
+		}
+		options.hintFence = &fence
 	}
 	options.acceptsLargeResponse = slices.Contains(getValues(acceptLargeHeader), "true")
 	return context.WithValue(ctx, callOptionsKey{}, &options), nil

@@ -3,9 +3,14 @@ package server
 import (
 	"cmp"
 	"context"
+	"strconv"
+	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -24,6 +29,32 @@ func (s *service) SetPlacementHint(ctx context.Context, message *pb.PlacementHin
 		return nil, s.metrics.countRejection(status.Errorf(codes.DeadlineExceeded, "the hint waited in the node's socket for over its timeout of %v", timeout))
 	}
 	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertPlacementHint, s.converter.renderHint)
+}
+
+// submitHint is submitWithinLimit for a hint, which the leader first answers with a fence. A gRPC client with the Hint-Fence header gets
+// that in a trailer. For any other, this node repeats the hint unless the call has ended.
+func (s *service) submitHint(ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration) (*wire.Response, error) {
+	fence := getCallOptions(ctx).hintFence
+	isFencedByClient := fence != nil && grpc.ServerTransportStreamFromContext(ctx) != nil
+	if !isFencedByClient {
+		fence = new(uint64)
+	}
+	for {
+		attempt := proto.CloneOf(request) // The core may still refer to an earlier one.
+		attempt.Hint.Fence = fence
+		response, err := s.submitWithinLimit(ctx, attempt, receiveTime, timeout)
+		switch {
+		case err != nil || response.HintFence == 0:
+			return response, err
+		case isFencedByClient:
+			return response, grpc.SetTrailer(ctx, metadata.Pairs(hintFenceHeader, strconv.FormatUint(response.HintFence, 10)))
+		case ctx.Err() != nil:
+			return nil, status.FromContextError(ctx.Err()).Err()
+		case time.Since(receiveTime) >= timeout:
+			return nil, status.Errorf(codes.DeadlineExceeded, "the hint was not posted within its timeout of %v", timeout)
+		}
+		fence = new(response.HintFence)
+	}
 }
 
 // ConvertPlacementHint converts to a SET_HINT request.

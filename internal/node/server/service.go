@@ -110,7 +110,11 @@ func executeUnary[Message, Result any](
 	}
 	request.SetTokenName(options.tokenName)
 	startTime, timeout := getReceiveTime(ctx), options.selectTimeout(ctx)
-	response, err := s.submitWithinLimit(ctx, request, startTime, timeout)
+	submit := s.submitWithinLimit
+	if request.Operation == wire.Operation_SET_HINT {
+		submit = s.submitHint
+	}
+	response, err := submit(ctx, request, startTime, timeout)
 	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}
 	if response != nil {
 		class = classifyRequest(request, response)

@@ -8,8 +8,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/node/server"
-	"woodhaven.example/escrowdb/internal/testtools/checker"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -33,24 +31,32 @@ func TestCrossRegionIsTheSameOnALateRepeat(t *testing.T) {
 	}
 }
 
+// The delayed attempt has a fence, as from the SDK. The last hint lasts for 1 s, so it expires during the longer delays.
 func TestLateAttemptOfAHintReplacesNoLaterHint(t *testing.T) {
 	r := startClockRun(t, 2)
-	newHint := func(amount int64) *wire.Request {
+	sendHint := func(amount int64, durationSeconds uint32, fence uint64) (nextFence uint64) {
 		request := new(wire.Request)
-		hint := &pb.PlacementHint{AccountId: "us.payer", Region: "eu", Amount: amount}
+		hint := &pb.PlacementHint{AccountId: "us.payer", Region: "eu", Amount: amount, DurationSeconds: durationSeconds}
 		require.NoError(t, r.regions[regionUS].converter.ConvertPlacementHint(hint, request))
-		return request
+		request.Hint.Fence = &fence
+		response := r.callNode(r.regions[regionUS].servers[0], request)
+		require.NoError(t, server.ConvertError(response))
+		return response.HintFence
 	}
-	home := r.regions[regionUS]
-	paused := home.servers[2]
-	home.servers, paused.pausedUntil = home.servers[:2], r.now+5*time.Second
-	r.sendRequest(paused, newHint(900), server.DefaultTimeout, func(checker.Attempt, *wire.Response) {})
-	r.runFor(server.DefaultTimeout)
-	for _, amount := range []int64{900, 1} {
-		require.NoError(t, server.ConvertError(r.callNode(home.servers[0], newHint(amount))))
+	delayedFence := sendHint(900, 600, 0)
+	require.Zero(t, sendHint(900, 600, sendHint(900, 600, 0)))
+	require.Zero(t, sendHint(1, 1, sendHint(1, 1, 0)))
+	for _, step := range []struct {
+		delay           time.Duration
+		expectedAmounts []int64
+	}{{0, []int64{1}}, {5 * time.Second, nil}, {70 * time.Second, nil}} {
+		r.runFor(step.delay)
+		nextFence := sendHint(900, 600, delayedFence)
+		var amounts []int64
+		for _, hint := range r.executeOperation(regionUS, `{"get_account": {"id": "us.payer"}}`).GetAccount().GetPlacementHints() {
+			amounts = append(amounts, hint.GetAmount())
+		}
+		require.Equal(t, step.expectedAmounts, amounts, "after %v", step.delay)
+		require.Greater(t, nextFence, delayedFence)
 	}
-	r.client.waitForCalls()
-	hints := r.executeOperation(regionUS, `{"get_account": {"id": "us.payer"}}`).GetAccount().GetPlacementHints()
-	require.Len(t, hints, 1)
-	knownbugs.ExpectFailure(t, "delayed-hint-replaces-newer", func(t require.TestingT) { require.EqualValues(t, 1, hints[0].GetAmount()) })
 }

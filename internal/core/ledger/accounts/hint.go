@@ -21,6 +21,8 @@ const (
 	maxHintExpiriesPerCut = 256
 	// hintRetentionInterval is how often an expired hint is checked while an earlier one may still arrive.
 	hintRetentionInterval = cut.Timestamp(time.Minute)
+	// hintFenceLifetime is how long a fence is valid, and therefore the least time for which a hint is stored.
+	hintFenceLifetime = cut.Timestamp(time.Minute)
 )
 
 // Hint announces an account's debits in a region. Hints decide no outcome, so replicas may drop an expired one at different times.
@@ -107,7 +109,7 @@ func (t *Table) spendHint(record *postings.Record) {
 }
 
 // ExpireHints drops the hints that have expired at the time now. One stays until cutFloor, the lowest component of the cut, covers
-// its timestamp, since it may have replaced a hint that is yet to arrive.
+// its timestamp, since it may have replaced a hint that is yet to arrive, and until the fences that it has invalidated have expired.
 func (t *Table) ExpireHints(now, cutFloor cut.Timestamp, onExpiry func(key postings.AccountKey)) {
 	for range maxHintExpiriesPerCut {
 		next, found := t.hintExpiries.Min()
@@ -115,7 +117,7 @@ func (t *Table) ExpireHints(now, cutFloor cut.Timestamp, onExpiry func(key posti
 			return
 		}
 		hint, _ := t.findHint(next.account, next.region)
-		if hint.timestamp <= cutFloor {
+		if hint.timestamp <= cutFloor && hint.timestamp+hintFenceLifetime <= now {
 			t.removeHint(next.account, next.region)
 		} else {
 			t.setHint(next.account, hint, now+hintRetentionInterval)
@@ -124,6 +126,12 @@ func (t *Table) ExpireHints(now, cutFloor cut.Timestamp, onExpiry func(key posti
 			onExpiry(next.account)
 		}
 	}
+}
+
+// IsHintFenceCurrent reports whether the account is known to have had no hint for region since the shard's clock was fence.
+func (t *Table) IsHintFenceCurrent(key postings.AccountKey, region int, fence, now cut.Timestamp) bool {
+	hint, _ := t.findHint(key, region)
+	return fence > 0 && hint.timestamp <= fence && now-fence < hintFenceLifetime
 }
 
 // HasRoomForHint reports whether a hint for an account keeps the shard within MaxHintedAccounts.
