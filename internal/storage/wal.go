@@ -34,7 +34,7 @@ func (o WALOptions) getSegmentSize() int64 {
 // can be torn. Frames overwrite segments that were pre-written or have been recycled, which changes no file metadata.
 // Segments have no order on disk: a manifest lists their files, and recovery sorts the frames that it finds by
 // sequence. Each frame names the oldest frame that is still needed. Recovery requires all frames from that one on and
-// ignores older ones, so a segment is recycled without any I/O.
+// ignores older ones, so a segment is recycled by overwriting it with filler in the background.
 type WAL struct {
 	fs          FS
 	scheduler   Scheduler
@@ -55,6 +55,7 @@ type WAL struct {
 	isPreparing   bool
 
 	correctedBitCount int
+	isTailUncertain   bool
 	// damagedFileCount is the number of calls of SupersedeFile that have not finished.
 	damagedFileCount int
 }
@@ -121,7 +122,13 @@ func (w *WAL) Flush() {
 	payload = appendFrameHash(payload, header, payload)
 	header.payloadLength = uint64(len(payload))
 	target, offset := w.allocateFrame(header.sequence, int64(getFrameSize(len(payload))))
+	oldSize, newSize := target.durableSize, target.size
 	w.scheduler.Schedule(LaneWAL, func() error {
+		if newSize > oldSize {
+			if err := writeFiller(target.file, oldSize-oldSize%blockSize, newSize); err != nil {
+				return err
+			}
+		}
 		blocks := w.getBlocks(getFrameSize(len(payload)))
 		encodeFrame(blocks, header, payload, target.seed+uint32(offset/blockSize))
 		return writeDurably(target.file, blocks, offset)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -27,7 +28,8 @@ func FormatWAL(fs FS, o WALOptions) error {
 }
 
 // OpenWAL recovers a WAL and returns, per key, its last base record and the records after it, all of them durable. A
-// torn last frame is erased. The error wraps os.ErrNotExist if fs has no WAL, and ErrCorrupt if a segment or a
+// torn last frame is erased, and so is a damaged one, which IsTailUncertain reports.
+// The error wraps os.ErrNotExist if fs has no WAL, and ErrCorrupt if a segment or a
 // needed frame is damaged or missing.
 func OpenWAL(fs FS, s Scheduler, o WALOptions) (*WAL, map[uint32][][]byte, error) {
 	w := &WAL{fs: fs, scheduler: s, segmentSize: o.getSegmentSize(), bases: map[uint32]baseRecord{}}
@@ -52,7 +54,7 @@ func (w *WAL) recoverState(checkRecords func(map[uint32][][]byte) error) (map[ui
 
 	frames := map[uint64]frame{}
 	contents := make([][]byte, len(w.manifest))
-	listed := map[string]bool{walManifestName: true}
+	listed := map[string]bool{walManifestName: true, uncertainTailName: true}
 	for index, entry := range w.manifest {
 		listed[entry.getName()] = true
 		if contents[index], err = w.loadSegment(entry, frames); err != nil {
@@ -76,6 +78,9 @@ func (w *WAL) recoverState(checkRecords func(map[uint32][][]byte) error) (map[ui
 	}
 	if err == nil && checkRecords != nil {
 		err = checkRecords(records)
+	}
+	if err == nil {
+		err = w.recordUncertainTail(contents)
 	}
 	if err != nil {
 		return nil, err
@@ -123,7 +128,12 @@ func isLeftByFormat(fs FS, name string) bool {
 		return name == walManifestName+".tmp"
 	}
 	content, err := ReadContent(fs, name)
-	return err == nil && !slices.ContainsFunc(content, func(value byte) bool { return value != 0 })
+	for sector := range slices.Chunk(content, sectorSize) {
+		if !bytes.HasPrefix(fillerSector, sector) && slices.ContainsFunc(sector, func(value byte) bool { return value != 0 }) {
+			return false
+		}
+	}
+	return err == nil
 }
 
 // loadSegment adds a segment to w.live and its complete frames to frames, and returns its content.
@@ -190,21 +200,23 @@ func (w *WAL) replayFrames(frames map[uint64]frame) (map[uint32][][]byte, error)
 	return records, nil
 }
 
-// prepareForWriting opens the segment and durably zeroes every block that claims a sequence above lastSequence, valid
-// or not. Otherwise sectors of a later torn write could complete the dropped frame. It also zeroes the unreadable blocks, which the device then remaps.
+// prepareForWriting opens the segment and durably writes filler over every block that claims a sequence above lastSequence.
+// Otherwise sectors of a later torn write could complete the dropped frame. It also overwrites all blocks after the frame lastSequence, and
+// the invalid ones, of which the device then remaps those that were unreadable.
 func (s *segment) prepareForWriting(fs FS, content []byte, lastSequence uint64) error {
 	file, err := fs.OpenDirect(s.getName())
 	if err != nil {
 		return err
 	}
 	s.file = file
+	s.isErased = isFiller(content)
 	isTorn := func(offset int) bool {
-		if offset+frameHeaderSize > len(content) {
+		if offset+blockSize > len(content) || isFiller(content[offset:][:blockSize]) {
 			return false
 		}
 		header, _ := decodeFrameHeader(content[offset:])
-		_, isUnreadable := slices.BinarySearch(s.unreadableOffsets, int64(offset))
-		return header.sequence > lastSequence || isUnreadable
+		return header.sequence > lastSequence || s.lastSequence == lastSequence && int64(offset) >= s.writeOffset ||
+			verifyTrailer(content[offset:][:blockSize], s.seed+uint32(offset/blockSize)) != nil
 	}
 	for start := 0; start < len(content); start += blockSize {
 		end := start
@@ -212,7 +224,7 @@ func (s *segment) prepareForWriting(fs FS, content []byte, lastSequence uint64) 
 			end += blockSize
 		}
 		if end > start {
-			if err := writeDurably(file, allocateAligned(end-start), int64(start)); err != nil {
+			if err := writeFiller(file, int64(start), int64(end)); err != nil {
 				return err
 			}
 			start = end

@@ -222,7 +222,7 @@ func (w *WAL) listDamagedKeys() (keys []uint32) {
 			damagedSequence = s.lastSequence
 		}
 	}
-	if damagedSequence == 0 || w.live[len(w.live)-1].isDamaged() && len(w.spares) == 0 {
+	if damagedSequence == 0 || w.live[len(w.live)-1].isDamaged() && w.findErasedSpare() < 0 {
 		return nil
 	}
 	for key, base := range w.bases {

@@ -64,6 +64,8 @@ type segment struct {
 	firstSequence, lastSequence uint64
 	// durableOffset and durableSize are writeOffset and size as of the last finished commit.
 	durableOffset, durableSize int64
+	// isErased means that a spare holds only filler, and so can take frames.
+	isErased bool
 	// onSuperseded is set for a damaged segment, and is called once the manifest no longer lists it.
 	onSuperseded func()
 	// correctedBits lists the bits that recovery has corrected.
@@ -78,7 +80,7 @@ func newSegment(entry manifestEntry) *segment {
 
 func (s *segment) isDamaged() bool { return s.onSuperseded != nil }
 
-// create writes the segment's file full of zeros, leaves it open, and then stores manifest, which lists it.
+// create writes the segment's file full of filler, leaves it open, and then stores manifest, which lists it.
 func (s *segment) create(fs FS, manifest []byte) error {
 	file, err := fs.Create(s.getName())
 	if err != nil {
@@ -90,12 +92,8 @@ func (s *segment) create(fs FS, manifest []byte) error {
 	if s.file, err = fs.OpenDirect(s.getName()); err != nil {
 		return err
 	}
-	zeros := allocateAligned(int(min(s.size, preparationWriteSize)))
-	for offset := int64(0); offset < s.size && err == nil; offset += preparationWriteSize {
-		_, err = s.file.WriteAt(zeros[:min(s.size-offset, preparationWriteSize)], offset)
-	}
-	if err == nil {
-		err = errors.Join(s.file.Sync(), fs.SyncDirectory())
+	if err = writeFiller(s.file, 0, s.size); err == nil {
+		err = fs.SyncDirectory()
 	}
 	if err == nil {
 		err = WriteFile(fs, walManifestName, manifest)
@@ -107,20 +105,23 @@ func (s *segment) create(fs FS, manifest []byte) error {
 }
 
 // allocateFrame reserves size bytes for a frame. If they do not fit and no spare is ready, the current segment grows.
-// Otherwise its last block stays unused, so that no write gives a truncated file its full size again.
+// Its last block stays unused, so that filler follows every frame, and no frame gives a truncated file its full size again.
 func (w *WAL) allocateFrame(sequence uint64, size int64) (target *segment, offset int64) {
 	target = w.live[len(w.live)-1]
-	if isFull := target.writeOffset+size >= target.size && target.writeOffset > 0; (isFull || target.isDamaged()) && len(w.spares) > 0 {
-		target = w.spares[0]
-		w.spares = slices.Delete(w.spares, 0, 1)
+	isFull := target.writeOffset+size >= target.size && target.writeOffset > 0
+	if index := w.findErasedSpare(); (isFull || target.isDamaged()) && index >= 0 {
+		target = w.spares[index]
+		w.spares = slices.Delete(w.spares, index, index+1)
 		w.live = append(w.live, target)
 	}
 	if offset = target.writeOffset; offset == 0 {
 		target.firstSequence = sequence
 	}
 	target.writeOffset += size
-	target.size = max(target.size, target.writeOffset)
-	target.lastSequence = sequence
+	if target.writeOffset+blockSize > target.size {
+		target.size = target.writeOffset + min(w.segmentSize, preparationWriteSize)
+	}
+	target.lastSequence, target.isErased = sequence, false
 	return target, offset
 }
 
@@ -136,7 +137,7 @@ func (w *WAL) prepareSpare() {
 	w.manifest = append(w.manifest, spare.manifestEntry)
 	manifest := encodeManifest(w.manifest)
 	w.scheduler.Schedule(LaneBulk, func() error { return spare.create(w.fs, manifest) }, func() {
-		w.isPreparing = false
+		w.isPreparing, spare.isErased = false, true
 		w.spares = append(w.spares, spare)
 	})
 }
@@ -150,9 +151,22 @@ func (w *WAL) recycleSegments(firstSequence uint64) {
 		if isReusable && len(w.spares) < maxSpareCount {
 			unused.writeOffset, unused.durableOffset, unused.firstSequence = 0, 0, 0
 			w.spares = append(w.spares, unused)
+			w.eraseSpare(unused)
 		} else {
 			w.removeSegment(unused)
 		}
+	}
+}
+
+// findErasedSpare returns an index into w.spares, or -1.
+func (w *WAL) findErasedSpare() int {
+	return slices.IndexFunc(w.spares, func(spare *segment) bool { return spare.isErased })
+}
+
+func (w *WAL) eraseSpare(spare *segment) {
+	if !spare.isErased {
+		end := spare.size - spare.size%blockSize
+		w.scheduler.Schedule(LaneBulk, func() error { return writeFiller(spare.file, 0, end) }, func() { spare.isErased = true })
 	}
 }
 

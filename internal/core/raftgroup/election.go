@@ -100,6 +100,7 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	g.now = now
 	g.announceID()
+	g.sendLogEndQueries()
 	g.speed.observeTick(now)
 	g.Node.IncrementCounter("replica_ticks")
 	// A transfer ends with a checkpoint of its own, which consecutive regular ones would starve.
@@ -126,7 +127,7 @@ func (g *Group) Tick(now time.Duration) {
 	if silence >= leaderTimeout && g.state.Lead != raft.None {
 		_ = g.raft.ForgetLeader() // It cannot fail on a follower.
 	}
-	if silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() && g.machine.IsReadyToLead() {
+	if silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() && g.machine.IsReadyToLead() && !g.IsTailUncertain() {
 		// The wait grows with the silence, so that an election can finish on a disk of any speed.
 		retry := min(4*campaignStagger+g.timers.silence/8, time.Second)
 		g.timers.campaignSilence = silence + retry + time.Duration(g.Random.Int64N(int64(retry)))

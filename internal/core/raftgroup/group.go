@@ -72,6 +72,8 @@ type Options struct {
 	// JoinVersions holds the config.Replica.JoinVersion of each. Both may change while the group runs.
 	Placement    []config.NodeID
 	JoinVersions []uint64
+	// ListMemberNodes returns the current Placement and the departing nodes. It is needed only after MarkTailUncertain.
+	ListMemberNodes func() []config.NodeID
 	// JoinVersion is that of this replica, which is not in Placement while it departs.
 	JoinVersion uint64
 	// RebuildCount is the number of replicas that the node's disk had discarded for a rebuild when this one was created.
@@ -119,6 +121,8 @@ type Group struct {
 	speed         speedTracker
 
 	snapshotReceivers snapshotReceivers
+	// uncertainTail is nil unless IsTailUncertain.
+	uncertainTail *uncertainTail
 }
 
 // Start returns a running replica whose machine is in the state of stored's checkpoint.
@@ -151,10 +155,15 @@ func Start(options Options, stored *Stored, machine StateMachine, now time.Durat
 
 // Receive processes a message from another replica.
 func (g *Group) Receive(encoded *wire.RaftMessage) {
-	if encoded.IsAnnouncement {
+	switch {
+	case encoded.IsAnnouncement:
 		g.announcements.recordID(encoded.From)
+	case encoded.LogEndQuery != 0:
+		g.answerLogEndQuery(encoded)
+	case encoded.LogEndReport != nil:
+		g.receiveLogEndReport(encoded)
 	}
-	if encoded.To != g.id {
+	if encoded.To != g.id || g.isBlockedByUncertainTail(encoded) {
 		return
 	}
 	if encoded.Speed != nil {
@@ -201,6 +210,7 @@ func (g *Group) Process() bool {
 		g.confirmReads(ready.ReadStates)
 		g.applyPending()
 	}
+	g.resolveUncertainTail()
 	return worked
 }
 
@@ -396,7 +406,7 @@ func (g *Group) GetStatus() Status {
 	status.SnapshotIndex = g.snapshotIndex
 	status.IsPlaced = g.hasPlacedVoters() && status.VoterCount == len(g.Placement) && len(g.log.members.Learners) == 0
 	switch {
-	case !g.machine.CanApply() || g.transfer.snapshot != nil:
+	case !g.machine.CanApply() || g.transfer.snapshot != nil || g.IsTailUncertain():
 		status.Role = "recovering"
 	case g.leading:
 		status.Role = "leader"

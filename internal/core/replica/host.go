@@ -226,6 +226,7 @@ func (h *Host) Tick() {
 	h.offerScrubStep()
 	h.runBackgroundSlice()
 	h.tickRepair()
+	h.tickUncertainTail()
 	h.tickRecreation()
 	for _, key := range h.disk.wal.GetStaleKeys() {
 		switch group := h.findGroup(key); {

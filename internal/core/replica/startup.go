@@ -43,6 +43,8 @@ type startup struct {
 	// nonce, which is not 0, ties answers to this start. confirmedGroups has the groups whose leader has confirmed a quorum under it.
 	nonce           uint64
 	confirmedGroups map[int]bool
+	// uncertainGroups has the groups whose replica may still lack records of a damaged last frame.
+	uncertainGroups map[uint32]bool
 }
 
 func (h *Host) beginStartup(records map[uint32][][]byte) error {
@@ -63,6 +65,7 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 	}
 	h.Now = h.options.Clock.Elapsed()
 	h.logCorrectedBits()
+	h.loadUncertainTail()
 	h.startup.beginTime, h.startup.firstSequence = h.Now, h.disk.wal.GetSequence()
 	h.startup.check = witness.NewCheck(h.Node, h.startup.witnesses, h.listHostedPlacements(), h.disk.record.Starts,
 		h.disk.wal.GetSequence(), h.Random, h.Now)
@@ -253,12 +256,16 @@ func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(lead
 		group = hosted.GetShard()
 	}
 	placement, joinVersions := h.getTargetPlacement(group)
-	return raftgroup.Start(raftgroup.Options{
+	started, err := raftgroup.Start(raftgroup.Options{
 		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
 		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes, SpeedPeriod: h.Tuning.SpeedPeriod,
 		Node: h.groupNode, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
-		OnLeadership: onLeadership,
+		OnLeadership: onLeadership, ListMemberNodes: func() []config.NodeID { return h.Placement[h.Region][group] },
 	}, h.startup.stored[group], machine, h.Now)
+	if err == nil && h.startup.uncertainGroups[uint32(group)] {
+		started.MarkTailUncertain()
+	}
+	return started, err
 }
 
 // getDiskPosition returns the position to announce, which is nil until the node runs.

@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -313,36 +311,6 @@ func TestDiskPhasesFollowTheVerification(t *testing.T) {
 	require.NoError(t, result.Err)
 	require.Positive(t, result.Counters["sim_unvouched_restarts"])
 	require.Positive(t, result.Counters["sim_region_rollbacks"])
-}
-
-// The frame with the acknowledgement looks like a torn write, the leader is down, and the witness has not heard of that frame.
-func TestDamagedLastFrameLosesNoPayment(t *testing.T) {
-	t.Parallel()
-	r := startRollbackRun(t, 3, 1)
-	leader, damaged, lagging, witness := r.us[0], r.us[1], r.us[2], r.us[3]
-	killProcesses(append([]*node{lagging}, r.eu...)...)
-	r.runFor(time.Second)
-	witness.killProcess()
-	opening := &wire.Request{Operation: wire.Operation_OPEN, Account: "us.confirmed", Currency: "USD", TimeoutMs: 1000}
-	var response *wire.Response
-	leader.process.submitRequest(opening, func(answer *wire.Response) { response = answer })
-	r.runUntil(time.Second, func() bool { return response != nil })
-	require.Equal(t, wire.Code_OK, response.GetCode())
-	killProcesses(leader, damaged)
-	names, err := damaged.disk.List()
-	require.NoError(t, err)
-	for _, name := range names {
-		content := damaged.disk.GetContent(name)
-		if offset := bytes.Index(content, []byte(opening.Account)); offset >= 0 && strings.HasPrefix(name, "wal.") {
-			copy(content[offset:], "overwritten")
-		}
-	}
-	startProcesses(damaged, lagging, witness)
-	r.runFor(5 * time.Second)
-	startProcesses(r.eu...)
-	r.runFor(5 * time.Second)
-	code := r.callNode(lagging, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: opening.Account}).GetCode()
-	knownbugs.ExpectFailure(t, "k16-damaged-last-frame", func(t require.TestingT) { require.NotEqual(t, wire.Code_NOT_FOUND, code) })
 }
 
 func TestNodeRejoinsAfterItsExposureFileIsDeleted(t *testing.T) {

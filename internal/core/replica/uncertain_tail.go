@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"maps"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+// loadUncertainTail selects the replicas that must recover what a damaged last frame of the write-ahead log may have held.
+func (h *Host) loadUncertainTail() {
+	// Below cluster version 5, the peers may not answer such a replica.
+	if !h.disk.wal.IsTailUncertain() || h.ClusterVersion < version.V5 {
+		return
+	}
+	h.Counters["disk_damages"]++
+	h.Logger.Error("dropped a damaged last frame of the write-ahead log, which may have been acknowledged")
+	if !h.options.SkipWitnessCheck {
+		h.startup.uncertainGroups = map[uint32]bool{}
+		for _, hosted := range h.disk.record.Replicas {
+			h.startup.uncertainGroups[hosted.Group] = true
+		}
+	}
+}
+
+func (h *Host) tickUncertainTail() {
+	if !h.disk.wal.IsTailUncertain() {
+		return
+	}
+	maps.DeleteFunc(h.startup.uncertainGroups, func(group uint32, _ bool) bool {
+		running := h.findGroup(group)
+		return h.findHosted(int(group)) == nil || running != nil && !running.IsTailUncertain()
+	})
+	if len(h.startup.uncertainGroups) == 0 {
+		h.disk.wal.ClearUncertainTail()
+	} else if h.Now-h.startup.beginTime > timing.AlarmDelay {
+		h.RaiseAlarm("the last frame of the write-ahead log is damaged; start all other replicas, or see --skip-witness-check if one is lost")
+	}
+}

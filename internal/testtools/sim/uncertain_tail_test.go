@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	lastFrameAccount   = "us.confirmed"
+	uncertainTailAlarm = "the last frame of the write-ahead log is damaged; start all other replicas, or see --skip-witness-check if one is lost"
+)
+
+// lastFrameRun is a stopped region. Only leader and follower have the confirmed lastFrameAccount, and no witness has heard of that write.
+type lastFrameRun struct {
+	*rollbackRun
+	leader, follower, lagging, witness *node
+}
+
+func startLastFrameRun(t *testing.T) *lastFrameRun {
+	r := &lastFrameRun{rollbackRun: startRollbackRun(t, 3, 1)}
+	r.leader, r.follower, r.lagging, r.witness = r.us[0], r.us[1], r.us[2], r.us[3]
+	killProcesses(append([]*node{r.lagging}, r.eu...)...)
+	r.runFor(time.Second)
+	r.witness.killProcess()
+	opening := &wire.Request{Operation: wire.Operation_OPEN, Account: lastFrameAccount, Currency: "USD", TimeoutMs: 1000}
+	var response *wire.Response
+	r.leader.process.submitRequest(opening, func(answer *wire.Response) { response = answer })
+	r.runUntil(time.Second, func() bool { return response != nil })
+	require.Equal(t, wire.Code_OK, response.GetCode())
+	killProcesses(r.leader, r.follower)
+	return r
+}
+
+// damageLastFrame calls damage with the block of the write-ahead log that has lastFrameAccount.
+func (r *lastFrameRun) damageLastFrame(target *node, damage func(block []byte)) {
+	const blockSize = 4096
+	names, err := target.disk.List()
+	require.NoError(r.t, err)
+	for _, name := range names {
+		content := target.disk.GetContent(name)
+		if offset := bytes.Index(content, []byte(lastFrameAccount)); offset >= 0 && strings.HasPrefix(name, "wal.") {
+			damage(content[offset-offset%blockSize:][:blockSize])
+			return
+		}
+	}
+	require.Fail(r.t, "no frame has the account")
+}
+
+func overwriteBytes(block []byte) { copy(block[100:], "overwritten") }
+
+func (r *lastFrameRun) readAccount() wire.Code {
+	return r.callNode(r.lagging, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: lastFrameAccount}).GetCode()
+}
+
+func (r *lastFrameRun) requireNoLeader() {
+	r.runFor(6 * time.Second)
+	for _, target := range r.us {
+		require.False(r.t, target.process != nil && target.process.host.IsLeading(), target.name)
+	}
+}
+
+func TestDamagedLastFrameLosesNoPayment(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func([]byte){"overwritten": overwriteBytes, "zeroed": func(block []byte) { clear(block) }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startLastFrameRun(t)
+			r.damageLastFrame(r.follower, damage)
+			startProcesses(r.follower, r.lagging, r.witness)
+			r.runFor(5 * time.Second)
+			startProcesses(r.eu...)
+			r.runFor(5 * time.Second)
+			require.NotEqual(t, wire.Code_NOT_FOUND, r.readAccount())
+			require.Contains(t, r.callNode(r.follower, &wire.Request{Operation: wire.Operation_STATUS}).GetStatus().GetAlarms(), uncertainTailAlarm)
+
+			r.follower.cutPower()
+			r.follower.startProcess()
+			r.requireNoLeader()
+
+			r.leader.startProcess()
+			r.waitUntilRecovered()
+			require.Equal(t, wire.Code_OK, r.readAccount())
+			require.Zero(t, r.counters["sim_discarded_disks"], "no witness may have exposed the disk")
+
+			// The replica has caught up, so its next start needs no report of the former leader.
+			killProcesses(r.leader, r.follower)
+			r.follower.startProcess()
+			r.runFor(3 * time.Second)
+			require.Equal(t, wire.Code_OK, r.readAccount())
+		})
+	}
+}
+
+// Both copies of the write are gone, so the region must not continue by itself.
+func TestDamagedLastFrameAndEmptyDiskStopShard(t *testing.T) {
+	t.Parallel()
+	r := startLastFrameRun(t)
+	r.damageLastFrame(r.follower, overwriteBytes)
+	r.leader.replaceDisk(memfs.New())
+	startProcesses(r.us...)
+	r.requireNoLeader()
+
+	r.options.SkipWitnessCheck = true
+	r.follower.killProcess()
+	startProcesses(append([]*node{r.follower}, r.eu...)...)
+	r.waitUntilRecovered()
+}
