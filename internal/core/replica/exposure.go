@@ -29,7 +29,8 @@ func IsExposureFile(name string) bool { return name == localExposureFile || name
 // rejoins only after a refutation, and once its groups have leaders, which ends the suspicion.
 //
 // The other region's answer may rest on a record that is as old as the disk. So notices from two replicas of one group, which has then
-// lost its majority anyway, make every receiver suspect.
+// lost its majority anyway, make every receiver suspect. And one notice stands until the sender's peers, which share its witnesses, have
+// had a leader.
 type exposure struct {
 	// fileNames lists the exposure files on the disk.
 	fileNames []string
@@ -113,6 +114,27 @@ func (h *Host) findExposedMajority(isExposed func(node config.NodeID) bool) []co
 	return nil
 }
 
+// canOverruleNotice reports whether this node may run despite a notice from sender. A peer of any exposed node needs only another region's answer,
+// since the witness that has exposed that node checks it too, and since no such group could elect a leader otherwise.
+func (h *Host) canOverruleNotice(sender config.NodeID) bool {
+	if !h.startup.check.HasRemoteAnswer() {
+		return false
+	}
+	isExposed := func(node config.NodeID) bool {
+		_, found := h.startup.exposure.received[node]
+		return found || h.hasStoredNotice(node)
+	}
+	hasGroup := false
+	for group, placement := range h.Placement[h.Region] {
+		isMember := slices.Contains(placement, sender)
+		if isMember && h.Leaders[group].Term != 0 || slices.Contains(placement, h.Node) && slices.ContainsFunc(placement, isExposed) {
+			return true
+		}
+		hasGroup = hasGroup || isMember
+	}
+	return !hasGroup
+}
+
 func (h *Host) hasStoredNotice(node config.NodeID) bool {
 	return slices.ContainsFunc(h.disk.record.RollbackNotices, func(stored *wire.WitnessRecord) bool { return config.NodeID(stored.Node) == node })
 }
@@ -132,7 +154,7 @@ func (h *Host) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelo
 		received, found := state.received[node]
 		return found && h.Now-received.receiveTime < timing.AlarmLifetime
 	})
-	if !h.startup.check.HasRemoteAnswer() {
+	if !h.canOverruleNotice(from) {
 		senders = append(senders, from)
 	}
 	for _, sender := range senders {
@@ -162,7 +184,8 @@ func (h *Host) dropRollbackNotices(from config.NodeID, incarnation uint64) {
 	record.RollbackNotices = slices.DeleteFunc(record.RollbackNotices, func(stored *wire.WitnessRecord) bool {
 		return config.NodeID(stored.Node) == from && isReplaced(stored.Position.GetIncarnation())
 	})
-	if len(record.RollbackNotices) > 0 && h.startup.check.HasRemoteAnswer() && h.findExposedMajority(h.hasStoredNotice) == nil {
+	isStanding := func(stored *wire.WitnessRecord) bool { return !h.canOverruleNotice(config.NodeID(stored.Node)) }
+	if len(record.RollbackNotices) > 0 && !slices.ContainsFunc(record.RollbackNotices, isStanding) && h.findExposedMajority(h.hasStoredNotice) == nil {
 		record.RollbackNotices = nil
 	}
 	if len(record.RollbackNotices) != previousCount {

@@ -374,7 +374,7 @@ func TestOutdatedWitnessDoesNotOverruleExposedGroup(t *testing.T) {
 	require.Zero(t, r.countConfirmedWithdrawals(r.us[3], "us.second"), "the exposure must outlast a restart")
 }
 
-// Without us-2 and us-3, the disks equal those after a rollback of us-1 alone, which ran on after the others had stopped.
+// us-2 and us-3 stay down, so only us-1 is exposed.
 func TestOutdatedWitnessDoesNotOverruleOneExposedNode(t *testing.T) {
 	t.Parallel()
 	r := startRollbackRun(t, 6, 2)
@@ -384,8 +384,41 @@ func TestOutdatedWitnessDoesNotOverruleOneExposedNode(t *testing.T) {
 	killProcesses(r.eu[4:]...)
 	startProcesses(append([]*node{r.eu[3], r.us[0]}, r.us[3:]...)...)
 	r.runFor(3 * time.Second)
-	count := r.countConfirmedWithdrawals(r.us[3], "us.second")
-	knownbugs.ExpectFailure(t, "uninformed-witness-cancels-rollback-notice", func(t require.TestingT) { require.Zero(t, count) })
+	require.Zero(t, r.countConfirmedWithdrawals(r.us[3], "us.second"))
+
+	killProcesses(r.us...)
+	startProcesses(r.us[3:]...)
+	r.runFor(3 * time.Second)
+	require.Zero(t, r.countConfirmedWithdrawals(r.us[3], "us.second"), "the exposure must outlast a restart")
+}
+
+func TestRestartedRegionResumesAfterRollbackOfOneDiskPerGroup(t *testing.T) {
+	t.Parallel()
+	for _, indexes := range [][]int{{0}, {0, 3}, {6}} {
+		r := startRollbackRun(t, 7, 2)
+		var exposed []*node
+		for _, index := range indexes {
+			exposed = append(exposed, r.us[index])
+		}
+		r.withdrawAndRollBack(r.us[5], exposed...)
+		killProcesses(r.us...)
+		startProcesses(exposed...)
+		r.runFor(2 * time.Second)
+		startProcesses(r.us...)
+		r.waitUntilRecovered()
+		require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[5], "us.first"))
+	}
+}
+
+func TestRunningNodesOverruleNoticeOfLeaderlessGroup(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 6, 2)
+	r.withdrawAndRollBack(r.us[5], r.us[0])
+	killProcesses(r.us[1:3]...)
+	r.us[0].startProcess()
+	r.runFor(3 * time.Second)
+	require.EqualValues(t, 1, r.counters["sim_discarded_disks"])
+	require.Zero(t, r.sumCounter("rollback_notices"))
 }
 
 func TestRegionResumesOnceExposedNodesHaveTheirCurrentDisks(t *testing.T) {
