@@ -45,7 +45,7 @@ func (fs *OSFS) openDirectory() (*rawio.File, error) {
 	}
 	info, err := rawio.GetInfo(fs.path)
 	switch {
-	case err == nil && fs.directoryID == info.Inode:
+	case err == nil && fs.directoryID == info.ID:
 		return fs.directories[len(fs.directories)-1], nil
 	case err == nil || errors.Is(err, os.ErrNotExist):
 		err = createDirectory(filepath.Clean(fs.path))
@@ -63,7 +63,7 @@ func (fs *OSFS) openDirectory() (*rawio.File, error) {
 	if info, err = handle.GetInfo(); err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
-	fs.directories, fs.directoryID = append(fs.directories, handle), info.Inode
+	fs.directories, fs.directoryID = append(fs.directories, handle), info.ID
 	return handle, nil
 }
 
@@ -127,7 +127,7 @@ func (fs *OSFS) openFile(name string, flags int) (File, error) {
 	if fs.files == nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", name, os.ErrClosed), handle.Close())
 	}
-	file := &osFile{File: handle, fs: fs, id: info.Inode, writesThrough: flags&syscall.O_DSYNC != 0}
+	file := &osFile{File: handle, fs: fs, id: info.ID, writesThrough: flags&syscall.O_DSYNC != 0}
 	fs.files[file] = struct{}{}
 	return file, nil
 }
@@ -138,7 +138,7 @@ func (fs *OSFS) Stat(name string) (FileInfo, error) {
 	if err != nil {
 		return FileInfo{}, err
 	}
-	return FileInfo{info.Inode, info.Size}, nil
+	return FileInfo{info.ID, info.Size}, nil
 }
 
 // Rename implements FS.

@@ -53,3 +53,16 @@ func TestOtherGoroutinesRunDuringEveryFileOperation(t *testing.T) {
 		require.Greater(t, yieldCounts[index], passCount/2, operation.name)
 	}
 }
+
+// The roots of these file systems have the same inode number, as a file and its copy in a volume snapshot do.
+func TestFilesOnTwoDevicesHaveDifferentIDs(t *testing.T) {
+	fs, err := NewOSFS("/")
+	require.NoError(t, err)
+	defer fs.Close()
+	first, firstErr := fs.Stat("proc")
+	second, secondErr := fs.Stat("sys")
+	if firstErr != nil || secondErr != nil {
+		t.Skipf("/proc or /sys is missing: %v, %v", firstErr, secondErr)
+	}
+	require.NotEqual(t, first.ID, second.ID)
+}

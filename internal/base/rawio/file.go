@@ -186,7 +186,9 @@ func GetInfo(path string) (FileInfo, error) {
 }
 
 func convertStatus(status *syscall.Stat_t) FileInfo {
-	return FileInfo{Inode: status.Ino, Size: status.Size, IsDirectory: status.Mode&syscall.S_IFMT == syscall.S_IFDIR, IsDeleted: status.Nlink == 0}
+	return FileInfo{
+		ID: FileID{status.Dev, status.Ino}, Size: status.Size, IsDirectory: status.Mode&syscall.S_IFMT == syscall.S_IFDIR, IsDeleted: status.Nlink == 0,
+	}
 }
 
 // Rename is os.Rename.

@@ -22,9 +22,12 @@ func IsEnabled() bool {
 	return isSupported && runtime.GOMAXPROCS(0) == 1 && os.Getenv("ESCROWDB_RAW_IO") != "0"
 }
 
+// FileID identifies a file. An inode number alone does not, since the files of a volume and of its snapshot have the same ones.
+type FileID struct{ Device, Inode uint64 }
+
 // FileInfo describes a file.
 type FileInfo struct {
-	Inode       uint64
+	ID          FileID
 	Size        int64
 	IsDirectory bool
 	// IsDeleted means that an open file has no name left.

@@ -63,7 +63,7 @@ func convertInfo(info os.FileInfo, err error) (FileInfo, error) {
 		return FileInfo{}, err
 	}
 	status := info.Sys().(*syscall.Stat_t)
-	return FileInfo{Inode: status.Ino, Size: info.Size(), IsDirectory: info.IsDir(), IsDeleted: status.Nlink == 0}, nil
+	return FileInfo{ID: FileID{uint64(status.Dev), status.Ino}, Size: info.Size(), IsDirectory: info.IsDir(), IsDeleted: status.Nlink == 0}, nil
 }
 
 // Rename is os.Rename.
