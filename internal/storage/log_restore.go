@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"os"
 )
@@ -65,6 +66,7 @@ func (l *Log) copyStep(start int64, freesSource bool) (isLinked bool, err error)
 		if _, err := readIntactBlocks(l.laneFile, l.name, buffer, progress.offset); err != nil {
 			return false, err
 		}
+		l.fillDamagedBlocks(buffer, progress.target, progress.offset)
 		progress.unwritten = buffer
 	}
 	end := progress.offset + int64(len(progress.unwritten))
@@ -82,6 +84,29 @@ func (l *Log) copyStep(start int64, freesSource bool) (isLinked bool, err error)
 		l.laneFile, *progress = progress.target, fileCopy{}
 	}
 	return isLinked, err
+}
+
+// fillDamagedBlocks replaces each damaged block of blocks, which start at the file offset start, with the intact one of target. A file that has
+// replaced the log's may be the last copy of that block. It changes nothing if another block shows that target holds a different log.
+func (l *Log) fillDamagedBlocks(blocks []byte, target File, start int64) {
+	isIntact := func(content []byte, offset int) bool {
+		return verifyTrailer(content[offset:][:blockSize], l.seed+uint32((start+int64(offset))/blockSize)) == nil
+	}
+	var damagedOffsets []int
+	stored := make([]byte, len(blocks))
+	for offset := 0; offset+blockSize <= len(blocks); offset += blockSize {
+		_, _ = target.ReadAt(stored[offset:][:blockSize], start+int64(offset)) // What cannot be read has no valid checksum.
+		switch {
+		case !isIntact(stored, offset):
+		case !isIntact(blocks, offset):
+			damagedOffsets = append(damagedOffsets, offset)
+		case !bytes.Equal(blocks[offset:][:blockSize], stored[offset:][:blockSize]):
+			return
+		}
+	}
+	for _, offset := range damagedOffsets {
+		copy(blocks[offset:][:blockSize], stored[offset:])
+	}
 }
 
 // MoveDeletedFile gives the log's file its name again, and frees a deleted file as it goes, so that it needs no more room. All other work

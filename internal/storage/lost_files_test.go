@@ -290,3 +290,25 @@ func TestMoveFreesOnlyADeletedFile(t *testing.T) {
 		require.True(t, bytes.Equal(expected, readWholeFile(t, fs, "log")))
 	}
 }
+
+func TestRestoreKeepsIntactBlocksOfReplacement(t *testing.T) {
+	for _, isSameLog := range []bool{true, false} {
+		fs, scheduler := memfs.New(), new(memfs.Scheduler)
+		log, content := openFilledLog(t, fs, scheduler, scheduler.RunAll)
+		clear(fs.GetContent("log")[3*blockSize:][:blockSize])
+		expected, replacement := content, content[:len(content)/2+100]
+		if !isSameLog {
+			otherFS := memfs.New()
+			other, err := storage.OpenLog(otherFS, scheduler, "log", storage.LogState{})
+			require.NoError(t, err)
+			other.Append(make([]byte, 10*blockSize))
+			other.Sync(func(storage.LogState) {})
+			require.NoError(t, scheduler.RunAll())
+			expected, replacement = readWholeFile(t, fs, "log"), readWholeFile(t, otherFS, "log")
+		}
+		replaceFile(t, fs, "log", replacement)
+		log.RestoreFile(func() {})
+		require.NoError(t, scheduler.RunAll())
+		require.True(t, bytes.Equal(expected, readWholeFile(t, fs, "log")), "isSameLog=%t", isSameLog)
+	}
+}
