@@ -40,7 +40,7 @@ type testNode struct {
 	state        []byte
 	counters     map[string]int
 
-	isLeading, isIsolated, isStalled, isStopping, isUnreadyToLead bool
+	isLeading, isIsolated, isStalled, isStopping, isUnreadyToLead, isBacklogged bool
 	// otherLedCount is the number of other groups that the node leads.
 	otherLedCount int
 	// syncTime is the duration of a sync. syncingWrites run at syncEnd.
@@ -186,7 +186,7 @@ func (n *testNode) RestoreState(state []byte) error {
 func (n *testNode) EncodeState() []byte                               { return []byte(string(n.state)) }
 func (n *testNode) IsReadyToLead() bool                               { return !n.isUnreadyToLead }
 func (n *testNode) CanApply() bool                                    { return true }
-func (n *testNode) IsBacklogged() bool                                { return false }
+func (n *testNode) IsBacklogged() bool                                { return n.isBacklogged }
 func (n *testNode) SyncFiles(done func([]byte, func()))               { done(nil, func() {}) }
 func (n *testNode) FindMissingHistory([]byte) (*wire.LogChunk, error) { return nil, nil }
 func (n *testNode) ReadHistory(*wire.LogChunk, int) ([]byte, error)   { return nil, nil }

@@ -35,7 +35,7 @@ type membershipState struct {
 	roundTimer  timing.Timer
 	// currentFollowers lists the other voters of the placement that had caught up then, and were able to lead.
 	currentFollowers []config.NodeID
-	// slowFor is how long this replica has not been caught up, and preferredFor how long the preferred leader has been.
+	// slowFor is how long this replica has been behind or backlogged, and preferredFor how long the preferred leader has been.
 	slowFor, preferredFor time.Duration
 }
 
@@ -135,7 +135,7 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
 // otherwise back to the preferred leader once that has been eligible for a while, or to a spare node or a faster replica.
 func (g *Group) balanceLeadership(caughtUp []uint64) {
 	state := &g.membership
-	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) {
+	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) && !g.machine.IsBacklogged() {
 		state.slowFor = 0
 	}
 	state.currentFollowers = slices.DeleteFunc(slices.Clone(g.Placement), func(node config.NodeID) bool {
