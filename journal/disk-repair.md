@@ -57,7 +57,7 @@ Now one `stat` per file and second compares the inode and the size with those of
 | Reopen a deleted history log, and fetch it from a peer | Rejected. If it is deleted on all three replicas, closing it destroys the last copy. |
 | Copy it from the open file, in steps of 1 MiB between the appends | Chosen. A truncated log still needs a peer. |
 
-A frame that ended exactly at the end of a truncated segment would restore its size, so the last block stays unused while a spare is ready.
+A frame that ended exactly at the end of a truncated segment would restore its size, so the last block stays unused.
 An older copy written over a segment or the manifest has valid checksums, so the scrub also compares frame sequences and the manifest's content.
 
 The alarm for a quarantined disk is derived from the `quarantine-*` directories. A counter would not survive the restart, and a record

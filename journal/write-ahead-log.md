@@ -34,16 +34,16 @@ These options were decided by reasoning, not measured.
 | One header and checksum per frame | Rejected. After a bad frame, recovery must search for later frames to tell corruption from a torn write, and a record could contain something that parses as a frame. |
 | A header and checksum in every 4 KiB block | Chosen. It costs 0.9% of the space and one copy off the event loop. Record bytes never start a block. |
 | Rename a segment to recycle it | Rejected. It needs a directory sync, and a missing newest segment looks like a shorter log. |
-| A manifest of segment files, with order taken from frame sequences | Chosen. Recycling needs no I/O, and a missing or truncated segment is detected. Recovery reads every segment. |
+| A manifest of segment files, with order taken from frame sequences | Chosen. Recycling changes no metadata, and a missing or truncated segment is detected. Recovery reads every segment. |
 
 A dropped torn frame could resurface: if it lacked only its last sector, a later torn write can supply the same sector.
-Recovery therefore zeroes every block that claims a sequence above the last complete frame.
+Recovery therefore erases every block that claims a sequence above the last complete frame.
 
 If base records are larger than segments, rewriting one stale key would make the next one stale, forever. No key is
 reported stale while base records are over half of the live bytes.
 
-Damage to the last frame cannot be told from a torn write, so that frame is dropped even if it was acknowledged. The
-sequence then falls by one, which is what the witnesses check.
+A damaged last frame is dropped like a torn one. The sequence then falls by one, which is what the witnesses check. Frames
+overwrite filler, which [tells the two apart](bugs/k16-damaged-last-frame.md).
 
 ## History log
 

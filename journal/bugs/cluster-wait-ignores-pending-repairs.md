@@ -23,7 +23,7 @@ Stopping one lost the history, or the shard's leader.
 | It hears another follower only through a relay, which may be the node that stops | `silent_peers` | No |
 
 The last two do not delay the moves of a `drain`, which may be their remedy. Damage that no reader or scrub has found yet is unknown to the check. A dead witness is not among the states: the
-two remaining replicas need none while they run.
+two remaining replicas need none while they run, and they vouch for the third when it returns. `TestWitnessVouchesAfterManyStartsThatItMissed` restarts a node 70 times without the witness.
 
 The script for the filter took a blocking `cluster wait` for an error of its setup. A copy that accepts that, and otherwise still requires the deposit, passes.
 

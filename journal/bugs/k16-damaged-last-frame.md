@@ -7,15 +7,27 @@ This covers two flipped bits in the write-ahead log, `k16-damaged-last-frame` an
 **Fixed: two flipped bits in a block lost the disk,** or its last frame. Recovery now tries every pair that matches the checksum, and the frame's hash confirms one. The first attempt accepted false pairs in the
 padding, which the hash omits, and in the format version. Two such blocks in one frame can still fail. `TestOpenWALCorrectsTwoBitsInABlock` shows it.
 
-**Open: worse damage to the last frame looks like a torn write.** The witnesses expose that like a rollback. But if the leader is down too, and no reachable witness has heard of that frame, the node and a lagging
-replica elect a leader without a confirmed write. A torn sector has whatever the recycled segment held before, so the block cannot show which happened.
+**Fixed: worse damage to the last frame looked like a torn write.** The witnesses exposed that like a rollback. But if the leader was down too, and no reachable witness had heard of that frame, the node and a lagging
+replica elected a leader without a confirmed write. A torn sector had whatever the recycled segment held before, so the block could not show which had happened. The fix has two parts:
 
-| Option | Why not |
+1. A frame overwrites only filler, a fixed pattern in every sector. A new segment is written with it, a recycled one is overwritten in the background, and a growing one is extended first. A power loss leaves each sector old
+   or new, so filler in the first incomplete block proves that the frame was never durable. Such a node starts as before. Any other block, zeros included, makes the tail uncertain, and the file `wal.uncertain-tail` records that.
+2. From cluster version 5, each replica on such a disk stays out of Raft until every other member has reported its term and last entry. It gives up its vote in the highest term, and supports no candidate, itself included,
+   whose log is behind any of theirs. That ends once its own log has caught up. This follows the idea of protocol-aware recovery.
+
+The report of a member that is uncertain too, or has lost its disk, does not count, since both copies of a write may then be gone. The shard stops, as after any two disk faults, until the operator restores the region or passes
+`--skip-witness-check`.
+
+| Rejected | Why |
 | --- | --- |
-| After dropping a frame, wait for both peers | A power loss that tears a write and costs one other node would stop the shard. |
+| Part 2 alone | A power loss that tears a write and costs one other node would stop the shard. |
+| Part 1 alone, and a quarantine | A device that leaves garbage in a power loss would cost an intact disk, or several at once. |
 | Acknowledge only after a second write | It doubles the time of every commit. |
 
-`TestDamagedLastFrameLosesNoPayment` is expected to fail.
+**Cost.** Every byte of the log is written twice, the first time in the background. A segment that grows needs one more sync per 256 KiB. Neither was timed. Earlier releases read filler as unwritten blocks.
+A write that the device loses whole leaves filler. That is a rollback, which only a witness exposes.
+
+`TestDamagedLastFrameLosesNoPayment`, `TestDamagedLastFrameAndEmptyDiskStopShard`, `TestPowerLossNeverMakesTailUncertain`, `TestDamagedLastFrameMakesTailUncertain` and `TestUncertainReplica*` show it.
 
 **Open: a block of history that is damaged on all three replicas stops the shard,** until a restore. Correcting it from its checksum alone would accept one wrong block in 131,072. A repair from another region would cover
-only the streams, and was not attempted. `TestBlockDamagedOnAllReplicasDiscardsNothing` has the expected failure.
+only the streams, and a vote among the three damaged copies needs an exchange of unverified blocks. Neither was built, since no wrong answer follows. `TestBlockDamagedOnAllReplicasDiscardsNothing` has the expected failure.

@@ -438,3 +438,17 @@ func TestRegionResumesOnceExposedNodesHaveTheirCurrentDisks(t *testing.T) {
 	r.waitUntilRecovered()
 	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[5], "us.first"))
 }
+
+// The disks equal those after a power loss and a rollback of the spare us-7 alone, which ran on after the others had stopped.
+func TestOutdatedWitnessesDoNotOverruleExposedSpare(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 7, 2)
+	killProcesses(r.eu[:6]...)
+	r.runFor(time.Second)
+	r.withdrawAndRollBack(r.us[0], r.us...)
+	startProcesses(slices.Concat(r.eu, r.us)...)
+	r.runFor(3 * time.Second)
+	require.EqualValues(t, 1, r.counters["sim_discarded_disks"])
+	count := r.countConfirmedWithdrawals(r.us[3], "us.second")
+	knownbugs.ExpectFailure(t, "uninformed-witness-cancels-rollback-notice", func(t require.TestingT) { require.Zero(t, count) })
+}
