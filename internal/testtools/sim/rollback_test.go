@@ -394,8 +394,8 @@ func TestOutdatedWitnessDoesNotOverruleOneExposedNode(t *testing.T) {
 
 func TestRestartedRegionResumesAfterRollbackOfOneDiskPerGroup(t *testing.T) {
 	t.Parallel()
-	for _, indexes := range [][]int{{0}, {0, 3}, {6}} {
-		r := startRollbackRun(t, 7, 2)
+	for _, indexes := range [][]int{{0}, {0, 3, 6}, {9}} { // The last node is a spare.
+		r := startRollbackRun(t, 10, 2)
 		var exposed []*node
 		for _, index := range indexes {
 			exposed = append(exposed, r.us[index])
@@ -439,11 +439,11 @@ func TestRegionResumesOnceExposedNodesHaveTheirCurrentDisks(t *testing.T) {
 	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[5], "us.first"))
 }
 
-// The disks equal those after a power loss and a rollback of the spare us-7 alone, which ran on after the others had stopped.
+// The disks equal those after a power loss and a rollback of the spare us-10 alone, which ran on after the others had stopped.
 func TestOutdatedWitnessesDoNotOverruleExposedSpare(t *testing.T) {
 	t.Parallel()
-	r := startRollbackRun(t, 7, 2)
-	killProcesses(r.eu[:6]...)
+	r := startRollbackRun(t, 10, 2)
+	killProcesses(r.eu[:9]...)
 	r.runFor(time.Second)
 	r.withdrawAndRollBack(r.us[0], r.us...)
 	startProcesses(slices.Concat(r.eu, r.us)...)
