@@ -47,7 +47,9 @@ func startArchiveFixtureWith(t *testing.T, modifyScenario func(*scenario)) *arch
 	s.scenario.topology = topology.NewDefault()
 	s.scenario.tuning.ScrubInterval = time.Millisecond
 	modifyScenario(&s.scenario)
+	clusterVersion := s.scenario.cluster.ClusterVersion
 	useOneShard(&s.scenario)
+	s.scenario.cluster.ClusterVersion = clusterVersion
 	s.startCluster()
 	s.enableArchive(32<<10, s.random)
 	s.waitUntilRecovered()

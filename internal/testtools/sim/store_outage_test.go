@@ -251,8 +251,12 @@ func TestLostSegmentsAreRepairedFromAnotherRegion(t *testing.T) {
 
 // requireCompleteMirror checks the store of eu for each segment of us below the horizon.
 func (f *archiveFixture) requireCompleteMirror() {
+	f.requireMirroredSegments(f.getLeaderLedger(regionUS).History.GetArchiveProgress().Horizon)
+}
+
+func (f *archiveFixture) requireMirroredSegments(segmentCount int) {
 	state := f.getLeaderLedger(regionUS)
-	for number := range state.History.GetArchiveProgress().Horizon {
+	for number := range segmentCount {
 		segment, err := state.History.DescribeSegment(number)
 		require.NoError(f.t, err)
 		for _, part := range segment.ListMirrorParts() {
@@ -304,7 +308,7 @@ func TestPaymentsAndConvergenceUnderFaultsWhileAStoreStaysDown(t *testing.T) {
 			confirmedCount := 0
 			var failStore func()
 			failStore = func() {
-				if !s.client.isLoading || len(s.regions[0].store.objects) < 50 {
+				if !s.client.isLoading || len(s.regions[0].store.objects) < 50 || s.checker.Check().ConfirmedCount == 0 {
 					s.scheduleAfter(100*time.Millisecond, failStore)
 					return
 				}

@@ -21,17 +21,18 @@ type deleter struct {
 // isAboutToDelete reports whether a check is running, and has not failed.
 func (d *deleter) isAboutToDelete() bool { return d.check != nil && d.check.Err == nil }
 
-func (d *deleter) handleTick() {
+// handleTick deletes only segments below mirrorLimit.
+func (d *deleter) handleTick(mirrorLimit int) {
 	if d.check != nil {
 		if d.check.Tick(d.turn.Now); !d.check.IsComplete() {
 			return
 		}
-		d.turn.Counters["archive_segments_deleted"] += uint64(d.ledger.Files.DeleteSegments(d.limit))
+		d.turn.Counters["archive_segments_deleted"] += uint64(d.ledger.Files.DeleteSegments(min(d.limit, mirrorLimit)))
 		d.check = nil
 		return // A restore point may start before the next check.
 	}
 	first, cache := d.ledger.History.GetArchiveProgress().DeletedCount, d.ledger.History.GetArchive()
-	d.limit = min(d.ledger.Files.FindDeletionLimit(), first+maxCheckedSegments)
+	d.limit = min(d.ledger.Files.FindDeletionLimit(), mirrorLimit, first+maxCheckedSegments)
 	var segments []archive.Segment
 	for number := first; number < d.limit; number++ {
 		segment, err := d.ledger.History.DescribeSegment(number)

@@ -4,201 +4,105 @@ import (
 	"slices"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/core/ledger"
-	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
-	// mirrorSearchInterval is how often a leader that has nothing to send searches the end of the mirror again.
+	// mirrorSearchInterval is how often a leader that has nothing to send searches the start of the mirror again.
 	mirrorSearchInterval = 10 * time.Minute
 	// mirrorScrubFactor times Tuning.ScrubInterval, per part, passes after the scrub of a segment's mirror.
 	mirrorScrubFactor = 2 * scrubIntervalFactor
-	// A segment is skipped after maxMirrorDamageCount consecutive reads have found it damaged.
-	maxMirrorDamageCount = 40
-	// maxUnconfirmedParts lets the write of one part overlap the probe of the one before.
-	maxUnconfirmedParts = 2
+	// maxWriterWindow leaves most of a link to the mirrorGuard.
+	maxWriterWindow = 3
 )
 
-// mirrorWriter copies the sections that no other region has to the store of the next region, while its replica leads. It sends one
-// part at a time, oldest first, and only of segments below the horizon. So it waits while the region's stream lags. A part counts once
-// another replica than its writer has found it, since a node may have a private store.
-//
-// A new leader finds the end of the mirror by bisection, over the last part of each segment. While it has nothing to send, it scrubs the
-// mirror, and sends what that has lost.
+// mirrorWriter copies deleted segments to the store of the next region, while its replica leads: those from before cluster version 5, and
+// those that the mirror has lost. It goes from the newest to the oldest, so a new leader finds the start of the mirror by bisection, over
+// the last part of each segment. While it has nothing to send, it scrubs the mirror.
 type mirrorWriter struct {
-	turn   Environment
-	ledger *ledger.Ledger
-	calls  *mirrorCalls
+	mirrorCopier
 
-	// The first mirroredCount segments are done. While that is below searchLimit, the next ones may be too.
-	mirroredCount, searchLimit int
-	searchTime, retryTime      time.Duration
+	// The mirror starts between the segments searchStart and searchLimit.
+	searchStart, searchLimit int
+	searchTime               time.Duration
 	// searchMissCount replicas lack the segment that the search is probing.
-	searchMissCount int
+	searchMissCount, proberIndex int
+	isProbing                    bool
+	// The first unsentCount segments remain to be queued.
+	unsentCount int
+
+	// incomplete has the segments with a part that neither store had. They take every second turn of the scrub, until a repair succeeds.
+	incomplete []int
+	isRetryDue bool
 	// scrubbedNumber is the segment of the last scrub.
 	scrubbedNumber int
 	scrubTime      time.Duration
-
-	// segment has the parts in unsent and unconfirmed. Unless isScrubbing is set, it is the one at mirroredCount.
-	segment     archive.Segment
-	unsent      []archive.MirrorPart
-	unconfirmed []writtenPart
-	isScrubbing bool
-	damageCount int
-
-	// writerIndex and proberIndex select replicas in the next region.
-	writerIndex, proberIndex int
-	isWriting, isProbing     bool
-	// needsProbe means that the last write had no reply. No further one is sent until the next writer has answered a probe.
-	needsProbe bool
-}
-
-type writtenPart struct {
-	archive.MirrorPart
-	// writer is nil in a scrub.
-	writer *config.NodeID
 }
 
 func (w *mirrorWriter) handleTick(isLeader bool) {
-	horizon, isActive := w.ledger.History.GetArchiveProgress().Horizon, isLeader && w.calls.isEnabled()
+	deletedCount := w.ledger.History.GetArchiveProgress().DeletedCount
 	switch {
-	case w.turn.Now < w.retryTime:
-	case isActive && len(w.unsent)+len(w.unconfirmed) > 0:
-		w.continueSegment()
-	case w.isWriting || w.isProbing:
-	case !isActive:
-		w.searchTime, w.unsent, w.unconfirmed = 0, nil, nil
-	case w.searchTime == 0 || (w.mirroredCount == horizon && w.turn.Now >= w.searchTime):
-		w.mirroredCount, w.searchLimit, w.searchTime = 0, horizon, w.turn.Now+mirrorSearchInterval
-	case w.mirroredCount < w.searchLimit:
-		w.probeSegment((w.mirroredCount + w.searchLimit) / 2)
-	case w.mirroredCount < horizon:
-		w.segment, w.unsent = w.describeSegment(w.mirroredCount)
-		w.isScrubbing = false
-		w.finishSegmentIfDone()
-	case horizon > 0 && w.turn.Now >= w.scrubTime:
-		w.startScrub(horizon)
+	case w.isProbing:
+	case !isLeader || !w.calls.isEnabled():
+		w.searchTime, w.queue = 0, nil
+	case len(w.queue) > 0:
+		w.mirrorCopier.handleTick(isLeader)
+	case w.searchTime == 0 || (w.unsentCount == 0 && w.turn.Now >= w.searchTime):
+		w.searchStart, w.searchLimit, w.searchTime = 0, deletedCount, w.turn.Now+mirrorSearchInterval
+		w.unsentCount = min(1, deletedCount)
+	case w.searchStart < w.searchLimit:
+		w.probeSegment((w.searchStart+w.searchLimit)/2, deletedCount)
+	case w.unsentCount > 0:
+		w.unsentCount--
+		w.addSegment(w.unsentCount)
+	case deletedCount > 0 && w.turn.Now >= w.scrubTime:
+		w.startScrub(deletedCount)
 	}
 }
 
-func (w *mirrorWriter) describeSegment(number int) (archive.Segment, []archive.MirrorPart) {
-	segment, err := w.ledger.History.DescribeSegment(number)
-	w.turn.RecordFailure(err)
-	return segment, segment.ListMirrorParts()
+func (w *mirrorWriter) markIncomplete(number int) {
+	if !slices.Contains(w.incomplete, number) {
+		w.incomplete = append(w.incomplete, number)
+	}
 }
 
 // startScrub goes through the segments in order, from a random one.
-func (w *mirrorWriter) startScrub(horizon int) {
-	if w.scrubbedNumber = (w.scrubbedNumber + 1) % horizon; w.scrubTime == 0 {
-		w.scrubbedNumber = w.turn.Random.IntN(horizon)
+func (w *mirrorWriter) startScrub(deletedCount int) {
+	var partCount int
+	if w.isRetryDue = !w.isRetryDue && len(w.incomplete) > 0; w.isRetryDue {
+		partCount, w.incomplete = w.addSegment(w.incomplete[0]), w.incomplete[1:]
+	} else {
+		if w.scrubbedNumber = (w.scrubbedNumber + 1) % deletedCount; w.scrubTime == 0 {
+			w.scrubbedNumber = w.turn.Random.IntN(deletedCount)
+		}
+		partCount = w.addSegment(w.scrubbedNumber)
 	}
-	segment, parts := w.describeSegment(w.scrubbedNumber)
-	w.segment, w.isScrubbing = segment, true
-	w.scrubTime = w.turn.Now + time.Duration(len(parts)+1)*mirrorScrubFactor*w.turn.Tuning.ScrubInterval
-	for _, part := range parts {
-		w.unconfirmed = append(w.unconfirmed, writtenPart{MirrorPart: part})
-	}
+	w.scrubTime = w.turn.Now + time.Duration(partCount+1)*mirrorScrubFactor*w.turn.Tuning.ScrubInterval
 }
 
-// startProbe calls done only with a reply.
-func (w *mirrorWriter) startProbe(part archive.MirrorPart, done func(isStored bool)) {
+// probeSegment takes a segment for missing once two replicas lack it. The first segment of the mirror may be incomplete, so it is sent too.
+func (w *mirrorWriter) probeSegment(number, deletedCount int) {
+	narrowSearch := func(isStored bool) {
+		if w.searchMissCount++; isStored {
+			w.searchLimit, w.searchMissCount = number, 0
+		} else if w.searchMissCount == 2 {
+			w.searchStart, w.searchMissCount, w.unsentCount = number+1, 0, min(number+2, deletedCount)
+		}
+	}
+	segment, err := w.ledger.History.DescribeSegment(number)
+	w.turn.RecordFailure(err)
+	parts := segment.ListMirrorParts()
+	if len(parts) == 0 {
+		narrowSearch(false)
+		return
+	}
 	w.isProbing = true
-	w.calls.startCall(w.calls.getReplica(w.proberIndex), wire.MirrorChunk_PROBE, part, nil, func(reply *wire.MirrorChunk) {
+	w.calls.startCall(w.calls.getReplica(0, w.proberIndex), wire.MirrorChunk_PROBE, parts[len(parts)-1], nil, func(reply *wire.MirrorChunk) {
 		if w.isProbing = false; reply != nil {
-			done(reply.IsStored)
+			narrowSearch(reply.IsStored)
 		}
 		if !reply.GetIsStored() {
 			w.proberIndex++
 		}
 	})
-}
-
-// probeSegment takes a segment for missing once two replicas lack it.
-func (w *mirrorWriter) probeSegment(number int) {
-	narrowSearch := func(isStored bool) {
-		if w.searchMissCount++; isStored {
-			w.mirroredCount, w.searchMissCount = number+1, 0
-		} else if w.searchMissCount == 2 {
-			w.searchLimit, w.searchMissCount = number, 0
-		}
-	}
-	if _, parts := w.describeSegment(number); len(parts) > 0 {
-		w.startProbe(parts[len(parts)-1], narrowSearch)
-	} else {
-		narrowSearch(number == w.mirroredCount)
-	}
-}
-
-func (w *mirrorWriter) continueSegment() {
-	if !w.isProbing && len(w.unconfirmed) > 0 {
-		w.confirmPart()
-	}
-	switch {
-	case w.isWriting || len(w.unsent) == 0 || (len(w.unconfirmed) >= maxUnconfirmedParts && !w.isScrubbing):
-	case w.needsProbe:
-		w.startWriterCall(wire.MirrorChunk_PROBE, w.unsent[0], nil, func(config.NodeID) {})
-	default:
-		w.sendPart()
-	}
-}
-
-func (w *mirrorWriter) confirmPart() {
-	written := w.unconfirmed[0]
-	if written.writer != nil && *written.writer == w.calls.getReplica(w.proberIndex) {
-		w.proberIndex++
-	}
-	w.startProbe(written.MirrorPart, func(isStored bool) {
-		if w.unconfirmed = w.unconfirmed[1:]; !isStored {
-			// Either replica may have the private store, so both are replaced.
-			w.unsent, w.writerIndex, w.retryTime = append(w.unsent, written.MirrorPart), w.proberIndex, w.turn.Now+archive.RetryDelay
-		}
-		w.finishSegmentIfDone()
-	})
-}
-
-func (w *mirrorWriter) finishSegmentIfDone() {
-	if len(w.unsent)+len(w.unconfirmed) == 0 && !w.isScrubbing {
-		w.mirroredCount++
-	}
-}
-
-// startWriterCall calls done if the replica has the part afterwards.
-func (w *mirrorWriter) startWriterCall(action wire.MirrorChunk_Action, part archive.MirrorPart, data []byte, done func(writer config.NodeID)) {
-	writer := w.calls.getReplica(w.writerIndex)
-	w.isWriting = true
-	w.calls.startCall(writer, action, part, data, func(reply *wire.MirrorChunk) {
-		if w.isWriting, w.needsProbe = false, reply == nil; reply.GetIsStored() {
-			done(writer)
-		} else if reply == nil || action == wire.MirrorChunk_WRITE {
-			w.writerIndex, w.retryTime = w.writerIndex+1, w.turn.Now+archive.RetryDelay
-		}
-	})
-}
-
-func (w *mirrorWriter) sendPart() {
-	cache, part := w.ledger.History.GetArchive(), w.unsent[0]
-	w.isWriting = true
-	w.segment.ReadMirrorPart(cache.GetStore(), part, func(encoded []byte, err error) {
-		if cache.ObserveRead(part.ObjectID, err); err != nil {
-			w.handleReadError(err)
-			return
-		}
-		w.damageCount = 0
-		w.startWriterCall(wire.MirrorChunk_WRITE, part, encoded, func(writer config.NodeID) {
-			w.turn.Counters["archive_mirror_bytes_sent"] += uint64(len(encoded))
-			w.unsent, w.unconfirmed = slices.Delete(w.unsent, 0, 1), append(w.unconfirmed, writtenPart{part, &writer})
-		})
-	})
-}
-
-func (w *mirrorWriter) handleReadError(err error) {
-	if w.isWriting, w.retryTime = false, w.turn.Now+archive.RetryDelay; !archive.IsDamage(err) {
-		return
-	}
-	if w.damageCount++; w.damageCount == maxMirrorDamageCount {
-		w.unsent, w.damageCount = nil, 0
-		w.finishSegmentIfDone()
-	}
 }

@@ -14,16 +14,16 @@ import (
 )
 
 // maxServedMirrorCalls bounds the requests of other regions that wait for the store.
-const maxServedMirrorCalls = 32
+const maxServedMirrorCalls = 4 * maxGuardWindow
 
-// mirrorCalls sends a replica's requests to its mirror, which the store of the next region keeps, and serves those of the previous region.
+// mirrorCalls sends a replica's requests to its mirror, which the store of another region keeps, and serves those of the other regions.
 type mirrorCalls struct {
 	turn   Environment
 	outbox *outbox.Outbox
 	ledger *ledger.Ledger
 
 	pending []*mirrorCall
-	// readerIndex selects the replica in the next region for fetchPart. It advances when that has not supplied a part.
+	// readerIndex selects the replica in each region for fetchPart. It advances when none has supplied a part.
 	readerIndex, servedCount int
 }
 
@@ -51,9 +51,9 @@ func encodeMirrorChunk(action wire.MirrorChunk_Action, part archive.MirrorPart) 
 	}
 }
 
-// getReplica returns a replica in the next region.
-func (m *mirrorCalls) getReplica(index int) config.NodeID {
-	nodes := m.turn.Placement[(m.turn.Region+1)%m.turn.RegionCount][m.ledger.GetShard()]
+// getReplica returns a replica in another region. The next region has the regionIndex 0.
+func (m *mirrorCalls) getReplica(regionIndex, index int) config.NodeID {
+	nodes := m.turn.Placement[(m.turn.Region+1+regionIndex%(m.turn.RegionCount-1))%m.turn.RegionCount][m.ledger.GetShard()]
 	return nodes[index%len(nodes)]
 }
 
@@ -65,17 +65,23 @@ func (m *mirrorCalls) startCall(to config.NodeID, action wire.MirrorChunk_Action
 	m.sendChunk(to, request)
 }
 
-// fetchPart is an archive.MirrorFetcher.
+// fetchPart is an archive.MirrorFetcher. It asks one replica in every other region, and takes the first intact reply.
 func (m *mirrorCalls) fetchPart(part archive.MirrorPart, done func(payload []byte, err error)) {
-	index := m.readerIndex
-	m.startCall(m.getReplica(index), wire.MirrorChunk_READ, part, nil, func(reply *wire.MirrorChunk) {
-		if payload := part.Decode(reply.GetData()); payload != nil {
-			done(slices.Clone(payload), nil)
-		} else {
-			m.readerIndex = max(m.readerIndex, index+1)
-			done(nil, errNoPeerAnswer)
-		}
-	})
+	index, pendingCount := m.readerIndex, m.turn.RegionCount-1
+	for regionIndex := range m.turn.RegionCount - 1 {
+		m.startCall(m.getReplica(regionIndex, index), wire.MirrorChunk_READ, part, nil, func(reply *wire.MirrorChunk) {
+			payload := part.Decode(reply.GetData())
+			switch pendingCount--; {
+			case pendingCount < 0:
+			case payload != nil:
+				pendingCount = 0
+				done(slices.Clone(payload), nil)
+			case pendingCount == 0:
+				m.readerIndex = max(m.readerIndex, index+1)
+				done(nil, errNoPeerAnswer)
+			}
+		})
+	}
 }
 
 func (m *mirrorCalls) finishCalls(isFinished func(pending *mirrorCall) bool, reply *wire.MirrorChunk) {

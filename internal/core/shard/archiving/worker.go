@@ -43,6 +43,7 @@ type Worker struct {
 	deleter          deleter
 	filterCopier     filterCopier
 	mirror           mirrorWriter
+	mirrorGuard      mirrorGuard
 	filterWorkingSet archive.WorkingSet
 }
 
@@ -61,9 +62,10 @@ type runningUpload struct {
 // NewWorker returns the idle Worker of a replica.
 func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
 	calls := &mirrorCalls{turn: environment, outbox: messages, ledger: state}
-	return &Worker{
-		mirror: mirrorWriter{turn: environment, ledger: state, calls: calls},
-		turn:   environment, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: environment, ledger: state},
+	worker := &Worker{
+		mirror:      mirrorWriter{mirrorCopier: mirrorCopier{turn: environment, ledger: state, calls: calls, maxWindow: maxWriterWindow}},
+		mirrorGuard: mirrorGuard{mirrorCopier: mirrorCopier{turn: environment, ledger: state, calls: calls, maxWindow: maxGuardWindow}},
+		turn:        environment, outbox: messages, ledger: state, restorePoints: restorePointWriter{turn: environment, ledger: state},
 		repairer: repairer{
 			turn: environment, outbox: messages, ledger: state, rebuilder: rebuilder{turn: environment, ledger: state, conflicts: map[uint64]bool{}},
 			mirror: calls,
@@ -71,6 +73,8 @@ func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.L
 		checker: uploadChecker{turn: environment, outbox: messages, ledger: state}, deleter: deleter{turn: environment, ledger: state},
 		filterCopier: filterCopier{turn: environment, outbox: messages, ledger: state},
 	}
+	worker.mirror.onDamage = worker.mirror.markIncomplete
+	return worker
 }
 
 // PinBase is called for each request of a replica that fetches a snapshot's history.
@@ -153,7 +157,7 @@ func (w *Worker) ReceiveChunk(from config.NodeID, message *wire.SegmentUpload) {
 func (w *Worker) Tick(isLeader, isHealthy bool) {
 	if w.ledger.History.GetArchive() != nil {
 		// A restore point pins the local history, so the segments that a new image covers are deleted first.
-		w.deleter.handleTick()
+		w.deleter.handleTick(w.mirrorGuard.getDeletionLimit())
 		w.restorePoints.handleTick(!isLeader && isHealthy && !w.deleter.isAboutToDelete())
 	}
 	w.ledger.Files.SetBasePinned(w.turn.Now < w.pinnedUntil || w.restorePoints.needsBase())
@@ -170,6 +174,7 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	w.checker.handleTick()
 	w.filterCopier.handleTick()
 	w.mirror.calls.handleTick()
+	w.mirrorGuard.handleTick(isLeader)
 	w.mirror.handleTick(isLeader)
 	w.repairer.handleTick(isLeader, isHealthy)
 	w.runUnpacedSteps()

@@ -1,0 +1,143 @@
+package archiving
+
+import (
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// mirrorTakeoverDelay is how long a follower waits for the leader to send a missing part.
+const mirrorTakeoverDelay = 2 * timing.ReplyTimeout
+
+// mirrorCopier makes sure that the store of another region has the parts in its queue. It probes one replica there, writes the part to
+// that replica if it is missing, and then probes a second one, since a node may have a private store.
+type mirrorCopier struct {
+	turn   Environment
+	ledger *ledger.Ledger
+	calls  *mirrorCalls
+	// onDamage, unless it is nil, takes the segment of a part that this region's store has lost, which then leaves the queue.
+	onDamage func(number int)
+
+	// queue has the parts that two replicas have not confirmed yet. The first maxWindow - windowReduction are in flight.
+	queue                      []*queuedPart
+	maxWindow, windowReduction int
+	// regionIndex and replicaIndex are the arguments of mirrorCalls.getReplica for the first of the two replicas.
+	regionIndex, replicaIndex int
+	// failureCount is the number of consecutive pairs of replicas that have failed.
+	failureCount int
+	isLeader     bool
+	// isTakingOver lets a follower write, until it finds a part that another replica has sent.
+	isTakingOver bool
+}
+
+type queuedPart struct {
+	archive.MirrorPart
+	segment   *archive.Segment
+	isRunning bool
+	retryTime time.Duration
+	// takeoverTime is 0 until the first probe has a reply.
+	takeoverTime time.Duration
+}
+
+// partAttempt is one pass of a part through the steps of mirrorCopier.
+type partAttempt struct {
+	*queuedPart
+	replicaIndex   int
+	writer, prober config.NodeID
+}
+
+// addSegment queues the parts of an uploaded segment, and returns their number.
+func (c *mirrorCopier) addSegment(number int) (partCount int) {
+	segment, err := c.ledger.History.DescribeSegment(number)
+	c.turn.RecordFailure(err)
+	parts := segment.ListMirrorParts()
+	for _, part := range parts {
+		c.queue = append(c.queue, &queuedPart{MirrorPart: part, segment: &segment})
+	}
+	return len(parts)
+}
+
+func (c *mirrorCopier) handleTick(isLeader bool) {
+	c.isLeader = isLeader
+	for _, part := range slices.Clone(c.queue[:min(len(c.queue), c.maxWindow-c.windowReduction)]) {
+		if !part.isRunning && c.turn.Now >= part.retryTime {
+			part.isRunning = true
+			c.probeWriter(partAttempt{part, c.replicaIndex, c.calls.getReplica(c.regionIndex, c.replicaIndex), c.calls.getReplica(c.regionIndex, c.replicaIndex+1)})
+		}
+	}
+}
+
+func (c *mirrorCopier) probeWriter(attempt partAttempt) {
+	c.calls.startCall(attempt.writer, wire.MirrorChunk_PROBE, attempt.MirrorPart, nil, func(reply *wire.MirrorChunk) {
+		if attempt.takeoverTime == 0 && reply != nil {
+			attempt.takeoverTime = c.turn.Now + mirrorTakeoverDelay
+		}
+		switch {
+		case reply == nil:
+			c.failAttempt(attempt)
+		case reply.IsStored:
+			c.isTakingOver = false
+			c.confirmPart(attempt)
+		case c.isLeader || c.isTakingOver || c.turn.Now >= attempt.takeoverTime:
+			c.isTakingOver = !c.isLeader
+			c.sendPart(attempt)
+		default:
+			c.scheduleRetry(attempt.queuedPart)
+		}
+	})
+}
+
+func (c *mirrorCopier) sendPart(attempt partAttempt) {
+	cache := c.ledger.History.GetArchive()
+	attempt.segment.ReadMirrorPart(cache.GetStore(), attempt.MirrorPart, func(encoded []byte, err error) {
+		switch cache.ObserveRead(attempt.ObjectID, err); {
+		case archive.IsDamage(err) && c.onDamage != nil:
+			c.removePart(attempt.queuedPart)
+			c.onDamage(int(attempt.Number))
+		case err != nil:
+			c.scheduleRetry(attempt.queuedPart)
+		default:
+			c.calls.startCall(attempt.writer, wire.MirrorChunk_WRITE, attempt.MirrorPart, encoded, func(reply *wire.MirrorChunk) {
+				if !reply.GetIsStored() {
+					c.failAttempt(attempt)
+					return
+				}
+				c.turn.Counters["archive_mirror_bytes_sent"] += uint64(len(encoded))
+				c.confirmPart(attempt)
+			})
+		}
+	})
+}
+
+func (c *mirrorCopier) confirmPart(attempt partAttempt) {
+	c.calls.startCall(attempt.prober, wire.MirrorChunk_PROBE, attempt.MirrorPart, nil, func(reply *wire.MirrorChunk) {
+		if !reply.GetIsStored() {
+			c.failAttempt(attempt)
+			return
+		}
+		c.windowReduction, c.failureCount = max(c.windowReduction-1, 0), 0
+		c.removePart(attempt.queuedPart)
+	})
+}
+
+// failAttempt shrinks the window to one part, and selects the next pair of replicas unless a concurrent attempt has done so.
+func (c *mirrorCopier) failAttempt(attempt partAttempt) {
+	if attempt.replicaIndex == c.replicaIndex {
+		c.replicaIndex, c.failureCount = c.replicaIndex+1, c.failureCount+1
+	}
+	c.windowReduction = c.maxWindow - 1
+	c.scheduleRetry(attempt.queuedPart)
+}
+
+func (c *mirrorCopier) scheduleRetry(part *queuedPart) {
+	part.isRunning, part.retryTime = false, c.turn.Now+archive.RetryDelay
+}
+
+func (c *mirrorCopier) removePart(part *queuedPart) {
+	c.queue = slices.DeleteFunc(c.queue, func(other *queuedPart) bool { return other == part })
+}

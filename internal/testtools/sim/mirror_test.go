@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+)
+
+// requireRepairOfDeletedSegments removes every segment that a replica of us has deleted from its store, and then ends the outage of the
+// store of eu.
+func (f *archiveFixture) requireRepairOfDeletedSegments(t require.TestingT) {
+	store, deletedCount := f.regions[regionUS].store, 0
+	for _, target := range f.listReplicas(regionUS) {
+		deletedCount = max(deletedCount, f.getProgress(target).DeletedCount)
+	}
+	lost := map[string][]byte{}
+	for name, content := range store.objects {
+		if strings.HasPrefix(name, "shard-0/") && name < fmt.Sprintf("shard-0/%08d-", deletedCount) {
+			lost[name] = content
+			delete(store.objects, name)
+		}
+	}
+	require.NotEmpty(f.t, lost)
+	for region := range f.regions {
+		f.failStores(storeHealthy, region)
+	}
+	f.runFor(30 * time.Second)
+	for name, expected := range lost {
+		require.True(t, bytes.Equal(expected, store.objects[name]), name)
+	}
+}
+
+func TestNoSegmentIsDeletedBeforeASecondStoreHasIt(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(2))
+	f.failStores(storeDown, regionEU)
+	for range 24 {
+		f.growHistory()
+	}
+	alarms := f.listReplicas(regionUS)[0].getStatus().Alarms
+	f.requireRepairOfDeletedSegments(t)
+	require.Contains(t, strings.Join(alarms, "\n"), "no other region's store takes")
+	f.requireDeletion(f.listReplicas(regionUS)...)
+	f.requireRetriesAndConflicts(regionUS)
+}
+
+func TestThirdRegionTakesTheMirrorWhileTheStoreOfTheNextIsDown(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(3))
+	f.failStores(storeDown, regionEU)
+	f.requireDeletion(f.listReplicas(regionUS)...)
+	f.requireRepairOfDeletedSegments(t)
+}
+
+func useVersion4(modified *scenario) {
+	useRegions(2)(modified)
+	modified.cluster.ClusterVersion = version.V4
+}
+
+func TestSegmentsOfVersion4AreMirroredDespiteADamagedOne(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useVersion4)
+	store := f.regions[regionUS].store
+	intact := maps.Clone(store.objects)
+	f.loseSegment(regionUS, 3)
+	f.operator.raiseClusterVersion()
+	f.requireDeletion(f.listReplicas(regionUS)...)
+	f.runFor(20 * time.Second)
+	f.requireMirroredSegments(3)
+	// An operator restores the objects from a copy.
+	for name, content := range intact {
+		if strings.HasPrefix(name, "shard-0/00000003-") {
+			store.objects[name] = content
+		}
+	}
+	f.runFor(3 * time.Second)
+	f.requireCompleteMirror()
+}
+
+func TestSegmentThatIsLostAtVersion4IsRepaired(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useVersion4)
+	knownbugs.ExpectFailure(t, "k15-lost-segment-not-repaired", f.requireRepairOfDeletedSegments)
+}
+
+func TestLostSegmentOfASingleRegionIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(1))
+	knownbugs.ExpectFailure(t, "k15-lost-segment-not-repaired", f.requireRepairOfDeletedSegments)
+}
