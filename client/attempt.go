@@ -43,8 +43,48 @@ func (c *Client) startUnaryAttempt(ctx context.Context, current *call, target *n
 	}
 }
 
+// readinessPoll is one request for a node's status, which all waiting attempts share. The other fields are valid once finished is closed.
+type readinessPoll struct {
+	finished chan struct{}
+	endTime  time.Time
+	// status is nil if the request has failed.
+	status *pb.NodeStatus
+}
+
 // reportsReadiness reports whether the node answers with a status whose readiness is isReady.
 func (n *node) reportsReadiness(ctx context.Context, isReady bool) bool {
-	status, err := n.connection.GetStatus(ctx, new(pb.GetStatusRequest))
-	return err == nil && status.GetReady() == isReady
+	poll := n.getReadinessPoll()
+	select {
+	case <-poll.finished:
+		return poll.status != nil && poll.status.GetReady() == isReady
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// getReadinessPoll starts a new poll only if the last one has ended at least Options.SilenceTimeout ago.
+func (n *node) getReadinessPoll() *readinessPoll {
+	last := n.lastPoll.Load()
+	if last != nil {
+		select {
+		case <-last.finished:
+			if time.Since(last.endTime) < n.client.options.SilenceTimeout {
+				return last
+			}
+		default:
+			return last
+		}
+	}
+	poll := &readinessPoll{finished: make(chan struct{})}
+	if !n.lastPoll.CompareAndSwap(last, poll) {
+		return n.lastPoll.Load()
+	}
+	go func() {
+		defer close(poll.finished)
+		ctx, cancel := context.WithTimeout(n.client.lifetime, n.client.options.AttemptTimeout)
+		defer cancel()
+		poll.status, _ = n.connection.GetStatus(ctx, new(pb.GetStatusRequest))
+		poll.endTime = time.Now()
+	}()
+	return poll
 }

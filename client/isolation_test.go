@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -212,4 +213,30 @@ func TestClientFollowsNewAddressesOfAllNodes(t *testing.T) {
 	_, err = ledger.Deposit(t.Context(), "us.a", 1)
 	require.NoError(t, err)
 	waitUntil(t, func() bool { return len(ledger.GetStatus(t.Context())) == 2 })
+}
+
+func TestWaitingReadsShareOneStatusRequest(t *testing.T) {
+	const readCount, duration, silenceTimeout = 100, time.Second, 200 * time.Millisecond
+	var statusCount atomic.Int64
+	nodes := []*clienttest.Node{{}, {}, {}}
+	for _, node := range nodes {
+		node.HandleUnary = func(ctx context.Context, request any) (any, error) {
+			if _, isStatus := request.(*pb.GetStatusRequest); isStatus {
+				statusCount.Add(1)
+				return new(pb.NodeStatus), nil
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+	}
+	ledger, startTime := openClient(t, client.Options{DisableLeaderRouting: true, SilenceTimeout: silenceTimeout}, nodes...), time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	var reads sync.WaitGroup
+	for range readCount {
+		reads.Go(func() { _, _ = ledger.GetAudit(ctx) })
+	}
+	reads.Wait()
+	require.Positive(t, statusCount.Load())
+	require.LessOrEqual(t, statusCount.Load(), int64(len(nodes))*int64(time.Since(startTime)/silenceTimeout+1))
 }

@@ -47,6 +47,7 @@ type node struct {
 	paceMicroseconds atomic.Uint32
 	// redirect is nil unless the node has recently named another for its operations.
 	redirect atomic.Pointer[redirect]
+	lastPoll atomic.Pointer[readinessPoll]
 	// failure is why the node takes no operations, or nil. It changes under mutex.
 	failure                        atomic.Pointer[attemptError]
 	notConnected, silent, timedOut *attemptError
