@@ -9,6 +9,10 @@ import (
 // The keys of Cluster.ArchiveStamps. That of a URL is urlStampPrefix and the region's name.
 const localHistoryStampKey, keyStampKey, urlStampPrefix = "local_history", "key_sha256", "urls."
 
+// settingVersionOffset makes a setting that was changed at version.V5 later than any ArchiveStamp of a node that is still at version.V4.
+// That stamp advances for all settings, also those that the node has not changed.
+const settingVersionOffset = 1_000_000_000
+
 // recordArchiveEdits stamps the archive. From version.V5 each of its settings has a stamp, which starts as old as ArchiveStamp, and
 // ArchiveStamp has the highest of their versions.
 func (c *Cluster) recordArchiveEdits() {
@@ -29,7 +33,7 @@ func (c *Cluster) recordArchiveEdits() {
 		if !found {
 			stamp = Stamp{c.ArchiveStamp.Version, hashValues(value)}
 		}
-		stamp.recordValue(hashValues(value), c.Version)
+		stamp.recordValue(hashValues(value), settingVersionOffset+c.Version)
 		stamps[key], highestVersion = stamp, max(highestVersion, stamp.Version)
 	}
 	c.ArchiveStamps, c.ArchiveStamp.Version = stamps, highestVersion

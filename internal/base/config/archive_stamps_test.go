@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func newArchivedCluster(clusterVersion version.Number) *config.Cluster {
@@ -78,4 +79,30 @@ func TestNoChangeRemovesTheLastAdminToken(t *testing.T) {
 		next.AddToken("successor", config.ScopeAdmin)
 		require.NoError(t, cluster.CheckEdit(next))
 	}
+}
+
+func TestNodeAtVersion4RevertsNoURL(t *testing.T) {
+	cutOff := newArchivedCluster(version.V4)
+	upgraded := cutOff.NewSuccessor()
+	upgraded.ClusterVersion = version.V5
+	moved := upgraded.NewSuccessor()
+	moved.EditArchive().URLs["us"] = "s3://new"
+	for range 3 {
+		cutOff = cutOff.NewSuccessor()
+	}
+	cutOff.EditArchive().LocalHistory = 1 << 20
+	for _, merged := range []*config.Cluster{moved.Merge(cutOff), cutOff.Merge(moved)} {
+		require.Equal(t, "s3://new", merged.Archive.URLs["us"])
+		require.EqualValues(t, 1<<20, merged.Archive.LocalHistory)
+	}
+}
+
+// The operator's commands refuse one of these changes, but an edit of a node's file makes it.
+func TestConcurrentArchiveSettingsBothSurviveAtVersion4(t *testing.T) {
+	initial := newArchivedCluster(version.V4)
+	moved, resized := initial.NewSuccessor(), initial.NewSuccessor().NewSuccessor()
+	moved.EditArchive().URLs["us"], resized.EditArchive().LocalHistory = "s3://new", 1<<20
+	knownbugs.ExpectFailure(t, "archive-settings-lost-in-merge", func(t require.TestingT) {
+		require.Equal(t, "s3://new", moved.Merge(resized).Archive.URLs["us"])
+	})
 }
