@@ -16,6 +16,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 type statusServer struct {
@@ -72,6 +73,10 @@ func TestRevokedCertificateIsRefused(t *testing.T) {
 	require.True(t, c.refreshLeaders(c.getNodes()[1], map[string]*node{}))
 	callCount := servers[0].callCount.Load()
 	require.Error(t, getStatus(t.Context(), leaked))
+
+	outdatedErr := CallNode(t.Context(), endpoints, nodes[0].GRPC, getStatus)
+	knownbugs.ExpectFailure(t, "k26-revoked-key-impersonates-node", func(t require.TestingT) { require.Error(t, outdatedErr) })
+	require.Equal(t, callCount, servers[0].callCount.Swap(callCount)-1, "only the call with the outdated endpoints has arrived")
 
 	endpoints.RevokedCertificates = servers[1].status.RevokedCertificates
 	require.ErrorContains(t, CallNode(t.Context(), endpoints, nodes[0].GRPC, getStatus), "is revoked")

@@ -30,6 +30,7 @@ type backend struct {
 	// unavailableReason is non-nil while there is no host.
 	unavailableReason atomic.Pointer[string]
 	leaderVersion     atomic.Uint32
+	clockLag          atomic.Int64
 
 	mutex sync.Mutex
 	// accepted holds the submissions that expireRequests has not yet seen.
@@ -52,6 +53,11 @@ type submission struct {
 func (b *backend) GetLeaderVersion() uint32 { return b.leaderVersion.Load() }
 
 var _ server.LeaderTracker = (*backend)(nil)
+
+// GetClockLag implements server.ClockTracker.
+func (b *backend) GetClockLag() time.Duration { return time.Duration(b.clockLag.Load()) }
+
+var _ server.ClockTracker = (*backend)(nil)
 
 // Submit implements server.Backend.
 func (b *backend) Submit(requests []*wire.Request, receiveTime time.Time, done func(index int, response *wire.Response)) {

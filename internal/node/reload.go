@@ -218,7 +218,15 @@ func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, token
 		return err
 	}
 	r.adoptCluster(merged)
+	r.logChanges(current, merged, tokenName)
 	return nil
+}
+
+// logChanges keeps a record that no token can remove, since later changes push those of the history out.
+func (r *reloader) logChanges(previous, next *config.Cluster, tokenName string) {
+	for _, description := range config.ListChanges(previous, next) {
+		r.logger.Info("configuration changed", "version", next.Version, "token_name", tokenName, "change", description)
+	}
 }
 
 // recordProposal adds next's membership of this region to the history, since the coordinator may commit it after the call has failed.
@@ -227,6 +235,7 @@ func (r *reloader) recordProposal(next *config.Cluster, tokenName string) {
 	proposed := current.Clone()
 	proposed.Version, proposed.Regions[r.node.Region()] = next.Version, next.Regions[r.node.Region()]
 	r.adoptCluster(current.RecordChanges(current, proposed, tokenName, time.Now()))
+	r.logChanges(current, proposed, tokenName)
 }
 
 // commitMembership returns once the coordinator has decided the version of next's membership.
@@ -295,6 +304,7 @@ type reloadingHost struct {
 	*replica.Host
 	reloader *reloader
 	archive  *archiveStore
+	backend  *backend
 }
 
 func (h reloadingHost) Close() {
@@ -310,4 +320,7 @@ func (h reloadingHost) Tick() {
 		h.ProposeMembership(proposal)
 	}
 	h.Host.Tick()
+	if lag, isKnown := h.WallTime.GetClockLag(); isKnown {
+		h.backend.clockLag.Store(int64(lag))
+	}
 }

@@ -235,3 +235,15 @@ func TestNodeRestartsAfterAnInvalidEditWithLaterChanges(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, cluster.Tokens)
 }
+
+func TestLogHasTheChangesThatExceedTheHistory(t *testing.T) {
+	var output bytes.Buffer
+	r := newStoredReloader(t)
+	r.logger = slog.New(slog.NewTextHandler(&output, nil))
+	next := r.current.Load().NewSuccessor()
+	for index := range config.MaxHistoryLength + 1 {
+		next.AddToken(fmt.Sprint("token-", index), config.ScopeRead)
+	}
+	require.NoError(t, r.applyCluster(t.Context(), next, "author"))
+	require.Equal(t, config.MaxHistoryLength+1, bytes.Count(output.Bytes(), []byte(`token_name=author change="create token`)))
+}

@@ -31,6 +31,14 @@ func (c *Cluster) RecordChanges(previous, next *Cluster, tokenName string, now t
 	return c.recordStampedChanges(previous.Clone(), next.Clone(), tokenName, now)
 }
 
+// ListChanges returns the descriptions that RecordChanges would record, without its limit and at every cluster version.
+func ListChanges(previous, next *Cluster) (descriptions []string) {
+	describeChanges(previous.Clone(), next.Clone(), func(_ uint64, format string, arguments ...any) {
+		descriptions = append(descriptions, fmt.Sprintf(format, arguments...))
+	})
+	return descriptions
+}
+
 // recordStampedChanges is RecordChanges for the stamps that previous and next have now.
 func (c *Cluster) recordStampedChanges(previous, next *Cluster, tokenName string, now time.Time) *Cluster {
 	var changes []Change

@@ -16,7 +16,7 @@ import (
 type Token struct {
 	Name  string `json:"name"`
 	Scope Scope  `json:"scope"`
-	// ExpireTime is when nodes, by their own clocks, start to refuse the token. Zero means never.
+	// ExpireTime is when nodes start to refuse the token. Zero means never.
 	ExpireTime time.Time `json:"expire_time,omitzero"`
 	// SHA256 is the hash of the secret in lower-case hexadecimal. Secrets are random, so a fast unsalted hash suffices.
 	SHA256 string `json:"sha256"`

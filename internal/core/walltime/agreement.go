@@ -145,6 +145,16 @@ func (a *Agreement) GetRegionTime(now time.Duration) time.Duration {
 	return cmp.Or(a.getRegionClock(), a.own) + now
 }
 
+// GetClockLag returns by how much this node's wall clock is behind the agreed time. Without one, it compares the clock with the last
+// agreed time and with the region's clock. isKnown is false if the node has had neither.
+func (a *Agreement) GetClockLag() (lag time.Duration, isKnown bool) {
+	reference := a.floor
+	if !a.hasMajority {
+		reference = max(reference, a.getRegionClock())
+	}
+	return max(reference-a.own, 0), reference != 0
+}
+
 // HasAgreedTime reports whether the node knows the time.
 func (a *Agreement) HasAgreedTime() bool { return a.hasMajority }
 

@@ -9,6 +9,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -159,4 +160,31 @@ func TestTimestampMayLagUnlessItContinuesAnAgreedTime(t *testing.T) {
 	require.False(t, f.readNewShardClock(true).MayLag, "in a partition")
 	f.runFor(time.Second, clockErrors{0: time.Hour, 1: time.Hour, 2: time.Hour})
 	require.True(t, f.readNewShardClock(true).MayLag, "after a suspension")
+}
+
+func TestClockLagFollowsTheOtherClocks(t *testing.T) {
+	for name, test := range map[string]struct {
+		errors   clockErrors
+		expected time.Duration
+	}{
+		"node is behind":                {clockErrors{0: -time.Hour, 1: 0, 2: 0, remoteNode: 0}, time.Hour},
+		"node is behind in a partition": {clockErrors{0: -time.Hour, 1: 0, 2: 0}, time.Hour},
+		"region is behind":              {clockErrors{0: -time.Hour, 1: -time.Hour, 2: -time.Hour, remoteNode: 0, otherRemoteNode: 0}, time.Hour},
+		"node is ahead":                 {clockErrors{0: time.Hour, 1: 0, 2: 0, remoteNode: 0}, 0},
+		"other zone is ahead":           {clockErrors{1: time.Hour, 2: 0}, 0},
+		"other region is ahead":         {clockErrors{1: 0, 2: 0, remoteNode: time.Hour, otherRemoteNode: 0}, 0},
+	} {
+		f := newFixture()
+		f.runFor(time.Second, test.errors)
+		lag, isKnown := f.GetClockLag()
+		require.True(t, isKnown, name)
+		require.Equal(t, test.expected, lag, name)
+	}
+}
+
+func TestClockLagOfARegionThatStartsCutOff(t *testing.T) {
+	f := newFixture()
+	f.runFor(time.Second, clockErrors{0: -time.Hour, 1: -time.Hour, 2: -time.Hour})
+	lag, _ := f.GetClockLag()
+	knownbugs.ExpectFailure(t, "k26-slow-clock-accepts-expired-token", func(t require.TestingT) { require.Equal(t, time.Hour, lag) })
 }

@@ -113,7 +113,7 @@ func (s *service) authenticateSecret(secret string, options *callOptions) error 
 	if !found {
 		return status.Error(codes.Unauthenticated, "invalid Authorization header: unknown token")
 	}
-	if hasExpired(apiToken.ExpireTime) {
+	if s.hasExpired(apiToken.ExpireTime) {
 		return status.Errorf(codes.Unauthenticated, "invalid Authorization header: token %q expired at %s", apiToken.Name,
 			apiToken.ExpireTime.Format(time.RFC3339))
 	}
@@ -122,8 +122,8 @@ func (s *service) authenticateSecret(secret string, options *callOptions) error 
 	return nil
 }
 
-func hasExpired(expireTime time.Time) bool {
-	return !expireTime.IsZero() && time.Until(expireTime) <= 0
+func (s *service) hasExpired(expireTime time.Time) bool {
+	return !expireTime.IsZero() && s.getTimeUntil(expireTime) <= 0
 }
 
 // getCallOptions returns the options that parseHeaders stored. It panics for a call that was not authenticated.

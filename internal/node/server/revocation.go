@@ -13,10 +13,27 @@ import (
 
 var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this call has expired, was revoked, or has changed")
 
+// expiryCheckInterval bounds how long a stream outlives its token after a step of the clock or of its lag.
+const expiryCheckInterval = time.Second
+
+// ClockTracker is a Backend that knows by how much the node's wall clock is behind those of the other nodes.
+type ClockTracker interface {
+	GetClockLag() time.Duration
+}
+
+// getTimeUntil is time.Until by the later of the node's clock and the cluster's.
+func (s *service) getTimeUntil(expireTime time.Time) time.Duration {
+	now := time.Now()
+	if tracker, isTracker := s.backend.(ClockTracker); isTracker {
+		now = now.Add(tracker.GetClockLag())
+	}
+	return expireTime.Sub(now)
+}
+
 // checkToken returns errTokenRevoked unless the token of a call is still what it was when the headers arrived. The client
 // decides how much later it sends the message, so every execution is preceded by this check.
 func (s *service) checkToken(options *callOptions) error {
-	if s.cluster.Load() == options.cluster && !hasExpired(options.expireTime) {
+	if s.cluster.Load() == options.cluster && !s.hasExpired(options.expireTime) {
 		return nil
 	}
 	var current callOptions
@@ -48,18 +65,16 @@ func (s *service) watchToken(ctx context.Context, revoke func()) {
 	for {
 		reloaded := *s.reloaded.Load()
 		apiToken, _ := s.cluster.Load().Authenticate(options.secret)
-		if apiToken.Scope != options.scope || apiToken.Name != options.tokenName {
+		if apiToken.Scope != options.scope || apiToken.Name != options.tokenName || s.hasExpired(apiToken.ExpireTime) {
 			revoke()
 			return
 		}
-		var expired <-chan time.Time
+		var expiryCheck <-chan time.Time
 		if !apiToken.ExpireTime.IsZero() {
-			expired = time.After(time.Until(apiToken.ExpireTime))
+			expiryCheck = time.After(min(s.getTimeUntil(apiToken.ExpireTime), expiryCheckInterval))
 		}
 		select {
-		case <-expired:
-			revoke()
-			return
+		case <-expiryCheck:
 		case <-reloaded:
 		case <-ctx.Done():
 			return

@@ -88,3 +88,34 @@ func TestVersionCheckNeedsNoSlot(t *testing.T) {
 	require.NoError(t, err)
 	requireProtoEqual(t, &pb.NodeStatus{Name: "us-1", Version: &pb.NodeVersion{ClusterVersion: version.Latest}}, answer)
 }
+
+// laggingBackend is that of a node whose clock is behind the cluster's.
+type laggingBackend struct {
+	Backend
+	lag atomic.Int64
+}
+
+func (b *laggingBackend) GetClockLag() time.Duration { return time.Duration(b.lag.Load()) }
+
+func TestTokenExpiresByTheClusterTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, cluster, backend := newFixedService(t.Context(), wire.Code_OK), newTestCluster(), new(laggingBackend)
+		header := http.Header{authorizationHeader: {"Bearer " + cluster.AddToken("expiring", config.ScopeWrite)}}
+		cluster.Tokens[0].ExpireTime, s.backend = time.Now().Add(time.Hour), backend
+		s.cluster.Store(cluster)
+		s.announceReload()
+		ctx, err := s.parseHeaders(t.Context(), header.Values)
+		require.NoError(t, err)
+		var isStreamEnded atomic.Bool
+		go s.watchToken(ctx, func() { isStreamEnded.Store(true) })
+		time.Sleep(time.Minute)
+		require.False(t, isStreamEnded.Load())
+
+		backend.lag.Store(int64(time.Hour))
+		_, err = s.parseHeaders(t.Context(), header.Values)
+		require.Equal(t, codes.Unauthenticated, status.Code(err))
+		require.ErrorIs(t, s.authorizeCall(ctx, config.ScopeRead), errTokenRevoked)
+		time.Sleep(2 * time.Second)
+		require.True(t, isStreamEnded.Load())
+	})
+}

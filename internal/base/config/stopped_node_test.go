@@ -1,0 +1,37 @@
+package config_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+)
+
+func TestTokenDeletedFromAStoppedNodeStaysRevokedAtVersion3(t *testing.T) {
+	initial := configtest.NewCluster(1, 3, 3, "us")
+	initial.ClusterVersion = version.Negotiated
+	peer := initial.NewSuccessor()
+	secret := peer.AddToken("deleted", config.ScopeRead)
+	isValidAfterEdit := func(edited *config.Cluster) bool {
+		path := filepath.Join(t.TempDir(), "cluster.json")
+		require.NoError(t, edited.Save(path))
+		loaded, err := config.LoadAccepted(path, time.Now())
+		require.NoError(t, err)
+		_, isValid := loaded.Merge(peer).Authenticate(secret)
+		return isValid
+	}
+	edited := peer.NewSuccessor()
+	edited.Tokens = nil
+	require.False(t, isValidAfterEdit(edited))
+
+	edited.IssuedTokens = nil
+	require.Equal(t, initial.NewSuccessor().NewSuccessor().Encode(), edited.Encode(), "the file of a node that never learned of the token")
+	isValid := isValidAfterEdit(edited)
+	knownbugs.ExpectFailure(t, "k27-deleted-token-revived-at-version-3", func(t require.TestingT) { require.False(t, isValid) })
+}
