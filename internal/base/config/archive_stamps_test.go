@@ -14,16 +14,16 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
-func newArchivedCluster(clusterVersion version.Number) *config.Cluster {
+func newArchivedCluster() *config.Cluster {
 	cluster := configtest.NewCluster(1, 3, 3, "us", "eu")
-	cluster.ClusterVersion = clusterVersion
+	cluster.ClusterVersion = version.V4
 	archive := cluster.EditArchive()
 	archive.URLs["us"], archive.URLs["eu"], archive.KeySHA256 = "s3://old", "s3://old", strings.Repeat("0", 64)
 	return cluster.Clone()
 }
 
 func TestConcurrentArchiveSettingsBothSurvive(t *testing.T) {
-	upgraded := newArchivedCluster(version.V4).NewSuccessor()
+	upgraded := newArchivedCluster().NewSuccessor()
 	require.NotContains(t, string(upgraded.Encode()), "archive_stamps")
 	upgraded.ClusterVersion = version.V5
 	moved, resized := upgraded.NewSuccessor(), upgraded.NewSuccessor().NewSuccessor()
@@ -36,7 +36,7 @@ func TestConcurrentArchiveSettingsBothSurvive(t *testing.T) {
 
 func TestArchiveSettingsConvergeAcrossTheUpgrade(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		initial := newArchivedCluster(version.V4)
+		initial := newArchivedCluster()
 		nodes := []*config.Cluster{initial, initial, initial}
 		for step := range rapid.IntRange(1, 12).Draw(t, "step count") {
 			index := rapid.IntRange(0, 2).Draw(t, "node")
@@ -82,7 +82,7 @@ func TestNoChangeRemovesTheLastAdminToken(t *testing.T) {
 }
 
 func TestNodeAtVersion4RevertsNoURL(t *testing.T) {
-	cutOff := newArchivedCluster(version.V4)
+	cutOff := newArchivedCluster()
 	upgraded := cutOff.NewSuccessor()
 	upgraded.ClusterVersion = version.V5
 	moved := upgraded.NewSuccessor()
@@ -99,7 +99,7 @@ func TestNodeAtVersion4RevertsNoURL(t *testing.T) {
 
 // The operator's commands refuse one of these changes, but an edit of a node's file makes it.
 func TestConcurrentArchiveSettingsBothSurviveAtVersion4(t *testing.T) {
-	initial := newArchivedCluster(version.V4)
+	initial := newArchivedCluster()
 	moved, resized := initial.NewSuccessor(), initial.NewSuccessor().NewSuccessor()
 	moved.EditArchive().URLs["us"], resized.EditArchive().LocalHistory = "s3://new", 1<<20
 	knownbugs.ExpectFailure(t, "archive-settings-lost-in-merge", func(t require.TestingT) {
