@@ -26,7 +26,7 @@ Opening cannot be undone. It is refused while payments of a summarized period re
 		return err
 	})
 	command.Flags().BoolVar(&acceptUnreplayed, "accept-unreplayed", false,
-		"open although summarized payments are unreplayed: their shards then accept only new payments with time-ordered IDs")
+		"open although summarized payments are unreplayed: their shards then accept only payments whose IDs are provably new")
 	cobra.CheckErr(command.Flags().MarkHidden("region"))
 	return command
 }

@@ -1163,7 +1163,9 @@ type SummarizedPeriod struct {
 	// The payments in the period that no replay has recorded.
 	UnreplayedCount uint64 `protobuf:"varint,3,opt,name=unreplayed_count,json=unreplayedCount,proto3" json:"unreplayed_count,omitempty"`
 	// The time of the first restore after the period. It is 0 until a restore at cluster version 5.
-	RestoreTime   uint64 `protobuf:"fixed64,4,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	RestoreTime uint64 `protobuf:"fixed64,4,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	// The encoded postings.NameDigest of the writes that no replay has recorded, if a summary of the period has one.
+	NameDigest    []byte `protobuf:"bytes,5,opt,name=name_digest,json=nameDigest,proto3" json:"name_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1226,13 @@ func (x *SummarizedPeriod) GetRestoreTime() uint64 {
 		return x.RestoreTime
 	}
 	return 0
+}
+
+func (x *SummarizedPeriod) GetNameDigest() []byte {
+	if x != nil {
+		return x.NameDigest
+	}
+	return nil
 }
 
 // Debt is what an account owes for the advances of restores.
@@ -2821,12 +2830,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x12ReconstructedDebit\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x8c\x01\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xad\x01\n" +
 	"\x10SummarizedPeriod\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12)\n" +
 	"\x10unreplayed_count\x18\x03 \x01(\x04R\x0funreplayedCount\x12!\n" +
-	"\frestore_time\x18\x04 \x01(\x06R\vrestoreTime\"8\n" +
+	"\frestore_time\x18\x04 \x01(\x06R\vrestoreTime\x12\x1f\n" +
+	"\vname_digest\x18\x05 \x01(\fR\n" +
+	"nameDigest\"8\n" +
 	"\x04Debt\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\x9b\x01\n" +

@@ -44,7 +44,7 @@ const (
 	// RestoreOpen means that an operator has opened the region.
 	RestoreOpen RestoreState = "open"
 	// RestoreRestricted is RestoreOpen despite unreplayed payments, whose shards reject every ID that may be theirs. It needs version.V5.
-	// An earlier release has left such a region RestoreOpen, and may have executed some of them again, so that no replay can record them.
+	// An earlier release has left such a region RestoreOpen. From version.V5, its shards reject those IDs too.
 	RestoreRestricted RestoreState = "restricted"
 )
 

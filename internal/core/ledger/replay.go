@@ -158,7 +158,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():
 		return l.replayExpiry(write)
 	case answer.Refusal != pb.Reason_none:
-		return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: answer.Refusal})
+		return l.replayRefusal(write)
 	case isAmbiguous:
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	case isPartial && !isSummarized:
@@ -209,7 +209,15 @@ func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
 	if err != nil {
 		return 0, err
 	}
-	return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: pb.Reason_hold_expired})
+	return l.replayRefusal(write)
+}
+
+// replayRefusal is replayWrite for a refusal whose ID the history lacks.
+func (l *Ledger) replayRefusal(write *Write) (pb.ReplayOutcome, error) {
+	refusal := write.Posting
+	refusal.Timestamp, refusal.Refusal = write.Answer.Timestamp, write.Answer.Refusal
+	l.Restores.MarkReplayed(&refusal)
+	return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: refusal.Refusal})
 }
 
 // locateAnswer reports whether a summary has the effect of a confirmed write without a record, or whether that is unknown.

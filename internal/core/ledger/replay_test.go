@@ -9,6 +9,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
@@ -74,8 +75,10 @@ func TestReplayOfSummarizedWritesHasNoEffect(t *testing.T) {
 	require.Equal(t, ledger.Conflict, c.ApplyWrites(US, NewTransfer(Payer, "plain", FarPayee, 101))[0].Outcome)
 }
 
+// A net change of version.V4 has no postings.NameDigest, which would prove the old ID new.
 func TestOldIDIsRejectedOnlyWhilePaymentsAreUnreplayed(t *testing.T) {
-	c := NewOpenedCluster(t)
+	c := NewClusterAtVersion(t, version.V4)
+	c.RequireConfirmed(US, ListOpenings()...)
 	answered := c.SummarizeWrites(NewTransfer(Payer, c.MintName(), FarPayee, 100), NewTransfer(Payer, c.MintName(), FarPayee, 100))
 	c.Now += cut.Timestamp(time.Minute)
 	unsent := NewWrite(postings.KindDeposit, Payer, c.MintName(), 5, nil)

@@ -108,7 +108,7 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 	progress.Hold = postings.OpenHold{Deadline: cmp.Or(answer.HoldDeadline, last.Hold.Deadline), Offset: l.History.GetOwnLength()}
 	switch {
 	case last.Remaining > 0 || last.Totals.Accuracy == postings.AccuracyExact:
-	case l.Restores.MayHidePaymentsAfter(hold.Last.Timestamp):
+	case l.Restores.MayHideName(&hold.PaymentName, hold.Last.Timestamp):
 		// The replay of an unreplayed capture releases only a hold that has not changed since.
 	case hold.GetCaptured() > settlement.Captured || last.Totals.AmountTime > settlement.AmountTime || (closure.IsEnded() && !progress.Closure.IsEnded()):
 		// The record lacks a follow-up.
@@ -125,7 +125,7 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.ReplayOutcome, error) {
 	answer, last := write.Answer, hold.Last.GetProgress()
 	settlement := answer.Settlement
-	if l.Restores.MayHidePaymentsAfter(answer.Timestamp) {
+	if l.Restores.MayHideName(&hold.PaymentName, answer.Timestamp) {
 		// An unreplayed payment may be a capture of the hold.
 		if settlement.Closure.IsEnded() {
 			return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&hold.Posting))

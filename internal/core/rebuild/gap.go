@@ -32,8 +32,7 @@ type Gap struct {
 
 // NewGap returns the gap of the whole range of a complete net change.
 func NewGap(origin, regionCount int, netChange *netchange.NetChange) (*Gap, error) {
-	g := &Gap{origin: origin, regionCount: regionCount, netChange: netChange, start: netChange.RangeStart, totals: netChange.Totals}
-	g.totals.Inflows = maps.Clone(netChange.Totals.Inflows)
+	g := &Gap{origin: origin, regionCount: regionCount, netChange: netChange, start: netChange.RangeStart, totals: netChange.Totals.Clone()}
 	var err error
 	g.sums, err = netChange.SumCells()
 	return g, err
@@ -43,7 +42,7 @@ func NewGap(origin, regionCount int, netChange *netchange.NetChange) (*Gap, erro
 func (g *Gap) RemoveRecords(records []byte) error {
 	g.start = g.start.Advance(records)
 	return postings.VisitStreamPostings(records, func(posting *postings.Posting) {
-		if posting.IsRefused() || !posting.IsSummable() {
+		if g.removeNames(posting); posting.IsRefused() || !posting.IsSummable() {
 			return
 		}
 		first := netchange.GetFirstCell(posting.Account, 2*g.regionCount)
@@ -60,6 +59,29 @@ func (g *Gap) RemoveRecords(records []byte) error {
 			g.totals.Inflows[key] = g.totals.Inflows[key].AddAmount(-posting.GetBalanceChange())
 		}
 	})
+}
+
+// removeNames removes the surviving posting from the gap's NameDigest. A summary is of an earlier replacement of the same gap.
+func (g *Gap) removeNames(posting *postings.Posting) {
+	if g.totals.Names == nil {
+		return
+	}
+	if !posting.IsSummary() {
+		g.totals.Names.AddPosting(posting, -1)
+	} else if names := posting.GetSummaryDetail().Names; names != nil {
+		g.totals.Names.AddDigest(names, -1)
+	}
+}
+
+// listNameDigests returns the forms of the gap's NameDigest, the most exact first. The last is nil.
+func (g *Gap) listNameDigests() []*postings.NameDigest {
+	names := g.totals.Names
+	if names == nil || names.PaymentCount == 0 {
+		return []*postings.NameDigest{nil}
+	}
+	bounds := names.Clone()
+	bounds.OmitsBuckets = true
+	return []*postings.NameDigest{names, bounds, nil}
 }
 
 // OpeningTable describes the openings of one shard, by account.
@@ -107,11 +129,11 @@ func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut)
 	if err != nil {
 		return nil, err
 	}
-	buildRecords := func(isDense, spreadsInflows bool) ([]byte, error) {
+	buildRecords := func(names *postings.NameDigest, isDense, spreadsInflows bool) ([]byte, error) {
 		postings := g.listPostings()
 		// A gap of only markers hides no write. A summary would make the state of every open hold unknown.
 		if g.totals.Floor > lastCut.Vector[g.origin] {
-			if postings, err = g.addTotals(postings, openings, nextCut, isDense); err != nil {
+			if postings, err = g.addTotals(postings, openings, nextCut, names, isDense); err != nil {
 				return nil, err
 			}
 			if spreadsInflows {
@@ -121,11 +143,13 @@ func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut)
 		layout := replacementLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
 		return layout.buildRecords(kept, g.netChange.RangeEnd)
 	}
-	for _, spreadsInflows := range []bool{false, true} {
-		for _, isDense := range []bool{false, true} {
-			var records []byte
-			if records, err = buildRecords(isDense, spreadsInflows); !errors.Is(err, errGapTooShort) {
-				return records, err
+	for _, names := range g.listNameDigests() {
+		for _, spreadsInflows := range []bool{false, true} {
+			for _, isDense := range []bool{false, true} {
+				var records []byte
+				if records, err = buildRecords(names, isDense, spreadsInflows); !errors.Is(err, errGapTooShort) {
+					return records, err
+				}
 			}
 		}
 	}
@@ -202,9 +226,10 @@ func (g *Gap) listAccountPostings(key postings.AccountKey) []postings.Posting {
 	return append(raising, lowering...)
 }
 
-// addTotals stores the gap's change of the audit's totals in the first summary. If postings has none, it adds one, which also
+// addTotals stores names and the gap's change of the audit's totals in the first summary. If postings has none, it adds one, which also
 // marks the gap for MayBeSummarized.
-func (g *Gap) addTotals(postingList []postings.Posting, openings OpeningTable, nextCut *cut.Cut, isDense bool) ([]postings.Posting, error) {
+func (g *Gap) addTotals(postingList []postings.Posting, openings OpeningTable, nextCut *cut.Cut, names *postings.NameDigest, isDense bool,
+) ([]postings.Posting, error) {
 	index := slices.IndexFunc(postingList, func(posting postings.Posting) bool { return posting.IsSummary() })
 	for owner := 0; index < 0 && owner < g.regionCount; owner++ {
 		key := postings.NewAccountKey(owner, 0)
@@ -217,7 +242,7 @@ func (g *Gap) addTotals(postingList []postings.Posting, openings OpeningTable, n
 		return postingList, nil // The origin knew no account of the shard.
 	}
 	detail := postingList[index].GetSummaryDetail()
-	detail.PaymentCount, detail.Inflows = g.totals.PaymentCount, map[money.Currency]money.Sum{}
+	detail.PaymentCount, detail.Inflows, detail.Names = g.totals.PaymentCount, map[money.Currency]money.Sum{}, names
 	for key, inflow := range g.totals.Inflows {
 		currency := money.Currency(key)
 		if key >= netchange.AccountInflow {

@@ -2,10 +2,10 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 
-	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -13,29 +13,43 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// isRestricted reports whether the shard has unreplayed payments, and no earlier release has opened the region despite them.
+// isRestricted reports whether the shard has unreplayed payments. If an earlier release has opened the region despite them, that
+// starts with version.V5, whose upgrade asks for the operator's consent.
 func (l *Leader) isRestricted() bool {
-	return l.ledger.Restores.CountUnreplayedPayments() > 0 && l.turn.Cluster.Regions[l.turn.Region].Restore.State != config.RestoreOpen
+	if restores := &l.ledger.Restores; restores.CountUnreplayedPayments() == 0 && !restores.HasUncountedSummary() {
+		return false
+	}
+	return l.turn.ClusterVersion >= version.V5 || l.turn.Cluster.IsClosed(l.turn.Region)
 }
 
 // mayBeUnreplayed reports whether a summary may hide the write with an ID of this region that the history lacks.
 func (l *Leader) mayBeUnreplayed(id string) bool {
 	_, text := ids.Split(id)
 	name, restores := postings.NewName([]byte(text)), &l.ledger.Restores
-	now := max(l.ledger.GetClock(), cut.Timestamp(max(0, l.turn.WallTime.GetNodeTime(l.turn.Now))))
-	return restores.MayBeSummarized(l.turn.Region, &name) || (l.isRestricted() && restores.MayBeUnreplayed(&name, now))
+	return restores.MayBeSummarized(l.turn.Region, &name) ||
+		(l.isRestricted() && (restores.HasUncountedSummary() || restores.MayHideName(&name, 0)) && !strings.HasSuffix(text, l.formatNewIDSuffix()))
+}
+
+// formatNewIDSuffix returns a suffix that no summarized ID has, since the region's last restore has determined it. It keeps a shard usable
+// whose summaries do not describe their names.
+func (l *Leader) formatNewIDSuffix() string {
+	return fmt.Sprintf("-%d", l.turn.Cluster.Regions[l.turn.Region].Restore.GetID())
+}
+
+func (l *Leader) newSummarizedFailure(id string) *wire.Response {
+	return query.NewSummarizedFailure(id, l.formatNewIDSuffix())
 }
 
 // newNotFoundFailure returns the failure of a lookup of an ID of this region that the history lacks.
 func (l *Leader) newNotFoundFailure(id, message string) *wire.Response {
 	if l.mayBeUnreplayed(id) {
-		return query.NewSummarizedFailure(id)
+		return l.newSummarizedFailure(id)
 	}
 	return wire.NewFailure(wire.Code_NOT_FOUND, message)
 }
 
-// rejectIfSummarized reports whether it has taken over a write whose outcome may depend on an unreplayed payment. The count of those only
-// falls, so a write that passes here is still safe when it commits.
+// rejectIfSummarized reports whether it has taken over a write whose outcome may depend on an unreplayed payment. The set of those only
+// shrinks, so a write that passes here is still safe when it commits.
 func (l *Leader) rejectIfSummarized(operation *call.Operation) bool {
 	if !l.isRestricted() || operation.Replay != nil {
 		return false
@@ -63,7 +77,7 @@ func (l *Leader) findSummarizedDependency(operation *call.Operation) (*wire.Resp
 		return nil, err
 	}
 	if l.mayBeUnreplayed(operation.PaymentId) {
-		return query.NewSummarizedFailure(operation.PaymentId), nil
+		return l.newSummarizedFailure(operation.PaymentId), nil
 	}
 	if !kind.FollowsHold() {
 		return nil, nil
@@ -75,10 +89,10 @@ func (l *Leader) findSummarizedDependency(operation *call.Operation) (*wire.Resp
 		return nil, err
 	case !found || hold.IsPartial():
 		if l.mayBeUnreplayed(holdID) {
-			return query.NewSummarizedFailure(holdID), nil
+			return l.newSummarizedFailure(holdID), nil
 		}
 	case hold.Last.GetProgress().Totals.Accuracy == postings.AccuracyReleased || index.IsHoldStateUnknown(&hold) ||
-		(!index.IsEnded(&hold) && l.ledger.Restores.MayHidePaymentsAfter(hold.Last.Timestamp)):
+		(!index.IsEnded(&hold) && l.ledger.Restores.MayHideName(&hold.PaymentName, hold.Last.Timestamp)):
 		return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf(
 			"hold %q may have captures in a summarized period whose writes have not all been replayed: replay the rest", holdID)), nil
 	}

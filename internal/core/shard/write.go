@@ -13,7 +13,6 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/shard/credit"
-	"woodhaven.example/escrowdb/internal/core/shard/query"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -200,7 +199,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	case ledger.Conflict:
 		l.replyConflict(operation)
 	case ledger.Summarized:
-		l.reply(operation, query.NewSummarizedFailure(operation.PaymentId))
+		l.reply(operation, l.newSummarizedFailure(operation.PaymentId))
 	case ledger.RemainderRefused:
 		l.reply.SendFailure(operation, wire.Code_RESTORED, "id %q: a restore kept %d of its amount, and the other %d fail with %v; "+
 			"retry it once that is fixed", operation.PaymentId, result.PaidAmount, operation.Amount-result.PaidAmount, result.Refusal)

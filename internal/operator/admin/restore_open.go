@@ -13,7 +13,8 @@ import (
 var ErrUnreplayed = errors.New("summarized payments remain unreplayed")
 
 // UnreplayedRisk is the consequence of opening a region despite ErrUnreplayed.
-const UnreplayedRisk = "Until they are replayed, their shards accept only new payments with time-ordered IDs, and the holds that they may have captured stay released"
+const UnreplayedRisk = "Until they are replayed, their shards accept only payments whose IDs are provably new (see \"Summarized periods\" in docs/backup.md), " +
+	"and the holds that they may have captured stay released"
 
 // OpenRegions lets the named regions accept writes after a restore. Unless acceptUnreplayed is set, it opens none if one
 // has unreplayed payments.

@@ -119,7 +119,7 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	output, err := exec.CommandContext(ctx, executable, "open", "us", "--data-dir", c.directory).CombinedOutput()
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), "summarized payments remain unreplayed in region us: 1 on ")
-	const risk = "their shards accept only new payments with time-ordered IDs"
+	const risk = "their shards accept only payments whose IDs are provably new"
 	require.Contains(t, string(output), risk)
 	require.True(t, c.getStatuses("us")[0].GetClosed())
 	require.Regexp(t, "(?s)"+risk+".*Region us is open", c.runCommand("open us --accept-unreplayed"))

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
@@ -21,7 +22,13 @@ type replayFixture struct {
 
 // startReplayFixture opens us.a and us.b, runs setup, and cuts us off.
 func startReplayFixture(t *testing.T, setup ...string) replayFixture {
-	f := startAPIFixture(t, "us", "eu", func(s *scenario) { s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 64, time.Nanosecond })
+	return startReplayFixtureAt(t, version.Latest, setup...)
+}
+
+func startReplayFixtureAt(t *testing.T, clusterVersion version.Number, setup ...string) replayFixture {
+	f := startAPIFixture(t, "us", "eu", func(s *scenario) {
+		s.tuning.NetChangeThreshold, s.tuning.NetChangeAge, s.cluster.ClusterVersion = 64, time.Nanosecond, clusterVersion
+	})
 	f.checker = checker.New(checker.Options{Regions: f.scenario.topology.Regions})
 	f.confirmWrites(regionUS, `create_account {id: "us.a" currency: "USD" opening_balance: 9000}`, `create_account {id: "us.b" currency: "USD"}`)
 	f.confirmWrites(regionUS, setup...)

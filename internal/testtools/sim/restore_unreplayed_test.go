@@ -8,9 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -151,15 +152,55 @@ func TestLaterRestoreRejectsNoIDFromAfterTheFirst(t *testing.T) {
 	require.Contains(t, result.GetError().GetMessage(), "replay the rest")
 }
 
-func TestRegionThatAnEarlierReleaseHasOpenedStillTakesPlainIDs(t *testing.T) {
+func (f replayFixture) requireUnknownOutcome(text string) {
+	_, result := f.executeWrite(text)
+	require.Contains(f.t, result.GetError().GetMessage(), "replay the rest", "%s: %v", text, result)
+}
+
+func formatUnitDeposit(id string) string {
+	return fmt.Sprintf(`deposit {account_id: "us.a" id: %q amount: 1}`, id)
+}
+
+func TestRestrictedShardRejectsOnlyTheUnreplayedIDs(t *testing.T) {
 	t.Parallel()
+	const leadTime = 30 * time.Second
 	f := startReplayFixture(t)
-	f.confirmWrite(`deposit {account_id: "us.a" id: "us.summarized" amount: 1}`)
+	now := time.Unix(0, int64(f.confirmWrite(`freeze_account {account_id: "us.b" id: "us.review"}`).answer.Timestamp))
+	mintID := func(lead time.Duration, random uint64) string {
+		return ids.MintOrdered("us", now.Add(lead), func() uint64 { return random })
+	}
+	unreplayed := []string{formatUnitDeposit("us.plain"), formatUnitDeposit(mintID(leadTime, 1)), formatUnitDeposit(mintID(24*time.Hour, 1))}
+	for _, text := range unreplayed {
+		f.confirmWrite(text)
+	}
+	const overdraft = `withdraw {account_id: "us.a" id: "us.overdraft" amount: 9004 local_only: true}`
+	_, result := f.executeWrite(overdraft)
+	require.Equal(t, pb.Status_refused, result.GetWrite().GetStatus())
+	f.summarizeAndRestore()
+	// An earlier release leaves this state, instead of config.RestoreRestricted.
+	f.setConfiguration(f.cluster.NewOpenSuccessor(regionUS))
+	f.runFor(leadTime)
+	for _, text := range append(unreplayed, overdraft) {
+		f.requireUnknownOutcome(text)
+	}
+	f.confirmWrites(regionUS, formatUnitDeposit("us.new"), formatUnitDeposit(mintID(0, 2)), formatUnitDeposit(f.mintOrderedID(regionUS)))
+	require.Equal(t, "9006", f.readAccount("us.a").Balance)
+}
+
+// A net change of version.V4 does not describe its names, so no time in an ID proves that it is new.
+func TestSummaryOfAnEarlierVersionAdmitsOnlyTheSuffixOfTheRestore(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixtureAt(t, version.V4)
+	summarized := f.confirmWrite(formatUnitDeposit("us.summarized"))
 	f.summarizeAndRestore()
 	f.setConfiguration(f.cluster.NewOpenSuccessor(regionUS))
-	f.confirmWrite(`deposit {account_id: "us.a" id: "us.new" amount: 1}`)
-	knownbugs.ExpectFailure(t, "k01-accept-unreplayed-pays-twice", func(t require.TestingT) {
-		f.executeWrite(`deposit {account_id: "us.a" id: "us.summarized" amount: 1}`)
-		require.Equal(t, "9002", f.readAccount("us.a").Balance)
-	})
+	suffix := fmt.Sprintf("-%d", f.cluster.Regions[regionUS].Restore.GetID())
+	for _, id := range []string{"us.summarized", "us.new", f.mintOrderedID(regionUS)} {
+		_, result := f.executeWrite(formatUnitDeposit(id))
+		require.Contains(t, result.GetError().GetMessage(), suffix)
+	}
+	f.confirmWrite(formatUnitDeposit("us.new" + suffix))
+	f.requireReplay(pb.ReplayOutcome_recorded, summarized)
+	f.confirmWrites(regionUS, formatUnitDeposit("us.summarized"), formatUnitDeposit("us.new"))
+	require.Equal(t, "9003", f.readAccount("us.a").Balance)
 }

@@ -3,7 +3,6 @@ package netchange
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
@@ -46,7 +45,7 @@ type Scan struct {
 func (s *Source) NewBuilder(origin int, offset uint64, bufferLength int) (*Builder, error) {
 	start, err := s.streams.ReadCursor(origin, offset)
 	return &Builder{
-		source: s, origin: origin, start: start, end: start, totals: Totals{Inflows: map[InflowKey]money.Sum{}},
+		source: s, origin: origin, start: start, end: start, totals: Totals{Inflows: map[InflowKey]money.Sum{}, Names: new(postings.NameDigest)},
 		sums: runSums{columnCount: uint64(2 * s.regionCount), buffer: make([]CellAddition, 0, bufferLength)},
 	}, err
 }
@@ -58,8 +57,7 @@ func (s *Source) NewBuilderFrom(origin int, netChange *NetChange, bufferLength i
 	if err == nil && builder.start != netChange.RangeStart {
 		err = stream.ErrFork
 	}
-	builder.end, builder.totals = netChange.RangeEnd, netChange.Totals
-	builder.totals.Inflows = maps.Clone(netChange.Totals.Inflows)
+	builder.end, builder.totals = netChange.RangeEnd, netChange.Totals.Clone()
 	for _, blocks := range netChange.runs {
 		builder.sums.runs = append(builder.sums.runs, netChange.getBlockRecords(blocks))
 	}
@@ -73,7 +71,7 @@ func (s *Source) NewBuilderFrom(origin int, netChange *NetChange, bufferLength i
 // Clone returns an independent builder in the same state. It shares the runs, so it is cheap.
 func (b *Builder) Clone() *Builder {
 	clone := *b
-	clone.scans, clone.postings, clone.totals.Inflows = slices.Clone(b.scans), slices.Clip(b.postings), maps.Clone(b.totals.Inflows)
+	clone.scans, clone.postings, clone.totals = slices.Clone(b.scans), slices.Clip(b.postings), b.totals.Clone()
 	clone.sums.buffer = append(make([]CellAddition, 0, cap(b.sums.buffer)), b.sums.buffer...)
 	clone.sums.runs, clone.sums.merge, clone.copiedRun = slices.Clone(b.sums.runs), nil, slices.Clip(b.copiedRun)
 	return &clone
@@ -170,6 +168,9 @@ func (b *Builder) addStreamRecord(current *Scan, payload, record []byte) error {
 		return err
 	}
 	b.totals.Floor = max(b.totals.Floor, posting.Timestamp)
+	if b.totals.Names != nil {
+		b.totals.Names.AddPosting(&posting, current.Sign)
+	}
 	switch {
 	case posting.IsRefused():
 	case posting.IsSummable():
@@ -191,6 +192,7 @@ func (b *Builder) addPosting(posting *postings.Posting, sign int64) {
 		b.totals.PaymentCount += sign
 	} else if posting.IsSummary() {
 		b.totals.PaymentCount += postings.AddSummaryTotals(b.totals.Inflows, posting, sign)
+		b.totals.Names = nil
 	}
 	if posting.IsExternal() {
 		key := AccountInflow + InflowKey(posting.Account)
@@ -234,6 +236,11 @@ func (b *Builder) addNetChangeRecord(current *Scan, payload, record []byte) erro
 		b.totals.PaymentCount += current.Sign * totals.PaymentCount
 		for key, inflow := range totals.Inflows {
 			b.totals.Inflows[key] = b.totals.Inflows[key].Add(applySign(inflow))
+		}
+		if totals.Names == nil {
+			b.totals.Names = nil
+		} else if b.totals.Names != nil {
+			b.totals.Names.AddDigest(totals.Names, current.Sign)
 		}
 	}
 	return nil

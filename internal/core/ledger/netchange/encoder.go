@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
@@ -23,9 +24,13 @@ const maxRecordOverhead = binary.MaxVarintLen32 + stream.HashSize
 // NewEncoder starts the encoding of an idle builder whose range is not empty.
 func (b *Builder) NewEncoder(id uint64) *Encoder {
 	b.sums.flushBuffer()
+	totals := b.totals
+	if b.source.getVersion() < version.V5 {
+		totals.Names = nil
+	}
 	e := &Encoder{
 		NetChange: NetChange{RangeStart: b.start, RangeEnd: b.end, ID: id}, postings: b.postings, runs: slices.Clone(b.sums.runs),
-		trailer: b.totals.appendTo([]byte{recordTrailer}),
+		trailer: totals.appendTo([]byte{recordTrailer}),
 	}
 	header := binary.AppendUvarint(postings.AppendCursor(postings.AppendCursor([]byte{recordHeader}, b.start), b.end), id)
 	e.EstimatedSize = binary.MaxVarintLen64

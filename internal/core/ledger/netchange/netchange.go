@@ -57,6 +57,17 @@ type Totals struct {
 	Floor        cut.Timestamp
 	PaymentCount int64
 	Inflows      map[InflowKey]money.Sum
+	// Names describes the summed writes, for a restore that has lost their records. It is nil if they include a summary, or if a
+	// part of them was encoded below version.V5.
+	Names *postings.NameDigest
+}
+
+// nameDigestKey precedes Totals.Names in the position of an InflowKey.
+const nameDigestKey = AccountInflow + math.MaxUint32 + 1
+
+// Clone returns a copy of t that shares nothing with it.
+func (t *Totals) Clone() Totals {
+	return Totals{Floor: t.Floor, PaymentCount: t.PaymentCount, Inflows: maps.Clone(t.Inflows), Names: t.Names.Clone()}
 }
 
 func (t *Totals) appendTo(buffer []byte) []byte {
@@ -64,14 +75,20 @@ func (t *Totals) appendTo(buffer []byte) []byte {
 	for _, key := range slices.Sorted(maps.Keys(t.Inflows)) {
 		buffer = postings.AppendSum(binary.AppendUvarint(buffer, key), t.Inflows[key])
 	}
+	if t.Names != nil {
+		buffer = t.Names.AppendTo(binary.AppendUvarint(buffer, nameDigestKey))
+	}
 	return buffer
 }
 
 func readTotals(reader *codec.Reader) Totals {
 	totals := Totals{Floor: reader.ReadUint64(), PaymentCount: reader.ReadVarint(), Inflows: map[InflowKey]money.Sum{}}
 	for reader.HasMore() {
-		key := reader.ReadUvarint(AccountInflow + math.MaxUint32)
-		totals.Inflows[key] = postings.ReadSum(reader)
+		if key := reader.ReadUvarint(nameDigestKey); key == nameDigestKey {
+			totals.Names = postings.ReadNameDigest(reader)
+		} else {
+			totals.Inflows[key] = postings.ReadSum(reader)
+		}
 	}
 	return totals
 }

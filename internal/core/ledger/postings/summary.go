@@ -18,11 +18,16 @@ type SummaryDetail struct {
 	// each KindSummaryDeposit and KindSummaryWithdrawal implies: one payment, and its amount.
 	PaymentCount int64
 	Inflows      map[money.Currency]money.Sum
+	// Names describes the lost writes of all accounts. At most one summary of a replacement has it.
+	Names *NameDigest
 }
+
+// nameDigestTag precedes SummaryDetail.Names in the position of a currency, which is never 0.
+const nameDigestTag = 0
 
 // EncodeFields omits trailing fields that are zero.
 func (d *SummaryDetail) EncodeFields() (detail []byte) {
-	hasTotals := d.PaymentCount != 0 || len(d.Inflows) > 0
+	hasTotals := d.PaymentCount != 0 || len(d.Inflows) > 0 || d.Names != nil
 	if hasTotals || d.Held != 0 {
 		detail = binary.AppendVarint(detail, d.Held)
 	}
@@ -31,6 +36,9 @@ func (d *SummaryDetail) EncodeFields() (detail []byte) {
 	}
 	for _, currency := range slices.Sorted(maps.Keys(d.Inflows)) {
 		detail = AppendSum(binary.AppendUvarint(detail, uint64(currency)), d.Inflows[currency])
+	}
+	if d.Names != nil {
+		detail = d.Names.AppendTo(append(detail, nameDigestTag))
 	}
 	return detail
 }
@@ -45,8 +53,11 @@ func (p *Posting) GetSummaryDetail() (detail SummaryDetail) {
 		detail.PaymentCount, detail.Inflows = reader.ReadVarint(), map[money.Currency]money.Sum{}
 	}
 	for reader.HasMore() {
-		currency := money.Currency(reader.ReadUvarint(math.MaxUint16))
-		detail.Inflows[currency] = ReadSum(&reader)
+		if currency := money.Currency(reader.ReadUvarint(math.MaxUint16)); currency == nameDigestTag {
+			detail.Names = ReadNameDigest(&reader)
+		} else {
+			detail.Inflows[currency] = ReadSum(&reader)
+		}
 	}
 	if p.IsExternal() {
 		detail.PaymentCount++

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
@@ -58,10 +59,8 @@ func (s *State) DatePeriods(restore *config.Restore) {
 func (s *State) updateSummarizedPeriods(posting *postings.Posting) {
 	if posting.Kind == postings.KindRecorded {
 		var write postings.Posting
-		if write.Decode(posting.Detail) == nil && write.IsPayment() {
-			if period := s.FindSummarizedPeriod(write.Timestamp); period.GetUnreplayedCount() > 0 {
-				period.UnreplayedCount--
-			}
+		if write.Decode(posting.Detail) == nil {
+			s.MarkReplayed(&write)
 		}
 		return
 	}
@@ -71,7 +70,27 @@ func (s *State) updateSummarizedPeriods(posting *postings.Posting) {
 	}
 	period := s.replay.Periods[len(s.replay.Periods)-1]
 	period.Until = max(period.Until, posting.Timestamp)
-	period.UnreplayedCount += uint64(posting.GetSummaryDetail().PaymentCount)
+	detail := posting.GetSummaryDetail()
+	if period.UnreplayedCount += uint64(detail.PaymentCount); detail.Names != nil {
+		detail.Names.AddDigest(readNameDigest(period), 1)
+		period.NameDigest = detail.Names.AppendTo(nil)
+	}
+}
+
+// MarkReplayed removes write, which has its first timestamp, from the summarized period that contains it, if any.
+func (s *State) MarkReplayed(write *postings.Posting) {
+	period := s.FindSummarizedPeriod(write.Timestamp)
+	if period.GetUnreplayedCount() == 0 {
+		return
+	}
+	if !write.IsRefused() && write.IsPayment() {
+		period.UnreplayedCount--
+	}
+	if len(period.NameDigest) > 0 {
+		names := readNameDigest(period)
+		names.AddPosting(write, -1)
+		period.NameDigest = names.AppendTo(nil)
+	}
 }
 
 // FindSummarizedPeriod returns the period of this region that contains timestamp, or nil.
@@ -122,25 +141,41 @@ func (s *State) MayBeSummarized(origin int, name *postings.Name) bool {
 	}
 	return slices.ContainsFunc(s.replay.Periods, func(period *wire.SummarizedPeriod) bool {
 		if period.RestoreTime == 0 {
-			return period.UnreplayedCount > 0 && precedes(end, s.replay.RestoreTime)
+			return precedes(end, s.replay.RestoreTime) && mayHideName(period, name)
 		}
-		return period.UnreplayedCount > 0 && precedes(period.Until, period.RestoreTime)
+		return precedes(period.Until, period.RestoreTime) && mayHideName(period, name)
 	})
 }
 
-// maxIDTimeLead is how far the time in a new ID may be ahead of the leader's. Any text of 26 letters and digits can have the form of a
-// ULID, nearly always with a time in the far future.
-const maxIDTimeLead = time.Minute
+// MayHideName reports whether a summary may include an unreplayed write after timestamp that has name, or follows the hold or
+// payment of that name. That ends with the replay of the last payment of its period.
+func (s *State) MayHideName(name *postings.Name, timestamp cut.Timestamp) bool {
+	return slices.ContainsFunc(s.replay.GetPeriods(), func(period *wire.SummarizedPeriod) bool {
+		return period.Until > timestamp && mayHideName(period, name)
+	})
+}
 
-// MayBeUnreplayed reports whether name, which this region's history lacks, may be that of an unreplayed payment. Only a time-ordered
-// name from between the restore and now proves otherwise.
-func (s *State) MayBeUnreplayed(name *postings.Name, now cut.Timestamp) bool {
-	if s.CountUnreplayedPayments() == 0 {
+func mayHideName(period *wire.SummarizedPeriod, name *postings.Name) bool {
+	if period.UnreplayedCount == 0 {
 		return false
 	}
-	order := name.GetTimeOrder()
-	return (!name.Packed.IsValid() && order < minStandardIDOrder) || s.MayBeSummarized(s.region, name) ||
-		order > (now+uint64(maxIDTimeLead))/uint64(time.Millisecond)
+	// A digest with another count lacks one of the period's replacements.
+	names := readNameDigest(period)
+	return names.PaymentCount != int64(period.UnreplayedCount) || names.MayContain(name)
+}
+
+// readNameDigest returns an empty digest if period has none.
+func readNameDigest(period *wire.SummarizedPeriod) *postings.NameDigest {
+	if len(period.NameDigest) == 0 {
+		return new(postings.NameDigest)
+	}
+	reader := codec.NewReader(period.NameDigest)
+	return postings.ReadNameDigest(&reader)
+}
+
+// HasUncountedSummary reports whether a restore below cluster version 4 has left a summary, whose payments no replay can record.
+func (s *State) HasUncountedSummary() bool {
+	return s.replay == nil && s.history.GetSummaryTimestamp(s.region) != 0
 }
 
 // IsEnabled reports whether the shard accepts replays.

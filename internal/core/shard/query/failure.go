@@ -8,10 +8,12 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// NewSummarizedFailure returns the failure of a request that names an ID which a restore may have summarized.
-func NewSummarizedFailure(id string) *wire.Response {
+// NewSummarizedFailure returns the failure of a request that names an ID which a restore may have summarized. Every ID that ends with
+// newIDSuffix is known to be new.
+func NewSummarizedFailure(id, newIDSuffix string) *wire.Response {
 	return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q may be among the writes that a restore kept only as summaries, and not all of "+
-		"those were replayed: replay the rest. A new payment needs a time-ordered ID: the SDK's, a UUIDv7 with hyphens or a ULID", id))
+		"those were replayed: replay the rest. A new payment needs a time-ordered ID (the SDK's, a UUIDv7 with hyphens or a ULID), or if that "+
+		"gets this error too, an ID that ends with %q", id, newIDSuffix))
 }
 
 // HandleError reports whether err, the result of a read of the history, has ended this attempt of operation. After a miss in

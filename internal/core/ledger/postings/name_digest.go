@@ -1,0 +1,167 @@
+package postings
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/core/cut"
+)
+
+const (
+	digestBucketBits = 7
+	// maxNearOrderLead is the lead of a name's time over its posting's timestamp from which the name is distant. Almost any 26 letters
+	// and digits are a ULID of the far future, and one bound for all names would then exclude no new one.
+	maxNearOrderLead = time.Hour
+)
+
+// NameDigest describes the names of a set of writes, and of the holds and payments that they follow, in at most about 1 KiB. It
+// can prove that a name is not among them, and depends on no clock for that. Its encoding is stored, and needs version.V5.
+type NameDigest struct {
+	// PaymentCount is the number of payments among the writes.
+	PaymentCount int64
+	// Every time-ordered name has an order of at most lastNearOrder, or from firstDistantOrder to lastDistantOrder. A removal
+	// does not narrow these bounds.
+	lastNearOrder, firstDistantOrder, lastDistantOrder uint64
+	// OmitsBuckets means that only those bounds are known.
+	OmitsBuckets bool
+	// buckets is indexed by the high bits of a name's hash.
+	buckets [1 << digestBucketBits]digestBucket
+}
+
+// digestBucket identifies its name if it has only one.
+type digestBucket struct {
+	count   int64
+	hashSum uint32
+}
+
+// Clone returns nil if d is nil.
+func (d *NameDigest) Clone() *NameDigest {
+	if d == nil {
+		return nil
+	}
+	return new(*d)
+}
+
+// AddPosting adds posting if sign is 1, and removes it if sign is -1. It ignores the kinds that no client sends, and those
+// that keep their record in a net change.
+func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
+	switch {
+	case !posting.Kind.IsSummable() || posting.IsTombstone():
+		return
+	case posting.IsRefused():
+		d.addName(&posting.PaymentName, posting.Timestamp, sign)
+		return
+	case posting.IsPayment():
+		d.PaymentCount += sign
+	case posting.Kind != KindHold && posting.Kind != KindVoid && posting.Kind != KindAdjustment:
+		return
+	}
+	d.addName(&posting.PaymentName, posting.Timestamp, sign)
+	if related := posting.GetRelatedName(); len(related) > 0 {
+		name := NewName(related)
+		d.addName(&name, posting.Timestamp, sign)
+	}
+}
+
+func (d *NameDigest) addName(name *Name, timestamp cut.Timestamp, sign int64) {
+	hash := computeDigestHash(name)
+	bucket := &d.buckets[getBucketIndex(hash)]
+	bucket.count, bucket.hashSum = bucket.count+sign, bucket.hashSum+uint32(sign)*hash
+	if sign < 0 {
+		return
+	}
+	if order := name.GetTimeOrder(); order <= (timestamp+uint64(maxNearOrderLead))/uint64(time.Millisecond) {
+		d.lastNearOrder = max(d.lastNearOrder, order)
+	} else {
+		d.addDistantOrders(order, order)
+	}
+}
+
+func (d *NameDigest) addDistantOrders(first, last uint64) {
+	if last != 0 {
+		d.firstDistantOrder, d.lastDistantOrder = min(cmp.Or(d.firstDistantOrder, first), first), max(d.lastDistantOrder, last)
+	}
+}
+
+func computeDigestHash(name *Name) uint32 { return uint32(MixHash(name.ComputeHash(), 0) >> 32) }
+
+func getBucketIndex(hash uint32) uint32 { return hash >> (32 - digestBucketBits) }
+
+// AddDigest is AddPosting for all writes of other.
+func (d *NameDigest) AddDigest(other *NameDigest, sign int64) {
+	d.PaymentCount, d.OmitsBuckets = d.PaymentCount+sign*other.PaymentCount, d.OmitsBuckets || other.OmitsBuckets
+	d.lastNearOrder = max(d.lastNearOrder, other.lastNearOrder)
+	d.addDistantOrders(other.firstDistantOrder, other.lastDistantOrder)
+	for index, bucket := range other.buckets {
+		d.buckets[index].count += sign * bucket.count
+		d.buckets[index].hashSum += uint32(sign) * bucket.hashSum
+	}
+}
+
+// MayContain returns false only if no write has or follows name.
+func (d *NameDigest) MayContain(name *Name) bool {
+	if order := name.GetTimeOrder(); order > d.lastNearOrder && (order < d.firstDistantOrder || order > d.lastDistantOrder) {
+		return false
+	}
+	hash := computeDigestHash(name)
+	switch bucket := d.buckets[getBucketIndex(hash)]; {
+	case d.OmitsBuckets:
+		return true
+	case bucket.count == 1 && getBucketIndex(bucket.hashSum) == getBucketIndex(hash):
+		return bucket.hashSum == hash
+	default:
+		// After the removal of a write that was never added, a sum can be left without a count.
+		return bucket != digestBucket{}
+	}
+}
+
+// The flags in the first byte of an encoded NameDigest.
+const (
+	digestHasBuckets = 1 << iota
+	digestHasNearOrder
+	digestHasDistantOrders
+)
+
+// AppendTo appends the encoding of d, which must be the last field of buffer.
+func (d *NameDigest) AppendTo(buffer []byte) []byte {
+	flagsIndex := len(buffer)
+	buffer = binary.AppendVarint(append(buffer, 0), d.PaymentCount)
+	if d.lastNearOrder != 0 {
+		buffer[flagsIndex] |= digestHasNearOrder
+		buffer = binary.AppendUvarint(buffer, d.lastNearOrder)
+	}
+	if d.lastDistantOrder != 0 {
+		buffer[flagsIndex] |= digestHasDistantOrders
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, d.firstDistantOrder), d.lastDistantOrder)
+	}
+	if d.OmitsBuckets {
+		return buffer
+	}
+	buffer[flagsIndex] |= digestHasBuckets
+	for index, bucket := range d.buckets {
+		if bucket != (digestBucket{}) {
+			buffer = binary.LittleEndian.AppendUint32(binary.AppendVarint(append(buffer, byte(index)), bucket.count), bucket.hashSum)
+		}
+	}
+	return buffer
+}
+
+// ReadNameDigest is the inverse of NameDigest.AppendTo.
+func ReadNameDigest(reader *codec.Reader) *NameDigest {
+	flags := reader.ReadUint8()
+	d := &NameDigest{PaymentCount: reader.ReadVarint(), OmitsBuckets: flags&digestHasBuckets == 0}
+	if flags&digestHasNearOrder != 0 {
+		d.lastNearOrder = reader.ReadUvarint(math.MaxUint64)
+	}
+	if flags&digestHasDistantOrders != 0 {
+		d.firstDistantOrder, d.lastDistantOrder = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
+	}
+	for reader.HasMore() {
+		index := reader.ReadUvarint(uint64(len(d.buckets) - 1))
+		d.buckets[index] = digestBucket{reader.ReadVarint(), reader.ReadUint32()}
+	}
+	return d
+}

@@ -1,0 +1,103 @@
+package replay
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+)
+
+// dropAnswer removes the answer to the write with name from the record.
+func (f *ledgerFixture) dropAnswer(name string) {
+	f.record = slices.DeleteFunc(f.record, func(line string) bool {
+		write, err := parseLine(testCluster, []byte(line))
+		require.NoError(f.T, err)
+		return write.ID == "us."+name && write.message.Answer != nil
+	})
+}
+
+func (f *ledgerFixture) mayHideName(name string) bool {
+	return f.GetReplica(ledgertest.US, ledgertest.Payer).Restores.MayHideName(new(postings.NewName([]byte(name))), 0)
+}
+
+// Each history of TestHoldTable gets an unrelated deposit at the start of its summary.
+func TestUnansweredPaymentInASummaryAffectsNoOtherHold(t *testing.T) {
+	for _, historyName := range slices.Sorted(maps.Keys(holdHistories)) {
+		history := append([]*pb.Operation{newHold(300)}, holdHistories[historyName]...)
+		for _, loss := range listHoldLosses(len(history)) {
+			if loss.summaryEnd == 0 {
+				continue
+			}
+			steps := slices.Insert(slices.Clone(history), loss.summaryStart, newDeposit(ledgertest.NearPayee, "unanswered-deposit-of-a-crashed-client", 5))
+			loss.summaryEnd, loss.lossStart = loss.summaryEnd+1, loss.lossStart+1
+			t.Run(fmt.Sprintf("%s/%v", historyName, loss), func(t *testing.T) {
+				t.Parallel()
+				f, reference := newLedgerFixture(t), newLedgerFixture(t)
+				f.loseSteps(steps, loss)
+				f.dropAnswer("unanswered-deposit-of-a-crashed-client")
+				reference.openAccounts()
+				reference.runSteps(steps...)
+				for range 2 {
+					require.Equal(t, []string{"unanswered us.unanswered-deposit-of-a-crashed-client"}, f.replayRecord())
+					require.True(t, f.mayHideName("unanswered-deposit-of-a-crashed-client"))
+					require.False(t, slices.ContainsFunc([]string{"hold", "a", "b", "refused"}, f.mayHideName))
+				}
+				require.Equal(t, reference.probeHold(), f.probeHold())
+			})
+		}
+	}
+}
+
+func TestHoldStaysReleasedWhileItsSummarizedFollowUpIsUnreplayed(t *testing.T) {
+	for _, followUp := range []*pb.Operation{newCapture("hidden", 100, keepOpen), newVoid("hidden", false), newAdjustment("hidden", 100, 0)} {
+		f := newLedgerFixture(t)
+		f.loseSteps([]*pb.Operation{newHold(300), newDeposit(ledgertest.NearPayee, "deposit", 5), followUp}, holdLoss{summaryStart: 1, summaryEnd: 3, lossStart: 3})
+		f.dropAnswer("deposit")
+		f.dropAnswer("hidden")
+		require.Contains(t, f.replayRecord(), "ambiguous us.hold")
+		require.Zero(t, f.GetReplica(ledgertest.US, ledgertest.Payer).Holds.CountOpenHolds())
+	}
+}
+
+func TestSummaryOfAnEarlierVersionKeepsHoldsReleasedUntilItsLastPayment(t *testing.T) {
+	f, deposit := &ledgerFixture{Cluster: ledgertest.NewClusterAtVersion(t, version.V4)}, newDeposit(ledgertest.NearPayee, "deposit", 5)
+	answer := f.loseSteps([]*pb.Operation{newHold(300), deposit}, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
+	f.dropAnswer("deposit")
+	require.Equal(t, []string{"ambiguous us.hold", "unanswered us.deposit"}, f.replayRecord())
+
+	// The account's summary shows that the deposit was executed.
+	until := f.GetReplica(ledgertest.US, ledgertest.Payer).Restores.FindSummarizedPeriod(answer.Timestamp).Until
+	f.addLine(deposit, &pb.WriteResponse{Status: pb.Status_confirmed, Timestamp: until})
+	require.Empty(t, f.replayRecord())
+	f.RequireBalance(ledgertest.US, ledgertest.Payer, 1000, 300)
+}
+
+// The period has too many names for the digest to tell them apart, so only their times prove an ID new.
+func TestSummarizedIDFromAFastClockIsNotTakenForNew(t *testing.T) {
+	f := newLedgerFixture(t)
+	mintName := func(lead time.Duration, index int) string {
+		return ledgertest.MintName(f.Now+cut.Timestamp(lead), uint64(index))
+	}
+	var names []string
+	var steps []*pb.Operation
+	for index := range 1500 {
+		names = append(names, mintName([]time.Duration{0, 10 * time.Minute, 1000 * time.Hour}[index%3], index))
+		steps = append(steps, newDeposit(ledgertest.Payer, names[index], 5))
+	}
+	f.loseSteps(steps, holdLoss{summaryEnd: len(steps), lossStart: len(steps)})
+	for _, name := range names {
+		require.True(t, f.mayHideName(name), name)
+	}
+	for _, lead := range []time.Duration{11 * time.Minute, 999 * time.Hour, 1001 * time.Hour} {
+		require.False(t, f.mayHideName(mintName(lead, 0)), "lead %v", lead)
+	}
+}
