@@ -89,3 +89,53 @@ func TestWriteThatARestoreMayHaveKeptHasAnUnknownOutcome(t *testing.T) {
 		require.EqualValues(t, len(results), attemptCount.Load(), name)
 	}
 }
+
+const testTimestamp, testHistoryID = 1_800_000_000_000_000_000, 1_800_000_000_000
+
+func TestWriteWithACallTokenFromBeforeARestoreLetsANodeMergeIt(t *testing.T) {
+	callToken, writeToken := token.Format([]uint64{testTimestamp}), token.Format([]uint64{testTimestamp + token.MinRestoreShift})
+	markedToken := token.Format([]uint64{testTimestamp + token.MinRestoreShift, 0, 3})
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, _ *operation) *result {
+		responseToken := map[string]string{"": writeToken, callToken: markedToken}[b.GetConsistencyToken()]
+		return clienttest.NewWriteResult(&pb.WriteResponse{Status: pb.Status_confirmed, ConsistencyToken: responseToken})
+	}})
+	response, err := ledger.Deposit(t.Context(), "us.a", 1, client.WithConsistencyToken(callToken))
+	require.NoError(t, err)
+	require.Equal(t, markedToken, response.GetConsistencyToken())
+	require.Equal(t, writeToken, ledger.GetConsistencyToken())
+}
+
+func TestReplacementOfACallTokenDoesNotEnterTheClientToken(t *testing.T) {
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
+		return clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", []uint64{9}))
+	}})
+	_, err := ledger.GetAccount(t.Context(), "us.a", client.WithConsistencyToken(token.Format([]uint64{5})))
+	require.ErrorIs(t, err, client.ErrRestored)
+	require.Empty(t, ledger.GetConsistencyToken())
+}
+
+// The discarded history has had more restores than the present one, so its component is higher.
+func TestTokenOfADiscardedHistoryFailsOneRead(t *testing.T) {
+	discarded := token.Format([]uint64{testTimestamp + 2*token.MinRestoreShift, testHistoryID})
+	present := []uint64{testTimestamp + token.MinRestoreShift, testHistoryID + 1}
+	for _, mergedTokens := range [][]string{{discarded}, {discarded, token.Format(present)}, {token.Format(present), discarded}} {
+		ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, _ *operation) *result {
+			components, _ := token.Parse(b.GetConsistencyToken())
+			switch {
+			case components[0] != present[0]:
+				return clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", present))
+			case len(components) > 2 && token.IsLossPending(components[2]):
+				return clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", append(components[:2], components[2]+1)))
+			default:
+				return &result{Response: &pb.Result_Account{Account: new(pb.Account)}}
+			}
+		}})
+		for _, expectedErr := range []error{client.ErrRestored, nil} {
+			for _, text := range mergedTokens {
+				require.NoError(t, ledger.MergeConsistencyToken(text))
+			}
+			_, err := ledger.GetAccount(t.Context(), "us.a")
+			require.ErrorIs(t, err, expectedErr)
+		}
+	}
+}

@@ -216,7 +216,10 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 		}
 		return
 	}
-	if err := c.recordToken(pending, result); err != nil {
+	if err := c.recordToken(pending, result); errors.Is(err, errTokenNeedsNode) {
+		c.repeatWithCallToken(pending)
+		return
+	} else if err != nil {
 		// Confirming the write without its token could give a stale read later.
 		c.abandonOperation(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
 		return
@@ -227,7 +230,7 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 
 // rejectOperation completes an operation with a final error.
 func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
-	c.token.replaceLostToken(failure)
+	c.token.replaceLostToken(failure, pending.call.token)
 	// A node of an earlier release has no other code for a write that a restore may have kept.
 	isRestoredWrite := pending.writeID != "" && errors.Is(failure, ErrRestored) && (pending.failureCount > 0 || token.FindReplacement(failure.message) == "")
 	if failure.isRetryable() || isRestoredWrite || (pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized)) {

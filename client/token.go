@@ -4,39 +4,87 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/token"
 )
 
-// sessionToken is the component-wise maximum of the consistency tokens that a client has seen.
-type sessionToken [token.MaxComponents]atomic.Uint64
+// sessionToken is the component-wise maximum of the consistency tokens that a client has seen. A restore of all regions starts a new
+// history, whose components are not ordered with the earlier ones, so it holds those of the newest history only.
+type sessionToken struct {
+	components [token.MaxComponents]atomic.Uint64
+	historyID  atomic.Uint64
+	// mutex guards a change of historyID, and discarded, which is the maximum of the components from earlier histories.
+	mutex     sync.Mutex
+	discarded []uint64
+}
 
-func (t *sessionToken) merge(text string) error {
-	timestamps, err := parseToken(text)
-	for region, timestamp := range timestamps {
-		for current := t[region].Load(); current < timestamp; current = t[region].Load() {
-			t[region].CompareAndSwap(current, timestamp)
-		}
+// merge adds the token text. coversOwn means that a node has made it from t.
+func (t *sessionToken) merge(text string, coversOwn bool) error {
+	components, err := parseToken(text)
+	if historyID, _ := token.FindHistoryID(components); len(components) > 0 && historyID != t.historyID.Load() {
+		t.mergeOtherHistory(components, coversOwn)
+	} else {
+		t.raiseComponents(components)
 	}
 	return err
 }
 
-// replaceLostToken moves past the writes that failure reports as lost, if any, so that only calls in flight fail too.
-func (t *sessionToken) replaceLostToken(failure *attemptError) {
-	if errors.Is(failure, ErrRestored) {
-		_ = t.merge(token.FindReplacement(failure.message)) // The caller gets failure in either case.
+func (t *sessionToken) raiseComponents(components []uint64) {
+	for index, component := range components {
+		for current := t.components[index].Load(); current < component; current = t.components[index].Load() {
+			t.components[index].CompareAndSwap(current, component)
+		}
 	}
 }
 
-func (t *sessionToken) format() string {
-	var timestamps [token.MaxComponents]uint64
-	for region := range t {
-		timestamps[region] = t[region].Load()
+// mergeOtherHistory keeps the newer of t and components. Every region has all that survives of the older one. Unless a node has checked
+// that, the next read reports that it may be lost.
+func (t *sessionToken) mergeOtherHistory(components []uint64, coversOwn bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	historyID, _ := token.FindHistoryID(components)
+	older := components
+	switch {
+	case historyID == t.historyID.Load():
+		t.raiseComponents(components)
+		return
+	case historyID > t.historyID.Load():
+		older = t.loadComponents()
+		for index, component := range token.Merge(make([]uint64, token.MaxComponents), components) {
+			t.components[index].Store(component)
+		}
+		t.historyID.Store(historyID)
 	}
-	return token.Format(timestamps[:])
+	previous := token.Format(t.discarded)
+	t.discarded = token.Merge(t.discarded, older)
+	if _, index := token.FindHistoryID(t.loadComponents()); !coversOwn && token.Format(t.discarded) != previous && index+1 < token.MaxComponents {
+		marked := make([]uint64, index+2)
+		marked[index+1] = token.MarkLoss(t.components[index+1].Load())
+		t.raiseComponents(marked)
+	}
 }
+
+// replaceLostToken moves past the writes that failure reports as lost, if any, so that only calls in flight fail too. sent is the
+// token of the failed call.
+func (t *sessionToken) replaceLostToken(failure *attemptError, sent tokenChoice) {
+	if !sent.isFixed && errors.Is(failure, ErrRestored) {
+		_ = t.merge(token.FindReplacement(failure.message), true) // The caller gets failure in either case.
+	}
+}
+
+func (t *sessionToken) loadComponents() []uint64 {
+	components := make([]uint64, token.MaxComponents)
+	for index := range components {
+		components[index] = t.components[index].Load()
+	}
+	return components
+}
+
+func (t *sessionToken) format() string { return token.Format(t.loadComponents()) }
 
 func parseToken(text string) ([]uint64, error) {
 	timestamps, err := token.Parse(text)
@@ -60,13 +108,15 @@ func (c *Client) MergeConsistencyToken(text string) error {
 	if c.options.DisableConsistencyToken {
 		return fmt.Errorf("%w: the client has the option DisableConsistencyToken", ErrInvalid)
 	}
-	return c.token.merge(text)
+	return c.token.merge(text, false)
 }
 
 // tokenChoice is the token that a call sends: the client's own, as of the time of sending, or a fixed text.
 type tokenChoice struct {
 	isFixed bool
 	text    string
+	// isCheckedByNode makes a write send text too.
+	isCheckedByNode bool
 }
 
 func (c *Client) resolveToken(choice tokenChoice) string {
@@ -79,7 +129,7 @@ func (c *Client) resolveToken(choice tokenChoice) string {
 // getToken returns the token to send. A write does not send a fixed one: the node would only merge it into the write's token, from
 // which it would enter the client's.
 func (o *operation) getToken() tokenChoice {
-	if o.writeID != "" {
+	if o.writeID != "" && !o.call.token.isCheckedByNode {
 		return tokenChoice{isFixed: o.call.token.isFixed}
 	}
 	return o.call.token
@@ -88,20 +138,52 @@ func (o *operation) getToken() tokenChoice {
 // recordToken merges the token of a confirmed write in result into the client's, and a fixed token of the call into result. The token of
 // a refusal can name a timestamp that this region lacks, although a read has nothing to wait for.
 func (c *Client) recordToken(pending *operation, result *pb.Result) error {
+	if pending.call.token.isCheckedByNode {
+		return nil
+	}
 	write, payment := result.GetWrite(), result.GetPayment()
 	text := cmp.Or(write.GetConsistencyToken(), payment.GetConsistencyToken())
 	// A node merges the token of a lookup into the payment's.
 	hasCallToken := payment != nil && pending.call.token.text != ""
 	if text != "" && !hasCallToken && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
-		if err := c.token.merge(text); err != nil {
+		if err := c.token.merge(text, !pending.call.token.isFixed); err != nil {
 			return err
 		}
 	}
 	if write == nil || pending.call.token.text == "" {
 		return nil
 	}
-	merged := new(sessionToken)
-	err := errors.Join(merged.merge(text), merged.merge(pending.call.token.text))
-	write.ConsistencyToken = merged.format()
+	written, err := parseToken(text)
+	sent, _ := parseToken(pending.call.token.text) // newCall has checked it.
+	if err == nil && isSeparatedByRestore(sent, written) {
+		return errTokenNeedsNode
+	}
+	write.ConsistencyToken = token.Format(token.Merge(written, sent))
 	return err
+}
+
+// errTokenNeedsNode means that only a node can merge the call's token into that of its write, since it may be of a lost write.
+var errTokenNeedsNode = errors.New("a restore follows the consistency token of the call")
+
+// isSeparatedByRestore reports whether the merge of written into sent may replace a component from before a restore.
+func isSeparatedByRestore(sent, written []uint64) bool {
+	sentID, _ := token.FindHistoryID(sent)
+	if writtenID, _ := token.FindHistoryID(written); sentID != writtenID {
+		return true
+	}
+	for index := range min(len(sent), len(written)) {
+		if sent[index] != 0 && written[index] > sent[index] && written[index]-sent[index] >= token.MinRestoreShift/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// repeatWithCallToken sends the decided write pending again, now with the token of its call. A node's sender may still read pending.call.
+func (c *Client) repeatWithCallToken(pending *operation) {
+	repeatedCall, repeated := *pending.call, *pending
+	repeatedCall.token.isCheckedByNode, repeated.call = true, &repeatedCall
+	repeated.failureCount++ // No later error may claim that the write was not executed.
+	repeated.lastNode, repeated.dueTime = nil, time.Now()
+	c.addToRetryQueue([]*operation{&repeated})
 }

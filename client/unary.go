@@ -153,7 +153,7 @@ func callUnary[Request proto.Message, Response any](
 		}
 		lastNode, lastError = target, newAttemptError(target.name, err)
 		if !lastError.isRetryable() {
-			c.token.replaceLostToken(lastError)
+			c.token.replaceLostToken(lastError, current.token)
 			return nil, lastError
 		}
 		failureCount++

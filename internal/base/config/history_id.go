@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // StartHistory modifies a result of NewSuccessor, before it records a restore that no region survives. It returns the LostPeriod.HistoryID.
@@ -27,27 +28,46 @@ func (c *Cluster) GetHistoryID() uint64 {
 	return 0
 }
 
-// AppendHistoryID returns the components of a consistency token, by region, followed by the history ID if the token has room for it. It may
-// modify the array of components.
+// AppendHistoryID returns the components of a consistency token, by region, followed by the history ID if the token has room for it. It
+// keeps a loss mark, and may modify the array of components.
 func (c *Cluster) AppendHistoryID(components []uint64) []uint64 {
 	if c.CountTokenComponents() == len(c.Regions) || !slices.ContainsFunc(components, func(component uint64) bool { return component != 0 }) {
 		return components
 	}
-	for len(components) < len(c.Regions) {
+	for len(components) <= len(c.Regions) {
 		components = append(components, 0)
 	}
-	return append(components[:len(c.Regions)], c.GetHistoryID())
+	components[len(c.Regions)] = c.GetHistoryID()
+	return components
+}
+
+// GetLossMarkIndex returns the position of the loss mark in a consistency token; see token.IsLossPending.
+func (c *Cluster) GetLossMarkIndex() int { return len(c.Regions) + 1 }
+
+// MergeWrite raises the component of region in a token to that of a new write. If that replaces a lost one, it sets the loss mark,
+// which a node below version.V5 would reject.
+func (c *Cluster) MergeWrite(components *[token.MaxComponents]uint64, region int, component uint64) {
+	if component <= components[region] {
+		return
+	}
+	if index := c.GetLossMarkIndex(); region < len(c.Regions) && index < len(components) && c.GetClusterVersion() >= version.V5 {
+		if _, isLost := c.Regions[region].Restore.DecodeToken(components[region]); isLost {
+			// The mark must exceed every one that was reported before this restore.
+			components[index] = token.MarkLoss(max(components[index], 2*uint64(c.CountRestores())))
+		}
+	}
+	components[region] = component
 }
 
 // CountTokenComponents returns the highest length of a consistency token.
 func (c *Cluster) CountTokenComponents() int {
-	if c.GetHistoryID() == 0 {
+	if c.CountRestores() == 0 && c.GetHistoryID() == 0 {
 		return len(c.Regions)
 	}
-	return min(len(c.Regions)+1, token.MaxComponents)
+	return min(c.GetLossMarkIndex()+1, token.MaxComponents)
 }
 
-// AdoptToken modifies the components of a client's token, and returns them without the history ID. It replaces each that belongs to a
+// AdoptToken modifies the components of a client's token, and returns them with 0 for the history ID. It replaces each that belongs to a
 // discarded history with one that DecodeToken reports as lost. The token shifts of that history are unknown, so they could make it look valid.
 func (c *Cluster) AdoptToken(components []uint64, readClock func() time.Time) []uint64 {
 	currentID := c.GetHistoryID()
@@ -56,11 +76,11 @@ func (c *Cluster) AdoptToken(components []uint64, readClock func() time.Time) []
 	}
 	var historyID uint64
 	if len(components) > len(c.Regions) {
-		components, historyID = components[:len(c.Regions)], components[len(c.Regions)]
+		components[len(c.Regions)], historyID = 0, components[len(c.Regions)]
 	} else if len(c.Regions) == token.MaxComponents {
 		historyID = currentID
 	}
-	for region, component := range components {
+	for region, component := range components[:min(len(components), len(c.Regions))] {
 		restore := &c.Regions[region].Restore
 		timestamp, isLost := restore.DecodeToken(component)
 		if isLost || len(restore.LostPeriods) == 0 {

@@ -5,12 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
 	// tokenShiftMargin, 2.3 years, is how far a lost write may be dated after every clock that its restore sees.
-	tokenShiftMargin = 1 << 56
+	tokenShiftMargin = token.MinRestoreShift
 	// maxTotalTokenShift keeps the token of every timestamp within 64 bits.
 	maxTotalTokenShift = math.MaxInt64
 	// maxKeptOffsetPeriods bounds the size of the configuration of a cluster with many shards.

@@ -2,8 +2,28 @@ package token
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
+
+// MinRestoreShift is the least amount by which a restore raises the later components of its region.
+const MinRestoreShift = 1 << 56
+
+// FindHistoryID returns the history ID in components and its index, or 0 and -1. It follows the regions' components, and is a
+// time in milliseconds, whereas those are in nanoseconds.
+func FindHistoryID(components []uint64) (historyID uint64, index int) {
+	if index = slices.IndexFunc(components, func(component uint64) bool { return 1<<40 <= component && component < 1<<50 }); index < 0 {
+		return 0, -1
+	}
+	return components[index], index
+}
+
+// IsLossPending takes the loss mark, which follows the history ID. It is odd if a write has replaced the component of a lost one, and
+// no read has reported that. The report raises it by 1, so clients merge marks by their maximum, like every component.
+func IsLossPending(mark uint64) bool { return mark%2 == 1 }
+
+// MarkLoss returns the lowest pending loss mark that is at least mark.
+func MarkLoss(mark uint64) uint64 { return mark | 1 }
 
 const replacementPrefix = "; to read the restored state, use the consistency token "
 

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -126,8 +127,30 @@ func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.
 			decoded.Token[origin] = timestamp
 		}
 	}
+	if index := cluster.GetLossMarkIndex(); index < len(request.Token) && token.IsLossPending(request.Token[index]) {
+		if replacement == nil {
+			replacement, regionName = slices.Clone(request.Token), listRestoredRegions(cluster)
+		}
+		replacement[index]++
+	}
 	if replacement != nil {
 		return nil, wire.NewFailure(wire.Code_RESTORED, token.FormatLostMessage(regionName, cluster.AppendHistoryID(replacement)))
 	}
+	if len(request.Token) > len(cluster.Regions) {
+		if decoded == request {
+			decoded = proto.CloneOf(request)
+		}
+		decoded.Token = decoded.Token[:len(cluster.Regions)]
+	}
 	return decoded, nil
+}
+
+func listRestoredRegions(cluster *config.Cluster) string {
+	var names []string
+	for _, region := range cluster.Regions {
+		if region.Restore.Count > 0 {
+			names = append(names, region.Name)
+		}
+	}
+	return strings.Join(names, " or ")
 }

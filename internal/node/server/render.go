@@ -108,6 +108,6 @@ func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Resp
 func (c *Converter) formatResponseToken(request *wire.Request, response *wire.Response) string {
 	var timestamps [token.MaxComponents]uint64
 	copy(timestamps[:], request.Token)
-	timestamps[response.Origin] = max(timestamps[response.Origin], response.Timestamp)
+	c.cluster.MergeWrite(&timestamps, int(response.Origin), response.Timestamp)
 	return token.Format(c.cluster.AppendHistoryID(timestamps[:]))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -81,6 +82,13 @@ func TestWriteKeepsTheLostComponentOfItsToken(t *testing.T) {
 	require.Equal(t, wire.Code_RESTORED, f.loss.readAccount(regionUS, ledgertest.Payer, lostToken).GetCode())
 	deposit := f.newRequest(lostToken)
 	deposit.Operation, deposit.Account, deposit.PaymentId, deposit.Amount = wire.Operation_DEPOSIT, ledgertest.Payer, "us.later", 1
-	code := f.loss.readAccount(regionUS, ledgertest.Payer, sendWrite(deposit)).GetCode()
-	knownbugs.ExpectFailure(t, "write-hides-lost-token", func(t require.TestingT) { require.Equal(t, wire.Code_RESTORED, code) })
+	laterToken := sendWrite(deposit)
+	for _, region := range []int{regionUS, regionEU} {
+		response := f.loss.readAccount(region, ledgertest.Payer, laterToken)
+		require.Equal(t, wire.Code_RESTORED, response.GetCode())
+		// The replacement covers the later write, and ends the error also for a client that merges it.
+		replacement := token.FindReplacement(response.GetMessage())
+		require.Equal(t, replacement, token.Format(token.Merge(f.newRequest(laterToken).Token, f.newRequest(replacement).Token)))
+		require.Equal(t, "1001", f.loss.readAccount(region, ledgertest.Payer, replacement).Accounts[0].GetBalance())
+	}
 }
