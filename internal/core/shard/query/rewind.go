@@ -1,10 +1,12 @@
 package query
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/audit"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -20,9 +22,8 @@ func (a *Auditor) continueRewinds() (hasMore bool) {
 		a.reply(operation, failure)
 		return len(a.rewinding) > 0
 	}
-	if period, found := a.ledger.History.FindSummarizedPeriod(operation.CutOff.Timestamp); found {
-		a.reply.SendFailure(operation, wire.Code_RESTORED, "time is between %s and %s, and a restore kept only the sums of that period's payments on shard %d; "+
-			"choose a time outside it", formatTimestamp(period.After), formatTimestamp(period.Until), a.ledger.GetShard())
+	if failure := checkCutOff(a.ledger, operation.CutOff.Timestamp, "time"); failure != nil {
+		a.reply(operation, failure)
 		return len(a.rewinding) > 0
 	}
 	audit, err := a.getRewind(operation).RunStep(getSnapshot(operation), audit.AuditStepSize)
@@ -32,6 +33,16 @@ func (a *Auditor) continueRewinds() (hasMore bool) {
 		a.rewinding = append(a.rewinding, operation)
 	}
 	return len(a.rewinding) > 0 && err == nil
+}
+
+// checkCutOff returns a failure if a summary hides the balances at cutOff, which the request gives as field. It requires a complete history.
+func checkCutOff(shard *ledger.Ledger, cutOff cut.Timestamp, field string) *wire.Response {
+	period, found := shard.History.FindSummarizedPeriod(cutOff)
+	if !found {
+		return nil
+	}
+	return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("%s is between %s and %s, and a restore kept only the sums of that period's payments on shard %d; "+
+		"choose a time outside it", field, formatTimestamp(period.After), formatTimestamp(period.Until), shard.GetShard()))
 }
 
 // getRewind returns a cached or new rewind that can serve operation, and makes it the most recently used.

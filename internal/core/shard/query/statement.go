@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -34,6 +35,12 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		if requested = r.fixPeriod(key, requested); operation.NewestFirst {
 			requested.FirstTimestamp = requested.End
 		}
+	}
+	// Start and End are exclusive cut-offs.
+	failure := cmp.Or(checkCutOff(r.ledger, requested.End-1, "time or end_time"), checkCutOff(r.ledger, max(requested.Start, 1)-1, "start_time"))
+	if failure != nil {
+		r.reply(operation, failure)
+		return
 	}
 	query := listing.StatementQuery{
 		Account: key, PostingCount: requested.PostingCount, Start: requested.Start, End: requested.End, NewestFirst: operation.NewestFirst,
