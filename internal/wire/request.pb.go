@@ -1280,7 +1280,9 @@ type Response struct {
 	// The token name that a write has recorded.
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
-	HintFence     uint64 `protobuf:"fixed64,71,opt,name=hint_fence,json=hintFence,proto3" json:"hint_fence,omitempty"`
+	HintFence uint64 `protobuf:"fixed64,71,opt,name=hint_fence,json=hintFence,proto3" json:"hint_fence,omitempty"`
+	// Set by the router for its own node: the result of config.Cluster.ComputeLossMark for a write.
+	LossMark      uint64 `protobuf:"varint,77,opt,name=loss_mark,json=lossMark,proto3" json:"loss_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1516,13 @@ func (x *Response) GetTokenName() string {
 func (x *Response) GetHintFence() uint64 {
 	if x != nil {
 		return x.HintFence
+	}
+	return 0
+}
+
+func (x *Response) GetLossMark() uint64 {
+	if x != nil {
+		return x.LossMark
 	}
 	return 0
 }
@@ -2176,7 +2185,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xac\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xc9\n" +
 	"\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
@@ -2211,7 +2220,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
 	"\n" +
-	"hint_fence\x18G \x01(\x06R\thintFence\"\xf1\x02\n" +
+	"hint_fence\x18G \x01(\x06R\thintFence\x12\x1b\n" +
+	"\tloss_mark\x18M \x01(\x04R\blossMark\"\xf1\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +

@@ -1003,6 +1003,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.LossMark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossMark))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.HintFence != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HintFence))
@@ -2239,6 +2246,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.HintFence != 0 {
 		n += 10
+	}
+	if m.LossMark != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossMark))
 	}
 	if len(m.FoundPostings) > 0 {
 		for _, e := range m.FoundPostings {
@@ -5688,6 +5698,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HintFence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossMark", wireType)
+			}
+			m.LossMark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossMark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FoundPostings", wireType)
@@ -10295,6 +10324,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HintFence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossMark", wireType)
+			}
+			m.LossMark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossMark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FoundPostings", wireType)

@@ -44,27 +44,39 @@ func (c *Cluster) AppendHistoryID(components []uint64) []uint64 {
 // GetLossMarkIndex returns the position of the loss mark in a consistency token; see token.IsLossPending.
 func (c *Cluster) GetLossMarkIndex() int { return len(c.Regions) + 1 }
 
-// MergeWrite raises the component of region in a token to that of a new write. If that replaces a lost one, it sets the loss mark,
-// which a node below version.V5 would reject.
-func (c *Cluster) MergeWrite(components *[token.MaxComponents]uint64, region int, component uint64) {
-	if component <= components[region] {
-		return
+// ComputeLossMark returns the loss mark for the token of a write, whose component of region is merged into sent. It is 0 unless
+// that replaces a lost one. A node below version.V5 would reject it.
+func (c *Cluster) ComputeLossMark(sent []uint64, region int, component uint64) uint64 {
+	index := c.GetLossMarkIndex()
+	if region >= min(len(sent), len(c.Regions)) || component <= sent[region] || index >= token.MaxComponents || c.GetClusterVersion() < version.V5 {
+		return 0
 	}
-	if index := c.GetLossMarkIndex(); region < len(c.Regions) && index < len(components) && c.GetClusterVersion() >= version.V5 {
-		if _, isLost := c.Regions[region].Restore.DecodeToken(components[region]); isLost {
-			// The mark must exceed every one that was reported before this restore.
-			components[index] = token.MarkLoss(max(components[index], 2*uint64(c.CountRestores())))
-		}
+	if _, isLost := c.Regions[region].Restore.DecodeToken(sent[region]); !isLost {
+		return 0
 	}
-	components[region] = component
+	// The mark must exceed every one that was reported before this restore.
+	mark := 2 * uint64(c.CountRestores())
+	if index < len(sent) {
+		mark = max(mark, sent[index])
+	}
+	return token.MarkLoss(mark)
 }
 
-// CountTokenComponents returns the highest length of a consistency token.
+// FitsToken reports whether the cluster has a meaning for each of components. The answer is the same after the restore of a region.
+func (c *Cluster) FitsToken(components []uint64) bool {
+	index := c.GetLossMarkIndex()
+	if len(components) == index+1 && components[index] < token.MinHistoryID {
+		return components[index-1] == 0 || c.GetHistoryID() != 0
+	}
+	return len(components) <= c.CountTokenComponents()
+}
+
+// CountTokenComponents returns the highest length of a consistency token without a loss mark.
 func (c *Cluster) CountTokenComponents() int {
-	if c.CountRestores() == 0 && c.GetHistoryID() == 0 {
+	if c.GetHistoryID() == 0 {
 		return len(c.Regions)
 	}
-	return min(c.GetLossMarkIndex()+1, token.MaxComponents)
+	return min(len(c.Regions)+1, token.MaxComponents)
 }
 
 // AdoptToken modifies the components of a client's token, and returns them with 0 for the history ID. It replaces each that belongs to a

@@ -153,7 +153,7 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 			r.admission.observeWrite(r.turn.Now - call.startTime)
 		}
 		if r.slots[slot].isFromClient {
-			encodeToken(r.turn.Cluster, reply.Response)
+			encodeToken(r.turn.Cluster, r.slots[slot].request, reply.Response)
 		}
 		r.finishCall(slot, reply.Response)
 	}

@@ -96,10 +96,13 @@ func newCollector(count int, succeed func(responses []*wire.Response), fail func
 }
 
 // encodeToken replaces the timestamp of response by the component of its consistency token.
-func encodeToken(cluster *config.Cluster, response *wire.Response) {
+func encodeToken(cluster *config.Cluster, request *wire.Request, response *wire.Response) {
 	if origin := int(response.Origin); origin < len(cluster.Regions) {
 		if component := cluster.Regions[origin].Restore.EncodeToken(response.Timestamp); component != response.Timestamp {
 			response.WriteTimestamp, response.Timestamp = cmp.Or(response.WriteTimestamp, response.Timestamp), component
+		}
+		if request.IsWrite() {
+			response.LossMark = cluster.ComputeLossMark(request.Token, origin, response.Timestamp)
 		}
 	}
 }

@@ -167,7 +167,7 @@ func (c *Converter) MergeToken(timestamps []uint64, field, text string) ([]uint6
 	if err != nil {
 		return nil, newFieldError(field, text, "%v", err)
 	}
-	if len(parsed) > c.cluster.CountTokenComponents() {
+	if !c.cluster.FitsToken(parsed) {
 		return nil, newFieldError(field, text, "token has %d components, and the cluster has %d regions",
 			len(parsed), len(c.cluster.Regions))
 	}

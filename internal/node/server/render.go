@@ -108,6 +108,9 @@ func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Resp
 func (c *Converter) formatResponseToken(request *wire.Request, response *wire.Response) string {
 	var timestamps [token.MaxComponents]uint64
 	copy(timestamps[:], request.Token)
-	c.cluster.MergeWrite(&timestamps, int(response.Origin), response.Timestamp)
+	timestamps[response.Origin] = max(timestamps[response.Origin], response.Timestamp)
+	if response.LossMark != 0 {
+		timestamps[c.cluster.GetLossMarkIndex()] = response.LossMark
+	}
 	return token.Format(c.cluster.AppendHistoryID(timestamps[:]))
 }
