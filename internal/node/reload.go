@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ const (
 	proposalInterval = 50 * time.Millisecond
 	// proposalTimeout is below the call timeout of `escrowdb cluster`, which prints the cause and repeats the call.
 	proposalTimeout = time.Second
+	// lockTimeout bounds a wait for the file's lock. A call may wait behind one poll, and must still end within that call timeout.
+	lockTimeout       = 400 * time.Millisecond
+	lockRetryInterval = 2 * time.Millisecond
 )
 
 // reloader holds the running configuration, which the file, the API or a peer may change. It merges every
@@ -58,6 +62,8 @@ type reloader struct {
 	// lastContent and lastCluster are the file and the running configuration at the last comparison.
 	lastContent []byte
 	lastCluster *config.Cluster
+	// lockFailureTime is the time of the first of the polls that have timed out in a row, or zero.
+	lockFailureTime time.Time
 }
 
 func newReloader(path string, cluster *config.Cluster, node config.NodeID, logger *slog.Logger) *reloader {
@@ -80,6 +86,13 @@ func (r *reloader) reloadFile() {
 		return
 	}
 	directory, err := lockConfigDirectory(r.path)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		r.lockFailureTime = time.Time{}
+	} else if r.lockFailureTime = cmp.Or(r.lockFailureTime, time.Now()); time.Since(r.lockFailureTime) < timing.AlarmDelay {
+		return
+	} else {
+		r.lastCluster = nil // The poll that gets the lock must end the alarm.
+	}
 	if err == nil {
 		defer directory.Close()
 		err = r.synchronizeFile()
@@ -88,15 +101,23 @@ func (r *reloader) reloadFile() {
 }
 
 // lockConfigDirectory excludes the other processes that share the file at path, such as the host's witness, until the result is closed.
+// After lockTimeout, the error wraps context.DeadlineExceeded.
 func lockConfigDirectory(path string) (*os.File, error) {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+		switch err = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
+		case err == nil:
+			return directory, nil
+		case !errors.Is(err, syscall.EWOULDBLOCK):
+			return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+		case time.Now().After(deadline):
+			err = fmt.Errorf("another process holds the lock of %s; resume or stop the host's other nodes: %w", directory.Name(), context.DeadlineExceeded)
+			return nil, errors.Join(err, directory.Close())
+		}
 	}
-	return directory, nil
 }
 
 // synchronizeFile requires fileMutex and lockConfigDirectory.

@@ -1,0 +1,13 @@
+# A paused witness blocked its node's configuration changes without a cause
+
+**Found by** a model that did not write the code, by reading, and reproduced in a unit test.
+
+**Symptom.** If a witness is paused while it holds the lock of the shared `cluster.json`, the host's node waits for that lock without end. Changes through it time out, and the file falls behind without an alarm.
+
+**Cause.** The lock was a blocking `flock`.
+
+**Fix.** The wait ends after 400 ms. A call then gets a retryable error that names the lock, and after 5 s the node raises an alarm. It still adopts changes from its peers.
+
+It cannot store them until the holder resumes or stops. A write without the lock could be overwritten by the holder's older one, which would undo a revocation in the file.
+
+**Test.** `TestPausedHolderOfConfigurationLockIsReported`.
