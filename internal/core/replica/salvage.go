@@ -21,7 +21,7 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 	visit func(shard SalvagedShard) error,
 ) error {
 	checkFormat := newFormatCheck(version.Latest)
-	_, records, loss := storage.OpenWAL(disk, new(storage.InlineScheduler), storage.WALOptions{CheckRecords: checkFormat})
+	wal, records, loss := storage.OpenWAL(disk, new(storage.InlineScheduler), storage.WALOptions{CheckRecords: checkFormat})
 	isWALIntact := loss == nil
 	if errors.Is(loss, version.ErrUnsupported) {
 		return loss
@@ -34,6 +34,9 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 			return err
 		}
 		loss = fmt.Errorf("the newest writes of all shards may be lost: %w", loss)
+	}
+	if isWALIntact && wal.IsTailUncertain() {
+		loss = errors.New("the newest writes of all shards may be lost: the last frame of the write-ahead log is damaged")
 	}
 	record, node, err := decodeSalvagedRecord(records[nodeRecordKey], cluster)
 	if err == nil && record == nil {

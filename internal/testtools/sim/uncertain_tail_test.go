@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/core/replica"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -103,6 +105,8 @@ func TestDamagedLastFrameAndEmptyDiskStopShard(t *testing.T) {
 	t.Parallel()
 	r := startLastFrameRun(t)
 	r.damageLastFrame(r.follower, overwriteBytes)
+	require.ErrorContains(t, replica.SalvageShards(r.follower.disk.Clone(), r.cluster, "", func(int) *archive.Cache { return nil },
+		func(replica.SalvagedShard) error { return nil }), "the last frame of the write-ahead log is damaged")
 	r.leader.replaceDisk(memfs.New())
 	startProcesses(r.us...)
 	r.requireNoLeader()
