@@ -20,6 +20,7 @@ import (
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/objectstore"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // fetchCounter returns a counter of every node, in a fixed order.
@@ -58,6 +59,7 @@ func (c *devCluster) archiveHistory(t *testing.T) {
 
 // TestArchivedHistoryGivesTheSameAnswers adds an archive to the running cluster of each release.
 func TestArchivedHistoryGivesTheSameAnswers(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	forEachRelease(t, func(t *testing.T, cluster *devCluster, _ string, answers releaseAnswers) {
 		startTime := time.Now()
 		cluster.startProcesses(t)

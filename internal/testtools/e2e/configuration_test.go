@@ -16,10 +16,12 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 )
 
 func TestConfigurationChangesOnBothSidesOfAPartitionMerge(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	executable, err := buildBinary()
 	require.NoError(t, err)
 	directory := t.TempDir()

@@ -20,6 +20,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // The names in an archive of testdata/releases. TestRecordRelease writes one.
@@ -44,6 +45,7 @@ type releaseAnswers struct {
 // TestReleasedDataDirectory resumes the development cluster of each release. Its nodes were killed during a partition,
 // before their first checkpoint, so all state comes from replaying Raft entries.
 func TestReleasedDataDirectory(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	forEachRelease(t, func(t *testing.T, cluster *devCluster, backupPath string, answers releaseAnswers) {
 		cluster.startProcesses(t)
 		cluster.requireAnswers(t, answers.Data)

@@ -12,6 +12,7 @@ import (
 
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // confirmUnreplicatedDeposit returns an account with a balance of 50 that eu, which stays stopped, has at 0.
@@ -70,6 +71,7 @@ func TestSalvageReadsAReadOnlyDisk(t *testing.T) {
 }
 
 func TestRestoreOnNodesUsesANodeThatOnlyItsRegionKnows(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	c := startRecordingCluster(t)
 	accountID := c.confirmUnreplicatedDeposit(t, func() { c.requireSuccess(t, "cluster", "replace", "us-1", "us-4") })
 	c.applyFault(t, "kill us-2")
@@ -87,6 +89,7 @@ func TestRestoreOnNodesUsesANodeThatOnlyItsRegionKnows(t *testing.T) {
 }
 
 func TestRestoreRefusesARegionThatItsPeersHear(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	c := startRecordingCluster(t)
 	c.waitForConvergence(t)
 	// The listener keeps its port from being reused, and answers nothing.

@@ -238,6 +238,7 @@ func TestDebitThatWaitedForAnotherRegionIsNotReportedAsLocal(t *testing.T) {
 }
 
 func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)

@@ -29,6 +29,7 @@ func runWithCPUCosts(t *testing.T, rate float64, clientCount int) Result {
 }
 
 func TestUnaryWritesBypassTheProxies(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	result := runWithCPUCosts(t, 1500, 0)
 	require.Positive(t, result.Counters["envelopes_proxied"])
@@ -36,6 +37,7 @@ func TestUnaryWritesBypassTheProxies(t *testing.T) {
 }
 
 func TestManyClientsAreRedirected(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	result := runWithCPUCosts(t, 8000, 16)
 	require.Positive(t, result.Counters["sim_redirects"])

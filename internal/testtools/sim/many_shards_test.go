@@ -36,6 +36,7 @@ func TestLeadersOfManyShardsKeepTheirProxiesDuringACPUSteal(t *testing.T) {
 }
 
 func TestRoutesOfAKilledProxyMoveToTheOtherProxy(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	run := startScriptedRun(t, newManyShardsOptions(t), func(*scenario) {})
 	run.network.observe = nil
@@ -59,6 +60,7 @@ func TestRoutesOfAKilledProxyMoveToTheOtherProxy(t *testing.T) {
 
 // A saturated leader answers each probe late, and would stay saturated without its proxies.
 func TestLeaderWithSlowRoundTripsUsesItsProxies(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	run := startScriptedRun(t, newManyShardsOptions(t), func(*scenario) {})
 	run.network.observe = nil

@@ -23,6 +23,7 @@ func (s *simulation) runRegionLossAlone(variant lossVariant) {
 }
 
 func TestRestoreFaultReachesEveryRepair(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	missing := []string{
 		"repair_credit", "repair_debit", "repair_opening", "repair_hold", "repair_advance", "repair_void", "repair_release",

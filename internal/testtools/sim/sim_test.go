@@ -56,6 +56,7 @@ func TestSplitEnvelopesUnderAllFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 2; seed++ {
 		first := Run(Options{Seed: seed, Faults: ListFaults()})
@@ -75,6 +76,7 @@ func TestWorkloadFile(t *testing.T) {
 }
 
 func TestUsageOfLargerCluster(t *testing.T) {
+	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)
