@@ -163,6 +163,11 @@ func (x *Index) flushMemtable(covered uint64) {
 // Find appends every value stored under key to values, newest first. Values of other keys whose hashes agree in
 // IndexHashBits may be among them.
 func (x *Index) Find(key IndexKey, values []uint64) ([]uint64, error) {
+	return x.findValues(key, values, 1)
+}
+
+// findValues is Find, and adds probeWeight to the probeCount of each run that it probes.
+func (x *Index) findValues(key IndexKey, values []uint64, probeWeight uint64) ([]uint64, error) {
 	start := len(values)
 	values = x.active.findValues(key, values)
 	for _, table := range x.flushing {
@@ -170,7 +175,7 @@ func (x *Index) Find(key IndexKey, values []uint64) ([]uint64, error) {
 	}
 	for _, r := range x.runs {
 		if r.orders.contains(key.Order) {
-			r.probeCount++
+			r.probeCount += probeWeight
 			var err error
 			if values, err = r.findValues(key.Hash, values, x.lookupBuffer[:]); err != nil {
 				return values[:start], err

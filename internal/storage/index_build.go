@@ -1,6 +1,9 @@
 package storage
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// stepsPerMemtable sizes the steps of a build: 4,096 entries by default.
@@ -20,11 +23,12 @@ type runBuild struct {
 	isScheduled bool
 
 	// Owned by LaneBulk while a step is scheduled.
-	stream        entryStream
-	writer        *runWriter
-	unsyncedCount int
-	isDrained     bool
-	isFinished    bool
+	stream          entryStream
+	writer          *runWriter
+	unsyncedCount   int
+	isDrained       bool
+	isFinished      bool
+	writtenChecksum uint64
 }
 
 // runStep writes about entryCount entries, or creates, syncs or finishes the output.
@@ -46,10 +50,13 @@ func (b *runBuild) runStep(fs FS, entryCount int) (err error) {
 			return err
 		}
 		if b.isDrained = len(batch) == 0; b.isDrained {
-			return b.writer.writeRemainder()
+			return cmp.Or(b.verifyFlush(), b.writer.writeRemainder())
 		}
 		if err := b.writer.addEntries(batch); err != nil {
 			return err
+		}
+		for _, entry := range batch {
+			b.writtenChecksum += entry.getChecksum()
 		}
 		b.unsyncedCount += len(batch)
 	}

@@ -53,6 +53,8 @@ type memtable struct {
 	slotCount int
 	// covered is the value below which the table ends. It is set when the flush starts.
 	covered uint64
+	// checksum is the sum of getChecksum of the entries, as they were inserted.
+	checksum uint64
 }
 
 // maxEntriesWithoutSlot bounds the work that inserts leave to a lookup.
@@ -87,6 +89,7 @@ func (m *memtable) insert(key IndexKey, value uint64) {
 		m.reserveEntries(max(2*len(m.entries), 16))
 	}
 	m.entries = append(m.entries, indexEntry{key.Hash, value})
+	m.checksum += indexEntry{key.Hash, value}.getChecksum()
 	m.orders.add(key.Order)
 	if len(m.entries)-m.slotCount >= maxEntriesWithoutSlot {
 		m.fillSlots()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -48,8 +49,27 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 			if buffer = postings.AppendSum(buffer, account.Held); account.Frozen {
 				buffer = append(buffer, 1)
 			}
+			if l.version >= version.V5 {
+				buffer = l.appendLookupState(buffer, key)
+			}
 			_, _ = digest.Write(buffer)
 		}
 	}
 	return window, digest.Sum64()
+}
+
+// appendLookupState appends what leads to an account, to its postings and to its freezes.
+func (l *Ledger) appendLookupState(buffer []byte, key postings.AccountKey) []byte {
+	row := l.Accounts.GetRow(key)
+	foundKey, isFound := l.Accounts.FindAccount(l.Accounts.GetAccountID(key))
+	if !isFound {
+		foundKey = ^key
+	}
+	for _, field := range [...]uint64{uint64(foundKey), uint64(row.GetIDHash()), uint64(row.GetNewest()), row.GetPostingCount()} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	if row.IsFrozen() {
+		buffer = append(buffer, l.Accounts.GetEncodedFreezeList(key)...)
+	}
+	return buffer
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -34,6 +36,28 @@ func TestFingerprintsCoverEveryAccount(t *testing.T) {
 			require.Equal(t, int(window) == counter/fingerprintWindowSize, hash != healthy[window], "counter %d, round %d", counter, round)
 		}
 		l.Accounts.SetStoredShare(key, l.Accounts.GetRow(key), 3, money.Sum{})
+	}
+}
+
+func TestFingerprintCoversLookupStateFromVersion5(t *testing.T) {
+	key := postings.NewAccountKey(0, 0)
+	for name, damage := range map[string]func(l *Ledger, row accounts.Row){
+		"newest posting": func(_ *Ledger, row accounts.Row) { row.SetNewest(1, 0) },
+		"posting count":  func(_ *Ledger, row accounts.Row) { row.SetNewest(0, 1) },
+		"hash of the ID": func(_ *Ledger, row accounts.Row) { row[1] ^= 1 << 63 },
+		"freeze list": func(l *Ledger, row accounts.Row) {
+			l.Accounts.SetFreezes(key, row, accounts.FreezeRegister{}, []postings.Freeze{{Timestamp: 2}})
+		},
+	} {
+		for _, number := range []version.Number{version.V4, version.V5} {
+			l := newFingerprintLedger(1)
+			l.version = number
+			l.Accounts.SetFreezes(key, l.Accounts.GetRow(key), accounts.FreezeRegister{}, []postings.Freeze{{Timestamp: 1}})
+			_, expected := l.ComputeFingerprint(0)
+			damage(l, l.Accounts.GetRow(key))
+			_, actual := l.ComputeFingerprint(0)
+			require.Equal(t, number == version.V5, actual != expected, "%s at version %d", name, number)
+		}
 	}
 }
 

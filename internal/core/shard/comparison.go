@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	// maxFingerprints bounds how far apart two replicas may be and still compare.
 	maxFingerprints = 32
 	maxMismatches   = 64
+	// keyCheckInterval is the time between two steps of lookup.Index.VerifyKeys.
+	keyCheckInterval = 250 * time.Millisecond
 )
 
 // comparison detects replicas of a shard that differ although they have applied the same entries.
@@ -33,6 +36,12 @@ type comparison struct {
 	isOutvoted  bool
 	// matchedWindows is nil unless this replica is an unverified copy. It then has the windows that each other replica has matched.
 	matchedWindows map[config.NodeID]map[uint32]bool
+	// differingIndexes has, for each node whose last fingerprint differed, the applied index since which they do. confirmedIndex is the
+	// last at which a replica that is no unverified copy has matched.
+	differingIndexes map[config.NodeID]uint64
+	confirmedIndex   uint64
+	// keyCheckTime is when the index of payment IDs is verified next.
+	keyCheckTime time.Duration
 }
 
 type nodeFingerprint struct {
@@ -85,6 +94,7 @@ func (s *Replica) compareFingerprint(added nodeFingerprint) {
 			c.mismatches = append(c.mismatches, compared)
 			s.turn.Counters["replica_differences"]++
 		}
+		c.recordVerdict(other, own.Hash == other.Hash)
 		if own.Hash == other.Hash && own.SnapshotIndex == math.MaxUint64 {
 			s.recordMatch(compared)
 		}
@@ -103,6 +113,31 @@ func (s *Replica) compareFingerprint(added nodeFingerprint) {
 	for _, known := range c.mismatches {
 		s.turn.RaiseAlarm(fmt.Sprintf("shard %d: this replica differs from the one on node %s", s.shard,
 			s.turn.Cluster.GetNode(known.node).Name))
+	}
+}
+
+func (c *comparison) recordVerdict(other nodeFingerprint, isMatch bool) {
+	switch {
+	case isMatch:
+		if delete(c.differingIndexes, other.node); other.SnapshotIndex != math.MaxUint64 {
+			c.confirmedIndex = max(c.confirmedIndex, other.AppliedIndex)
+		}
+	case c.differingIndexes[other.node] == 0:
+		c.differingIndexes[other.node] = other.AppliedIndex
+	}
+}
+
+// isDisputed reports whether another replica differs from this one, and no third has confirmed this one since. Either may be wrong.
+func (s *Replica) isDisputed() bool {
+	c := &s.comparison
+	return len(c.differingIndexes) > 0 && slices.ContainsFunc(s.group.Placement, func(node config.NodeID) bool { return c.differingIndexes[node] > c.confirmedIndex })
+}
+
+// verifyKeys compares a part of the index of payment IDs with the history. A difference suspends the replica, which rebuilds its index.
+func (s *Replica) verifyKeys() {
+	if c := &s.comparison; s.turn.Now >= c.keyCheckTime && s.turn.Err == nil && s.Files.IsCurrent() {
+		c.keyCheckTime = s.turn.Now + keyCheckInterval
+		s.turn.RecordFailure(s.Index.VerifyKeys(postings.MixHash(uint64(s.turn.Now), s.GetClock())))
 	}
 }
 

@@ -74,6 +74,8 @@ type Leader struct {
 	hasEnded   bool
 	// isHistoryFull is set by checkHistoryCapacity.
 	isHistoryFull bool
+	// isDisputed is Replica.isDisputed.
+	isDisputed func() bool
 
 	// Buffers that are reused between writes.
 	write        ledger.Write

@@ -27,6 +27,10 @@ func (l *Leader) handleReadError(operation *call.Operation, err error) bool {
 }
 
 func (l *Leader) serveOperation(operation *call.Operation) {
+	if l.isDisputed() {
+		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the leader of shard %d differs from another replica, and no third replica has confirmed it", l.shard)
+		return
+	}
 	switch operation.Operation {
 	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER,
 		wire.Operation_HOLD, wire.Operation_ADJUST_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND,

@@ -52,10 +52,11 @@ type Replica struct {
 func NewReplica(services Services, state *ledger.Ledger) *Replica {
 	return &Replica{
 		Ledger: state, services: services, turn: services.Turn, shard: state.GetShard(),
-		sums:      replication.NewReadySums(replication.NewEnvironment(services.Turn), state),
-		backfill:  replication.NewBackfillSender(replication.NewEnvironment(services.Turn), services.Outbox, state),
-		audits:    newFollowerAudits(services, state),
-		archiving: archiving.NewWorker(archiving.NewEnvironment(services.Turn), services.Outbox, state),
+		comparison: comparison{differingIndexes: map[config.NodeID]uint64{}},
+		sums:       replication.NewReadySums(replication.NewEnvironment(services.Turn), state),
+		backfill:   replication.NewBackfillSender(replication.NewEnvironment(services.Turn), services.Outbox, state),
+		audits:     newFollowerAudits(services, state),
+		archiving:  archiving.NewWorker(archiving.NewEnvironment(services.Turn), services.Outbox, state),
 	}
 }
 
@@ -78,6 +79,7 @@ func (s *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
 
 func (s *Replica) startTerm(group leaderGroup) {
 	s.leader = newLeader(s.services, s.Ledger, group, &s.clock, s.sums, s.backfill, &s.deferred)
+	s.leader.isDisputed = s.isDisputed
 }
 
 // EndTerm drops the state of the leader, if this replica is one.
@@ -145,6 +147,7 @@ func (s *Replica) Tick() {
 	if s.Files.IsCurrent() {
 		s.turn.RecordFailure(archive.IgnoreMiss(s.History.IndexStagedRecords(s.turn.Tuning.CutSize)))
 	}
+	s.verifyKeys()
 	s.audits.handleTick()
 	s.backfill.Tick()
 	if !s.group.IsTransferring() {

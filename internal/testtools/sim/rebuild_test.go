@@ -139,6 +139,38 @@ func TestVerifiedCopyOutvotesAfterARestart(t *testing.T) {
 	r.waitForRebuild(replicas[1])
 }
 
+func TestDisputedLeaderAnswersOnlyOnceAThirdReplicaConfirmsIt(t *testing.T) {
+	r, replicas := startComparedShard(t, 1)
+	read := &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.alice"}
+	replicas[2].killProcess()
+	r.openDivergingAccount(replicas[0], map[*node]string{replicas[1]: "us.alicf"})
+	r.runFor(3 * time.Second)
+	require.Equal(t, wire.Code_UNAVAILABLE, r.callNode(replicas[0], read).Code)
+
+	replicas[2].startProcess()
+	r.waitForRebuild(replicas[1])
+	require.Equal(t, wire.Code_OK, r.callNode(replicas[0], read).Code)
+}
+
+func TestIndexThatLacksAnIDIsRebuiltBeforeTheRetry(t *testing.T) {
+	r, replicas := startComparedShard(t, 1)
+	opening := &wire.Request{Operation: wire.Operation_OPEN, Account: "us.alice", Currency: "USD"}
+	deposit := &wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.alice", PaymentId: "us.first", Amount: 5}
+	require.Equal(t, wire.Code_OK, r.callNode(replicas[0], opening).Code)
+	// The leader indexes the deposit under a hash with a flipped bit.
+	accounts := &replicas[0].process.host.GetLedger(0).Accounts
+	key, _ := accounts.FindAccount([]byte("us.alice"))
+	accounts.GetRow(key)[1] ^= 1 << 63
+	first := r.callNode(replicas[0], deposit)
+	accounts.GetRow(key)[1] ^= 1 << 63
+	require.Equal(t, wire.Code_OK, first.Code)
+
+	r.runFor(2 * time.Second)
+	require.Equal(t, first.Timestamp, r.callNode(replicas[0], deposit).Timestamp, "the retry must not pay again")
+	require.EqualValues(t, 1, getCounter(replicas[0], "index_rebuilds"))
+	r.requireEqualReplicas(replicas)
+}
+
 func TestDivergedLeaderGivesNoAnswer(t *testing.T) {
 	r, replicas := startComparedShard(t, 1)
 	r.openDivergingAccount(replicas[0], map[*node]string{replicas[1]: "us.alicf", replicas[2]: "us.alicf"})

@@ -62,6 +62,9 @@ func (t *Table) GetFreezeList(key postings.AccountKey) []postings.Freeze {
 	return postings.DecodeFreezeList(t.freezeLists[key])
 }
 
+// GetEncodedFreezeList is GetFreezeList without decoding. The caller must not modify the result.
+func (t *Table) GetEncodedFreezeList(key postings.AccountKey) []byte { return t.freezeLists[key] }
+
 // CountFreezes returns the number of an account's freezes, or 0 if it does not exist. It includes time-ordered ones once they are cached.
 func (t *Table) CountFreezes(accountID string) int {
 	if len(t.freezeLists)+len(t.TimeOrderedFreezes) == 0 {

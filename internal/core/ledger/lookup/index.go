@@ -22,6 +22,8 @@ type Index struct {
 	evidence      evidence
 	RetainedHolds RetainedHolds
 	peerLookups   peerLookups
+	// verifiedCount is the arrival at which VerifyKeys continues in the memtables.
+	verifiedCount uint64
 
 	// candidates is the result of FindCandidates. archivedItems has those that are in deleted segments.
 	candidates    []uint64
