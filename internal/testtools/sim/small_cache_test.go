@@ -11,7 +11,12 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // minimizeCaches makes the archive caches of us evict all but their last two pages.
@@ -147,4 +152,39 @@ func TestStreamReadCompletesWhileTheCacheEvictsEveryPage(t *testing.T) {
 	require.NoError(t, f.catchFailure(func() {
 		require.Greater(t, len(restorePeers{f.simulation}.readStream(regionUS, new(pb.ReadStreamRequest)).GetData()), 64<<10)
 	}))
+}
+
+func TestAuditThatTheDeletionOvertakesDoesNotRefetchEvictedPages(t *testing.T) {
+	t.Parallel()
+	f, _ := startInterleavedFixture(t)
+	// Every arrival follows this position, as if the history had been deleted during the audit.
+	request := &wire.Request{Operation: wire.Operation_AUDIT_AT_CUT, Position: new(wire.Position)}
+	countAuditReads := func() uint64 {
+		initialCount := f.sumCounter(regionUS, "archive_reads")
+		var response *wire.Response
+		f.sendRequest(f.drawServer(regionUS), request, recoveryTimeout, func(_ checker.Attempt, answer *wire.Response) { response = answer })
+		f.runUntil(time.Hour, func() bool { return response != nil })
+		require.Equal(t, wire.Code_OK, response.Code, response.Message)
+		return f.sumCounter(regionUS, "archive_reads") - initialCount
+	}
+	f.restartReplicas()
+	coldReadCount := countAuditReads()
+	f.restartReplicas()
+	f.minimizeCaches()
+	require.Positive(t, coldReadCount)
+	require.LessOrEqual(t, countAuditReads(), 4*coldReadCount)
+}
+
+func TestLookupForAnotherRegionCompletesWhileTheCacheEvictsEveryPage(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixtureWith(t, useRegions(2))
+	f.restartReplicas()
+	f.minimizeCaches()
+	// The period spans all segments, as that of one segment does in a region that seals more often.
+	name := postings.NewName([]byte("plain"))
+	key := lookup.NewPaymentKey(accounts.HashID([]byte("eu.payer")), regionEU, &name)
+	query := &wire.KeyQuery{Origin: regionEU, Hash: key.Hash, Order: key.Order, End: f.getLeaderLedger(regionUS).History.GetHistoryFloor(regionEU)}
+	response := f.callNode(f.drawServer(regionUS), &wire.Request{Operation: wire.Operation_FIND_POSTINGS, KeyQuery: query})
+	require.Equal(t, wire.Code_OK, response.Code, response.Message)
+	require.Len(t, response.FoundPostings, 1)
 }

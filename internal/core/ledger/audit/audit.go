@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -84,6 +85,8 @@ type Audit struct {
 	accountCounts [config.MaxRegions]int
 	// next is the first account that is not yet visited.
 	next accounts.Iterator
+	// workingSet serves the scan if arrivals are deleted before it has reached them.
+	workingSet archive.WorkingSet
 
 	balances accounts.BalanceSummer
 	// undoneOpeningCount is the number of accounts whose opening a Rewind has undone. The digest ignores a Rewind.
@@ -95,7 +98,7 @@ func (a *Auditor) StartAudit(snapshot Snapshot) *Audit {
 	audit := &Audit{
 		auditor: a, snapshot: snapshot, totals: a.Totals, startCount: a.history.GetArrivalCount(), accountCounts: a.accounts.GetCounts(),
 		examinedCount: min(snapshot.Floor, a.history.GetArrivalCount()),
-		balances:      a.accounts.NewSummer(snapshot.Floor),
+		balances:      a.accounts.NewSummer(snapshot.Floor), workingSet: archive.NewScanWorkingSet(),
 	}
 	audit.totals.inflows = maps.Clone(a.Totals.inflows)
 	return audit
@@ -113,7 +116,9 @@ func (a *Audit) RunStep(budget int) (*wire.ShardAudit, error) {
 	knownCount := cmp.Or(a.knownCount, arrivalCount)
 	backlogCount := min(knownCount-a.examinedCount, uint64(budget/recordReadCost+1))
 	a.knownCount, budget = arrivalCount, budget-int(backlogCount)*recordReadCost
-	err := a.auditor.history.ScanArrivals(a.examinedCount, backlogCount+arrivalCount-knownCount, a.examineRecord)
+	err := a.auditor.history.GetArchive().RunAttempt(&a.workingSet, func() error {
+		return a.auditor.history.ScanArrivals(a.examinedCount, backlogCount+arrivalCount-knownCount, a.examineRecord)
+	})
 	if err != nil || a.examinedCount < arrivalCount {
 		return nil, err
 	}

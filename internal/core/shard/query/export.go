@@ -56,7 +56,11 @@ func (r *Reader) ReplyWithPostings(operation *call.Operation) error {
 		r.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "shard %d lacks some postings of the period", r.shard)
 		return nil
 	}
-	postings, err := r.ledger.Index.FindPostings(operation.KeyQuery)
+	var postings []*wire.FoundPosting
+	err := r.runAttempt(operation, func() (err error) {
+		postings, err = r.ledger.Index.FindPostings(operation.KeyQuery)
+		return err
+	})
 	if err == nil {
 		r.reply(operation, &wire.Response{FoundPostings: postings})
 	}
