@@ -7,5 +7,18 @@ From cluster version 5, a copy is marked on its disk, in the frame of its snapsh
 may have copied an image. Until then, no replica of that shard is rebuilt automatically, which on a large shard takes hours, and a restart begins again. `TestCopyOfLeaderDoesNotOutvoteFollower` and
 `TestVerifiedCopyOutvotesAfterARestart` show it.
 
-**Open: serving until a comparison, which omits the index of IDs.** To answer only after a follower has reached the same result would add a round trip after every apply and read. The index differs between
-replicas in its runs, so it would need a running hash in checkpoints, and that would still miss damage in memory after the insertion. Neither was attempted. `TestDivergedLeaderGivesNoAnswer` is expected to fail.
+**Fixed: the index of IDs.** The comparison omitted it, so a leader that had indexed a payment under a wrong hash paid its retry again, and confirmed that. The runs differ between replicas,
+and a running hash of the insertions would miss damage after them. So each replica compares its index with its history, which the fingerprint covers. Four times a second it looks up the next 256 postings of the memtables,
+and 16 drawn postings of the runs. A full memtable takes about two minutes, and a flush verifies a checksum of the insertions, so that damage is not written under valid block checksums. A replica that
+finds a difference is suspended, and rebuilds its index. From cluster version 5 the fingerprint also has each account's entry in the table of IDs, the head and length of its chain, and its freezes.
+`TestIndexThatLacksAnIDIsRebuiltBeforeTheRetry`, `TestDamagedMemtableIsNotFlushed` and `TestFingerprintCoversLookupStateFromVersion5` show it.
+
+**Fixed: serving after a comparison.** A leader that differed from its only running follower, or from two that differed from each other, raised an alarm and kept answering. It now gives a retryable error until a replica that is no
+unverified copy matches it (`TestDisputedLeaderAnswersOnlyOnceAThirdReplicaConfirmsIt`). That costs the shard's availability while one replica has diverged and another is down or a new copy.
+
+**Open: serving until a check finds the damage.** A different history shows within a second. A wrong balance shows once its window of 512 accounts per owner is compared, at one window per second. The filter of archived IDs
+is verified only when it is flushed, and the payee table and the schedule of holds not at all.
+
+No check inside a node can close that. An answer leaves one node, so its memory can change after the last check, and a defect that all replicas share passes every comparison. A client would have to get
+equal answers from two replicas, each of which executes the read or the write. That is another protocol for clients, and adds a round trip to every request. Withholding only the leader's answers until a follower
+has confirmed its history would narrow the window for writes at the same price, and leave reads as they are. It was not built. `TestDivergedLeaderGivesNoAnswer` is expected to fail.
