@@ -18,6 +18,8 @@ const (
 	readyLagFactor = 3
 	// storedLagFactor times Tuning.NetChangeThreshold is the lag from which the sums are stored too.
 	storedLagFactor = 8
+	// verbatimLimitFactor times Tuning.NetChangeBatchSize is the most postings that a net change carries verbatim. One cut applies them all.
+	verbatimLimitFactor = 4
 )
 
 // netChangeStallPeriod is how long after the first batch of a net change the replicas expect their leader to be slow.
@@ -232,7 +234,7 @@ func (s *ReadySums) tryMoveRange(netChange *summedRange, origin int, start uint6
 	if err := netChange.builder.RunStep(budget); err != nil {
 		return err
 	}
-	if span := s.ledger.History.GetSpan(origin, start); netChange.builder.CountVerbatimPostings() > s.turn.Tuning.NetChangeBatchSize &&
+	if span := s.ledger.History.GetSpan(origin, start); netChange.builder.CountVerbatimPostings() > verbatimLimitFactor*s.turn.Tuning.NetChangeBatchSize &&
 		span.GetEnd().Offset >= limit {
 		s.turn.Counters["nets_abandoned"]++
 		*netChange = summedRange{isAbandoned: true}

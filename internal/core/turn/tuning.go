@@ -45,8 +45,8 @@ type Tuning struct {
 	NetChangeThreshold uint64
 	// NetChangeAge is the age that the oldest record of such a lag must have too.
 	NetChangeAge time.Duration
-	// NetChangeBatchSize is the volume that one step sums, sends or stages of a net change. It is also
-	// the most postings that one carries verbatim.
+	// NetChangeBatchSize is the volume that one step sums, sends or stages of a net change. One carries
+	// at most four times as many postings verbatim.
 	NetChangeBatchSize int
 	// CheckpointBytes is the volume of a group's entries between two checkpoints.
 	CheckpointBytes int
