@@ -15,6 +15,9 @@ const (
 	minPendingCalls = 1 << 7
 	// maxPriorityCalls is the number of freezes and unfreezes in flight that need no admission. Further ones compete with other requests.
 	maxPriorityCalls = 1 << 9
+	// maxActiveFreezes bounds the queue that a bulk of them builds. The limit does not: it starts far higher, and ignores the latency of
+	// a freeze that waits for other regions.
+	maxActiveFreezes = 1 << 12
 	// A period is congested if fewer than one in fastShareDivisor of its local writes took less than targetLatency.
 	admissionPeriod  = 200 * time.Millisecond
 	targetLatency    = 200 * time.Millisecond
@@ -46,8 +49,8 @@ type admission struct {
 	blockedCount int
 	// priorityCount is the number of calls in flight that have bypassed the limit. They do not count toward it.
 	priorityCount int
-	// activeWriteCount is the number of writes in flight that have not reached blockedCallAge.
-	activeWriteCount int
+	// Of the calls in flight that have not reached blockedCallAge, activeFreezeCount are freezes or unfreezes, and activeWriteCount other writes.
+	activeFreezeCount, activeWriteCount int
 	// usualLatency is the mean latency of the periods outside an overload.
 	usualLatency, overloadEnd time.Duration
 	usesOverloadLatency       bool
@@ -76,9 +79,18 @@ func (a *admission) admitRequest(pendingCount int) bool {
 }
 
 // isWriteLoadLight reports whether request is a write that needs no admission. Reads that wait for a token fill any limit before
-// they count as blocked, so they must not take the minPendingCalls of the writes.
+// they count as blocked, and so does a bulk of freezes, so neither may take the minPendingCalls of the writes.
 func (a *admission) isWriteLoadLight(request *wire.Request, pendingCount int) bool {
-	return request.IsWrite() && a.activeWriteCount-a.priorityCount < minPendingCalls && pendingCount < maxPendingCalls
+	return request.IsWrite() && !request.IsFreezeChange() && a.activeWriteCount < minPendingCalls && pendingCount < maxPendingCalls
+}
+
+// countActiveCall adds change to the count that request belongs to, if any.
+func (a *admission) countActiveCall(request *wire.Request, change int) {
+	if request.IsFreezeChange() {
+		a.activeFreezeCount += change
+	} else if request.IsWrite() {
+		a.activeWriteCount += change
+	}
 }
 
 // hasPriority reports whether request may exceed the limit. A freeze must take effect during an overload too.

@@ -128,6 +128,24 @@ func TestBulkOfFreezesCompetesBeyondItsReserve(t *testing.T) {
 	}
 }
 
+func TestBulkOfFreezesIsBoundedAndRejectsNoDeposit(t *testing.T) {
+	for limit, expectedCount := range map[int]int{minPendingCalls: maxPriorityCalls + minPendingCalls, maxPendingCalls: maxActiveFreezes} {
+		r := newLeaderlessRouter(version.Latest)
+		r.admission.limit = limit
+		for range 2 {
+			admittedCount := 0
+			for submitAndAnswer(r, &wire.Request{Operation: wire.Operation_FREEZE, Account: "us.a", PaymentId: "us.k"}, nil) == nil {
+				admittedCount++
+			}
+			for range minPendingCalls {
+				require.Nil(t, submitAndAnswer(r, &wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.a", PaymentId: "us.k"}, nil))
+			}
+			require.Equal(t, expectedCount, admittedCount)
+			r.FailAll("the test ends the calls")
+		}
+	}
+}
+
 func TestReadsAtTheLimitAdmitALightLoadOfWrites(t *testing.T) {
 	r := newLeaderlessRouter(version.Latest)
 	r.admission.limit = minPendingCalls

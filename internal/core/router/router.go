@@ -87,9 +87,7 @@ func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duratio
 		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, index: index, done: done,
 		startTime: r.turn.Now, deadline: deadline,
 	}
-	if request.IsWrite() {
-		r.admission.activeWriteCount++
-	}
+	r.admission.countActiveCall(request, 1)
 	if len(request.Token) > 0 {
 		r.slots[slot].restoreCount = r.turn.Cluster.CountRestores()
 	}
@@ -163,8 +161,8 @@ func (r *Router) finishCall(slot int, response *wire.Response) {
 	index, done := r.slots[slot].index, r.slots[slot].done
 	if r.slots[slot].isBlocked {
 		r.admission.blockedCount--
-	} else if r.slots[slot].request.IsWrite() {
-		r.admission.activeWriteCount--
+	} else {
+		r.admission.countActiveCall(r.slots[slot].request, -1)
 	}
 	r.slots[slot], r.freeSlots = pendingCall{}, append(r.freeSlots, slot)
 	done(index, response)
@@ -195,9 +193,8 @@ func (r *Router) Tick() {
 			r.sendCall(call)
 		case !call.isBlocked && now-call.startTime >= blockedCallAge:
 			call.isBlocked = true
-			if r.admission.blockedCount++; call.request.IsWrite() {
-				r.admission.activeWriteCount--
-			}
+			r.admission.blockedCount++
+			r.admission.countActiveCall(call.request, -1)
 		}
 	}
 }
