@@ -8,4 +8,4 @@ the 64 MiB, and could be outdated too although it was short enough.
 **Fix.** The acknowledgement of an outdated snapshot restarts the retention. `TestTransferAfterAnOutdatedOneGetsTheWholeRetention` shows it.
 
 **Open.** A transfer during which the shard logs over 64 MiB still needs another. Each copies only what is new, so that repeats without end only if the replica copies about as slowly as the shard writes. More retention
-would let such a replica exhaust its leader's memory. `TestTransfersThatEachOutlastTheRetentionEnd` is expected to fail.
+would let such a replica exhaust its leader's memory. The leader would have to read the entries from its write-ahead log instead, and keep that on disk for as long, which was not built. `TestTransfersThatEachOutlastTheRetentionEnd` is expected to fail.

@@ -25,6 +25,14 @@ seeds' p99 somewhat and rejects more deposits, but the turns kept growing.
 **What remains.** Half of the seeds still take over 3 s to recover. Bounding a turn needs flow control toward a saturated follower and on live streams, which was not built.
 Deposits that arrive faster than a majority can sync them must wait or be rejected.
 
+**Why the other seeds fail.** A later run of seeds 1 to 6 had a p99 of 52, 4,193, 281, 80, 59 and 420 ms. Counting the bytes that each node receives, of the 500 KB/s that the test lets it process, showed two causes.
+
+- At the test's low rate, with no overload before it, a coordinator's node is already 92% busy: 195 KB/s of Raft messages and 110 KB/s of reports, which follow the cut interval and not the load. The other 8% must drain the backlog, and
+  the credit rounds of the debits that wait take another 30 to 70 KB/s. So the third second passes or fails by chance. A latency of seconds in that test is mostly a rejected payment, which its client resolves only after the load.
+- In seed 2, one node received about 390 KB/s of other regions' postings throughout the overload, none of them repeated. Rejecting its own clients cannot shed that.
+
+A fix needs reports that omit unchanged markers, and admission that sees the lag of the other regions. The second would let a slow region reject another's deposits, which the design avoids. Neither was built.
+
 **Cost.** After a real partition of under 3 s, the stream resumes one round trip later.
 
 **Tests.** `TestShortInterruptionRepeatsOnlyWhatWasLost`. `TestEveryDepositOfABurstIsAccepted` is expected to fail.

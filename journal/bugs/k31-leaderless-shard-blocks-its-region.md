@@ -9,4 +9,7 @@ a cut therefore need an answer from every shard of the region.
 **Not fixed.** Nothing was built. Leaving the silent shard out would lose its confirmed credits from reads, and cause false refusals. Confirming a transfer only after the payee's
 shard has committed it would remove the dependency for reads, but adds a commit to every transfer, and makes transfers fail with the payee's shard.
 
+Cuts need more: the silent shard may hold a confirmed debit whose credit another shard has already applied, so no later timestamp is closed. A cut would need one component per shard, with the
+credits that each depends on. That changes every marker, report and token.
+
 **Test.** `TestShardWithoutALeaderBlocksNoOtherShard`, whose three checks are expected to fail.

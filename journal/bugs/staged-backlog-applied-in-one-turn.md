@@ -16,6 +16,9 @@ netted. But the copy in other regions is what survives if that region fails comp
 **What remains.** The backlog of an origin without cuts is staged on disk without a bound, and is replayed, so convergence can take over 5 s. If another shard
 has a net change for the same period, no cut can divide that, and the backlog is still applied at once.
 
+To net that backlog, a receiver would have to replace its staged records with their sums once the origin's cuts resume, and keep the records as backfill. A net change can only start at the end of a stream today, so that
+changes the stored state of a stream. It would also remove the step beside another shard's net change, which a cut cannot divide without splitting a transfer.
+
 **Cost.** Replication is limited to about 2 MiB per origin, shard and round of a cut. A region without cuts holds fewer copies of the others' newest payments.
 
 **Tests.** `TestBacklogOfAnOriginWithoutCutsIsAppliedInParts` and `TestRegionWithoutCutsStopsStagingAndTakesANetChange`. Drawn runs of the simulator use parts of 16 KiB in half of the seeds.
