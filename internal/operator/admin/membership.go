@@ -124,13 +124,19 @@ func (o *Operator) repeatRemoval(ctx context.Context, id config.NodeID) error {
 	return o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region, AllowsSilence: true})
 }
 
-// WaitForNode waits until a serving node answers.
+// WaitForNode waits until a serving node answers, or until one is connected to a witness, which has no API.
 func (o *Operator) WaitForNode(ctx context.Context, region int, name string) error {
 	return o.waitUntil(ctx, func() (string, error) {
-		if _, statusErrors := o.fetchStatusesAndErrors(ctx, region); statusErrors[name] != nil {
+		statuses, statusErrors := o.fetchStatusesAndErrors(ctx, region)
+		if statusErrors[name] != nil {
 			return fmt.Sprintf("%s does not answer: %v", name, statusErrors[name]), nil
 		}
-		return "", nil
+		for answeringName, status := range statuses {
+			if answeringName == name || status.GetVersion().GetWitnessWireVersions()[name] != 0 {
+				return "", nil
+			}
+		}
+		return "no node is connected to the witness " + name, nil
 	})
 }
 

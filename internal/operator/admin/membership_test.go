@@ -90,3 +90,32 @@ func TestRemovalCanBeRepeated(t *testing.T) {
 	require.NoError(t, operator.RemoveNode(t.Context(), id, 2))
 	require.Equal(t, version, operator.Cluster.Version)
 }
+
+func TestWaitForNodeWaitsUntilWitnessIsConnected(t *testing.T) {
+	t.Parallel()
+	cluster := configtest.NewCluster(1, 4, 3, "us")
+	witness := &cluster.Regions[0].Nodes[3]
+	witness.Witness, witness.HTTPAddress, witness.GRPCAddress = true, "", ""
+	var isConnected atomic.Bool
+	var nodes []*clienttest.Node
+	for _, node := range cluster.Regions[0].Nodes[:3] {
+		nodes = append(nodes, &clienttest.Node{Name: node.Name, HandleUnary: func(_ context.Context, request any) (any, error) {
+			if _, isStatus := request.(*pb.GetStatusRequest); !isStatus {
+				return &pb.Configuration{Content: string(cluster.Encode())}, nil
+			}
+			described := describePlacedNode(cluster, node.Name)
+			if isConnected.Load() {
+				described.Version = &pb.NodeVersion{WitnessWireVersions: map[string]uint32{witness.Name: 5}}
+			}
+			return described, nil
+		}})
+	}
+	operator, err := Connect(t.Context(), clienttest.StartNodes(t, "us", nodes...), log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	operator.logger = log.New(waitingWriter{cancel}, "", 0)
+	require.ErrorContains(t, operator.WaitForNode(ctx, 0, witness.Name), "no node is connected to the witness us-4")
+	isConnected.Store(true)
+	require.NoError(t, operator.WaitForNode(t.Context(), 0, witness.Name))
+}
