@@ -34,7 +34,8 @@ Those two parts had violations that the overload may explain, but no cause was i
 - In both, retries timed out while one store was down, also in other regions. One retry of that region's own ID got 503, "needs archived history", once after only 40 ms.
 - In both, the final audits were read during backfill, and differed in the digest of the history.
 - In one, a restarted region took about 7 s to exchange messages with its peers. That gave 15 `rights_unavailable` after its nodes answered, 38 dates that were 6 s behind, and 298 stale reads.
-  Two answers took 2.5 s.
+  Two answers took 2.5 s. It did not recur in 22 later restarts of a whole region on real processes, some of them in a partition, and the transport has no back-off: it dials every 200 ms. The restarted region borrowed
+  after 0.7 to 2.0 s, after 2.7 s with staggered starts, and after 1.8 to 4.7 s with 24 busy loops on the cluster's three cores. It refused nothing. So a lack of CPU is the likely cause, which is not proven.
 
 **Still weak.**
 
