@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -66,7 +68,7 @@ func (o *Operator) checkArchiveMajority(ctx context.Context, next *config.Cluste
 	if o.Cluster.Archive == nil || next.GetClusterVersion() >= version.V5 || next.Clone().ArchiveStamp == o.Cluster.ArchiveStamp {
 		return nil
 	}
-	answers, answerCount := callNodes(ctx, o, o.listNodeNames(), fetchConfiguration), 0
+	answers, answerCount := callNodesWithin(ctx, o, o.listNodeNames(), maxTransferTimeout, fetchConfiguration), 0
 	for _, answer := range answers {
 		if answer.err != nil || o.Cluster.CheckSameCluster(answer.result) != nil {
 			continue
@@ -183,7 +185,7 @@ func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster,
 // is its argument. It returns those results.
 func (o *Operator) updateConfigurations(ctx context.Context, names []string, buildRequest func(running *config.Cluster) *config.Cluster,
 ) map[string]*answer[*config.Cluster] {
-	return callNodes(ctx, o, names, func(ctx context.Context, node pb.LedgerClient) (*config.Cluster, error) {
+	return callNodesWithin(ctx, o, names, maxTransferTimeout, func(ctx context.Context, node pb.LedgerClient) (*config.Cluster, error) {
 		running, err := fetchConfiguration(ctx, node)
 		if err == nil {
 			err = o.Cluster.CheckSameCluster(running)
@@ -193,14 +195,24 @@ func (o *Operator) updateConfigurations(ctx context.Context, names []string, bui
 		}
 		request := buildRequest(running)
 		if request != running {
-			_, err = node.ApplyConfiguration(ctx, &pb.Configuration{Content: string(request.Encode())})
+			content := request.Encode()
+			ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(names)*len(content)/minUploadRate)*time.Second)
+			defer cancel()
+			_, err = node.ApplyConfiguration(ctx, &pb.Configuration{Content: string(content)})
 		}
 		return request, err
 	})
 }
 
+// fetchConfiguration gives a silent node callTimeout. It asks one whose response has begun by then again, until ctx ends.
 func fetchConfiguration(ctx context.Context, node pb.LedgerClient) (*config.Cluster, error) {
-	response, err := node.GetConfiguration(ctx, &pb.GetConfigurationRequest{})
+	attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var header metadata.MD
+	response, err := node.GetConfiguration(attemptContext, &pb.GetConfigurationRequest{}, grpc.Header(&header))
+	if err != nil && len(header) > 0 {
+		response, err = node.GetConfiguration(ctx, &pb.GetConfigurationRequest{})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -16,6 +18,7 @@ import (
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
@@ -93,4 +96,36 @@ func TestArchiveChangeAtVersion4NeedsAMajority(t *testing.T) {
 	reachableCount.Store(2)
 	require.NoError(t, operator.Apply(t.Context(), next))
 	require.EqualValues(t, 2, applyCount.Load())
+}
+
+func TestConfigurationIsExchangedOverASlowLink(t *testing.T) {
+	t.Parallel()
+	cluster := configtest.NewCluster(1, 3, 3, "us")
+	for index := range config.MaxHistoryLength {
+		cluster.History = append(cluster.History, config.Change{ID: uint64(index), Description: strings.Repeat("x", 150)})
+	}
+	var isSlow atomic.Bool
+	nodes := []*clienttest.Node{{Name: "us-1"}, {Name: "us-2"}, {Name: "us-3"}}
+	for index, node := range nodes {
+		node.HandleUnary = func(ctx context.Context, request any) (any, error) {
+			if isSlow.Load() && index == 2 {
+				<-ctx.Done()
+			}
+			// The headers of a response arrive long before its end.
+			if isSlow.Load() && (grpc.SendHeader(ctx, nil) != nil || !timing.WaitFor(ctx, callTimeout+100*time.Millisecond)) {
+				return nil, ctx.Err()
+			}
+			if _, isRead := request.(*pb.GetConfigurationRequest); isRead {
+				return &pb.Configuration{Content: string(cluster.Encode())}, nil
+			}
+			return new(pb.ApplyConfigurationResponse), nil
+		}
+	}
+	operator, err := Connect(t.Context(), clienttest.StartNodes(t, "us", nodes...), log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	isSlow.Store(true)
+	startTime := time.Now()
+	require.NoError(t, operator.Apply(t.Context(), operator.Cluster.NewSuccessor()))
+	require.Equal(t, []string{"us-3"}, operator.UnconfirmedNodes)
+	require.Less(t, time.Since(startTime), maxTransferTimeout/2, "the silent node gets no second attempt")
 }

@@ -23,6 +23,10 @@ const (
 	callTimeout      = 2 * time.Second
 	pollInterval     = 200 * time.Millisecond
 	progressInterval = 3 * time.Second
+	// maxTransferTimeout replaces callTimeout for a node that has begun to send its configuration. All nodes share the operator's link.
+	maxTransferTimeout = 2 * time.Minute
+	// minUploadRate is the rate of that link, in bytes per second, for which an upload of the configuration has time.
+	minUploadRate = 128 << 10
 )
 
 // Operator is an administrative session. It is not safe for concurrent use.
@@ -77,7 +81,13 @@ type answer[Result any] struct {
 func callNodes[Result any](ctx context.Context, o *Operator, names []string,
 	call func(context.Context, pb.LedgerClient) (Result, error),
 ) map[string]*answer[Result] {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	return callNodesWithin(ctx, o, names, callTimeout, call)
+}
+
+func callNodesWithin[Result any](ctx context.Context, o *Operator, names []string, timeout time.Duration,
+	call func(context.Context, pb.LedgerClient) (Result, error),
+) map[string]*answer[Result] {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers := map[string]*answer[Result]{}
 	var calls sync.WaitGroup
@@ -100,7 +110,7 @@ func (o *Operator) listNodeNames() []string { return slices.Sorted(maps.Keys(o.a
 // fetchConfigurations merges the nodes' configurations into o.Cluster.
 func (o *Operator) fetchConfigurations(ctx context.Context) error {
 	names := o.listNodeNames()
-	answers := callNodes(ctx, o, names, fetchConfiguration)
+	answers := callNodesWithin(ctx, o, names, maxTransferTimeout, fetchConfiguration)
 	merged, answerCount := o.Cluster, 0
 	for _, name := range names {
 		if answers[name].err != nil {
