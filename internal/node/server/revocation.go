@@ -11,7 +11,10 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 )
 
-var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this call has expired, was revoked, or has changed")
+var errTokenRevoked = status.Error(codes.Unauthenticated, "the Authorization token of this call has expired or was revoked")
+
+// errTokenChanged is retryable, since the token may still allow the call.
+var errTokenChanged = status.Error(codes.Unavailable, "the name or scope of this call's Authorization token has changed; retry with the same ID")
 
 // expiryCheckInterval bounds how long a stream outlives its token after a step of the clock or of its lag.
 const expiryCheckInterval = time.Second
@@ -30,15 +33,18 @@ func (s *service) getTimeUntil(expireTime time.Time) time.Duration {
 	return expireTime.Sub(now)
 }
 
-// checkToken returns errTokenRevoked unless the token of a call is still what it was when the headers arrived. The client
+// checkToken returns an error unless the token of a call is still what it was when the headers arrived. The client
 // decides how much later it sends the message, so every execution is preceded by this check.
 func (s *service) checkToken(options *callOptions) error {
 	if s.cluster.Load() == options.cluster && !s.hasExpired(options.expireTime) {
 		return nil
 	}
 	var current callOptions
-	if s.authenticateSecret(options.secret, &current) != nil || current.scope != options.scope || current.tokenName != options.tokenName {
+	if s.authenticateSecret(options.secret, &current) != nil {
 		return errTokenRevoked
+	}
+	if current.scope != options.scope || current.tokenName != options.tokenName {
+		return errTokenChanged
 	}
 	return nil
 }

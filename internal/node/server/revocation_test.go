@@ -119,3 +119,16 @@ func TestTokenExpiresByTheClusterTime(t *testing.T) {
 		require.True(t, isStreamEnded.Load())
 	})
 }
+
+func TestEditOfAValidTokenEndsItsStreamWithARetryableError(t *testing.T) {
+	f := startFixture(t, new(fixedBackend), nil)
+	header, _ := f.addAdminToken()
+	stream, err := f.client.Execute(withAuthorization(t.Context(), header))
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(new(pb.OperationBatch)))
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	f.updateTokens(func(cluster *config.Cluster) { cluster.Tokens[len(cluster.Tokens)-1].Name = "renamed" })
+	_, err = stream.Recv()
+	require.Equal(t, codes.Unavailable, status.Code(err))
+}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -79,7 +80,9 @@ func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 		e.closeInput(status.Error(codes.Unavailable, "the node is stopping; retry on another node with the same ID"))
 	})()
 	if revoked := getCallOptions(stream.Context()).revoked; revoked != nil {
-		defer context.AfterFunc(revoked, func() { e.closeInput(errTokenRevoked) })()
+		defer context.AfterFunc(revoked, func() {
+			e.closeInput(cmp.Or(s.checkToken(getCallOptions(stream.Context())), errTokenChanged))
+		})()
 	}
 	go func() { e.closeInput(e.receiveBatches()) }()
 	err := e.sendResults()
