@@ -145,10 +145,14 @@ func showCluster(ctx context.Context, s *adminSession, _ []string) error {
 
 func applyConfiguration(ctx context.Context, s *adminSession, arguments []string) error {
 	next, err := config.Load(arguments[0])
-	if err == nil {
-		err = cmp.Or(s.Cluster.CheckEdit(next), s.checkOwnToken(next))
-	}
 	if err != nil {
+		return err
+	}
+	// A repetition only asks the nodes to confirm. It cannot tell what the first run has changed.
+	isRepeated := next.ReplaceHistory(s.Cluster.History).ComputeDigest() == s.Cluster.ComputeDigest()
+	if isRepeated {
+		next = s.Cluster
+	} else if err := cmp.Or(s.Cluster.CheckEdit(next), s.checkOwnToken(next)); err != nil {
 		return err
 	}
 	previous := s.Cluster
@@ -156,9 +160,8 @@ func applyConfiguration(ctx context.Context, s *adminSession, arguments []string
 		return err
 	}
 	s.logger.Printf("Every node that answers runs configuration version %d. The others receive it when they return.", next.Version)
-	if len(s.UnconfirmedNodes) > 0 && previous.IsRestrictedBy(next) {
-		return fmt.Errorf("%v may still accept credentials that the file revokes or limits; check with `escrowdb cluster show` once they answer",
-			s.UnconfirmedNodes)
+	if len(s.UnconfirmedNodes) > 0 && (isRepeated || previous.IsRestrictedBy(next)) {
+		return fmt.Errorf("%v may still accept credentials that the file revokes or limits; repeat this command once they answer", s.UnconfirmedNodes)
 	}
 	return s.checkArchiveMove(previous, next)
 }
