@@ -154,6 +154,10 @@ func callUnary[Request proto.Message, Response any](
 		lastNode, lastError = target, newAttemptError(target.name, err)
 		if !lastError.isRetryable() {
 			c.token.replaceLostToken(lastError, current.token)
+			if _, isReplay := any(request).(*pb.ReplayWritesRequest); isReplay && failureCount > 0 {
+				// An earlier attempt may have been executed, so the error must not match one that rules that out.
+				return nil, newNoAnswerError("", errors.New(lastError.Error()))
+			}
 			return nil, lastError
 		}
 		failureCount++
