@@ -24,6 +24,9 @@ func TestOnlyConfirmedWritesEnterTheClientsToken(t *testing.T) {
 		if o.GetWithdraw() != nil {
 			return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Refused, ConsistencyToken: token.Format([]uint64{0, 9})})
 		}
+		if o.GetGetPayment().GetPaymentId() == "us.refused" {
+			return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: client.Refused, ConsistencyToken: token.Format([]uint64{0, 9})}}}
+		}
 		requested, _ := token.Parse(b.GetConsistencyToken())
 		merged := token.Format(token.Merge(requested, []uint64{5}))
 		if o.GetGetPayment() != nil {
@@ -36,6 +39,8 @@ func TestOnlyConfirmedWritesEnterTheClientsToken(t *testing.T) {
 	require.Equal(t, token.Format([]uint64{5, 7}), response.GetConsistencyToken())
 	require.Equal(t, token.Format([]uint64{5}), ledger.GetConsistencyToken())
 	_, err = ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(token.Format([]uint64{0, 7})))
+	require.NoError(t, err)
+	_, err = ledger.GetPayment(t.Context(), "us.a", "us.refused")
 	require.NoError(t, err)
 	_, err = ledger.Withdraw(t.Context(), "us.a", 1)
 	require.ErrorIs(t, err, client.ErrRefused)

@@ -44,6 +44,19 @@ func TestTokenOfALostWriteFailsOneRead(t *testing.T) {
 	}
 }
 
+func TestReplacementOfACallsTokenStaysOutOfTheClients(t *testing.T) {
+	message, option := token.FormatLostMessage("us", []uint64{9, 7}), client.WithConsistencyToken(token.Format([]uint64{5, 7}))
+	ledger := openClient(t, client.Options{}, &clienttest.Node{
+		HandleOperation: func(*batch, *operation) *result { return clienttest.NewErrorResult(codes.FailedPrecondition, message) },
+		HandleUnary:     func(context.Context, any) (any, error) { return nil, status.Error(codes.FailedPrecondition, message) },
+	})
+	_, err := ledger.GetAccount(t.Context(), "us.a", option)
+	require.ErrorIs(t, err, client.ErrRestored)
+	_, err = ledger.GetAudit(t.Context(), option)
+	require.ErrorIs(t, err, client.ErrRestored)
+	require.Empty(t, ledger.GetConsistencyToken())
+}
+
 func TestIterateEntriesRestartsAfterARestore(t *testing.T) {
 	newPage := func(paymentIDs, nextPageToken string) *pb.ListEntriesResponse {
 		page := &pb.ListEntriesResponse{NextPageToken: nextPageToken}

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"io"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,13 +53,24 @@ func TestUnaryAttemptOutlastsItsTimeoutOnlyDuringATransfer(t *testing.T) {
 
 func TestLateResultsOfABulkCloseTheWindow(t *testing.T) {
 	const operationCount = 8000
+	answerAttempts := func(n *node, sent []attempt) {
+		for _, next := range sent {
+			n.takeAnswered([]*pb.Result{{Tag: next.tag}}, nil)
+		}
+	}
 	for name, finishAttempts := range map[string]func(n *node, sent []attempt){
 		"late results": func(n *node, sent []attempt) {
-			for _, next := range sent {
-				n.takeAnswered([]*pb.Result{{Tag: next.tag}}, nil)
-			}
+			n.abandonWork(n.silent)
+			answerAttempts(n, sent)
 		},
-		"new stream": func(n *node, _ []attempt) { n.handleStreamStart() },
+		"new stream": func(n *node, _ []attempt) {
+			n.abandonWork(n.silent)
+			n.handleStreamStart()
+		},
+		"attempt timeout": func(n *node, sent []attempt) {
+			n.removeExpired(time.Now().Add(time.Minute))
+			answerAttempts(n, sent)
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n, now := newResponsiveNode(), time.Now()
@@ -69,11 +82,49 @@ func TestLateResultsOfABulkCloseTheWindow(t *testing.T) {
 			require.True(t, n.enqueueOperations(operations, now))
 			sent, _ := n.takeUnsent(nil, now)
 			require.Len(t, sent, operationCount)
-			n.abandonWork(n.silent)
 			finishAttempts(n, sent)
 			require.True(t, n.enqueueOperations(operations, now))
 			sent, _ = n.takeUnsent(nil, now)
 			require.Len(t, sent, minWindowSize, name)
 		})
 	}
+}
+
+func TestConnectionCountsTheReceivedBytes(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	c := new(connection)
+	socket, err := c.dialSocket(t.Context(), listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	buffer := make([]byte, 100)
+	_, err = accepted.Write(buffer)
+	require.NoError(t, err)
+	_, err = io.ReadFull(socket, buffer)
+	require.NoError(t, err)
+	require.EqualValues(t, len(buffer), c.receivedSize.Load())
+}
+
+func TestDeferredReadWaitsForAResultOrItsExpiry(t *testing.T) {
+	n, now := newResponsiveNode(), time.Now()
+	shared := &call{ctx: t.Context(), startTime: now, deadline: now.Add(time.Hour)}
+	reads := make([]*operation, maxSentReads+2)
+	for index := range reads {
+		reads[index] = &operation{call: shared}
+	}
+	require.True(t, n.enqueueOperations(reads, now))
+	sent, _ := n.takeUnsent(nil, now)
+	require.Len(t, sent, maxSentReads)
+	<-n.hasWork
+	n.takeAnswered([]*pb.Result{{Tag: sent[0].tag}}, nil)
+	require.Len(t, n.hasWork, 1, "the result must wake the sender")
+	sent, _ = n.takeUnsent(nil, now)
+	require.Len(t, sent, 1)
+	require.Len(t, n.removeExpired(now.Add(time.Minute)), maxSentReads+1)
+	sent, _ = n.takeUnsent(nil, now)
+	require.Empty(t, sent)
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -246,4 +247,31 @@ func TestLogHasTheChangesThatExceedTheHistory(t *testing.T) {
 	}
 	require.NoError(t, r.applyCluster(t.Context(), next, "author"))
 	require.Equal(t, config.MaxHistoryLength+1, bytes.Count(output.Bytes(), []byte(`token_name=author change="create token`)))
+}
+
+func TestProcessesThatShareAFileCannotRevokeBothAdminTokens(t *testing.T) {
+	path, cluster := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(2, 3, 3, "us")
+	cluster.AddToken("first", config.ScopeAdmin)
+	cluster.AddToken("second", config.ScopeAdmin)
+	require.NoError(t, cluster.Save(path))
+	revokeToken := func(index int) error {
+		next := cluster.NewSuccessor()
+		next.Tokens = slices.Delete(next.Tokens, index, index+1)
+		return newReloader(path, cluster.Clone(), 0, slog.New(slog.DiscardHandler)).applyCluster(t.Context(), next, "admin")
+	}
+	require.NoError(t, revokeToken(0))
+	require.ErrorIs(t, revokeToken(1), config.ErrLastAdmin)
+}
+
+func TestMergeByAnotherProcessNeedsNoNewVersion(t *testing.T) {
+	r := newStoredReloader(t)
+	initial := r.current.Load()
+	own, concurrent := initial.NewSuccessor(), initial.NewSuccessor()
+	own.AddToken("own", config.ScopeRead)
+	concurrent.AddToken("concurrent", config.ScopeRead)
+	require.NoError(t, r.applyCluster(t.Context(), own, "admin"))
+	require.NoError(t, r.current.Load().Merge(concurrent.RecordChanges(initial, concurrent, "admin", time.Now())).Save(r.path))
+	r.reloadFile()
+	require.Nil(t, r.alarm.Load())
+	require.Len(t, r.current.Load().Tokens, 3)
 }

@@ -10,7 +10,9 @@ opening has a reference or metadata and is archived. So do they for one with an 
 | Attempt | Obstacle |
 | --- | --- |
 | Omit the annotations | A client would take them for empty, which is a wrong answer. |
+| Omit them only on request | That is a new option of the API, and helps no existing client. |
+| Cache the recent ones | The first read during an outage still fails. |
 | Keep them in memory and in the image | Up to 1.3 KB per account beside about 90 bytes now, so an upgrade could exhaust a node's memory. |
-| A history log of openings that is never archived | It needs an index whose runs are never dropped, and changes checkpoints, snapshots, restore points and backups. This is the right fix. |
+| A history log of openings that is never archived | It needs an index whose runs are never dropped, and changes checkpoints, snapshots, restore points and backups. This is the right fix, but it risks stored data to end a retryable error. |
 
 **Test.** `TestBalanceOfAnAccountWithAReferenceNeedsNoStore` is expected to fail.

@@ -28,7 +28,11 @@ func TestConsoleIsTruthfulDuringAPartition(t *testing.T) {
 	payer, shop, frozen := c.openAccount(t, "us", 150000), c.openAccount(t, "ap", 0), c.openAccount(t, "us", 150000)
 	_, err := c.clients["ap"].Transfer(ctx, payer, shop, 100, client.WithID("ap.order"))
 	require.NoError(t, err)
+	_, err = c.clients["ap"].CreateHold(ctx, payer, shop, 100, time.Hour, client.WithID("ap.hold"))
+	require.NoError(t, err)
 	defer c.isolateRegion(t, "ap")()
+	_, err = c.clients["ap"].CaptureHold(ctx, payer, "ap.hold", 100)
+	require.NoError(t, err)
 	_, err = c.clients["ap"].Refund(ctx, shop, payer, "ap.order", 100)
 	require.NoError(t, err)
 	_, err = c.clients["us"].Withdraw(ctx, payer, 149000, client.WithID("us.large"))
@@ -43,6 +47,11 @@ func TestConsoleIsTruthfulDuringAPartition(t *testing.T) {
 	})
 	t.Run("a payment is marked as stale", func(t *testing.T) {
 		b := openNodeConsole(t, c, "payer="+payer+"&payment=ap.order")
+		b.waitForText("#payment-message.warning", `^Read in us at .* Stale: us is .* behind ap,`)
+	})
+	t.Run("a hold is marked as stale", func(t *testing.T) {
+		b := openNodeConsole(t, c, "payer="+payer+"&payment=ap.hold")
+		b.waitForText("#payment-outcome", `It holds \$1\.00 until`)
 		b.waitForText("#payment-message.warning", `^Read in us at .* Stale: us is .* behind ap,`)
 	})
 	t.Run("a freeze may not have arrived", func(t *testing.T) {
@@ -67,6 +76,17 @@ func TestDevConsoleReadsInTheSelectedRegion(t *testing.T) {
 	b.waitForText("#payment-message", `is unreachable\. Stale: af is `)
 }
 
+func TestDevConsoleOpensEachAccountInItsOwnRegion(t *testing.T) {
+	c, b, payerID, payeeID := getSharedCluster(t), startBrowser(t), newID("us"), newID("eu")
+	b.openDevConsole(c)
+	defer c.isolateRegion(t, "af")()
+	for selector, value := range map[string]string{"#dev-from": payerID, "#dev-to": payeeID, "#dev-region": "af"} {
+		b.setValue(selector, value)
+	}
+	b.click("#dev-open")
+	b.waitForSentence("#dev-result", "Opened "+payerID+". Opened "+payeeID+".")
+}
+
 func TestConsoleStatesAnAdjustedHoldsTotal(t *testing.T) {
 	c, ctx := getSharedCluster(t), newContext(t)
 	ledger, payer := c.clients["us"], c.openAccount(t, "us", 10000)
@@ -88,7 +108,11 @@ func TestConsoleSeparatesUsersTextFromTheLedgers(t *testing.T) {
 	b.waitForText("#entries", `a<U\+202E>b available: \$9\.00`)
 }
 
-func TestConsoleOmitsTheRatesOfAPausedRegion(t *testing.T) {
+func TestConsoleOmitsTheRatesOfAPausedRegion(t *testing.T) { requireOmittedRates(t, "pause", "resume") }
+
+func TestConsoleOmitsTheRatesOfAKilledRegion(t *testing.T) { requireOmittedRates(t, "kill", "start") }
+
+func requireOmittedRates(t *testing.T, fault, recovery string) {
 	c := getSharedCluster(t)
 	accountID := c.openAccount(t, "af", 1_000_000_000)
 	b := openNodeConsole(t, c, "")
@@ -97,12 +121,12 @@ func TestConsoleOmitsTheRatesOfAPausedRegion(t *testing.T) {
 	defer cancel()
 	go timing.RunPeriodically(ctx, 10*time.Millisecond, func() { _, _ = c.clients["af"].Withdraw(ctx, accountID, 1) })
 	waitUntil(t, "the account is among the hottest", isListed)
-	c.applyRegionFault(t, "pause", "af")
+	c.applyRegionFault(t, fault, "af")
 	cancel()
 	b.waitForSentence("#health", "No answer in af")
 	b.waitForText(getRegionCell("us", "data"), "^Stale: .* behind af$")
 	require.False(t, isListed())
-	c.applyRegionFault(t, "resume", "af")
+	c.applyRegionFault(t, recovery, "af")
 	b.waitForSentence("#health", "Healthy")
 	c.waitForConvergence(t)
 }
