@@ -15,8 +15,10 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// buildPreviousVersion builds this source with version.Latest lowered by one.
+// buildPreviousVersion builds this source with version.Latest lowered by one. It first stops the shared cluster, whose
+// processes would leave the compiler almost no CPU time on two cores.
 func buildPreviousVersion(t *testing.T) string {
+	require.NoError(t, stopSharedCluster())
 	sourcePath, err := filepath.Abs(moduleRoot + "/internal/base/version/version.go")
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
