@@ -28,8 +28,9 @@ const (
 	proposalInterval = 50 * time.Millisecond
 	// proposalTimeout is below the call timeout of `escrowdb cluster`, which prints the cause and repeats the call.
 	proposalTimeout = time.Second
-	// lockTimeout bounds a wait for the file's lock. A call may wait behind one poll, and must still end within that call timeout.
+	// lockTimeout bounds a poll's wait for the file's lock, since calls wait behind it. A call waits until lockReplyTime before its deadline.
 	lockTimeout       = 400 * time.Millisecond
+	lockReplyTime     = 100 * time.Millisecond
 	lockRetryInterval = 2 * time.Millisecond
 )
 
@@ -85,7 +86,7 @@ func (r *reloader) reloadFile() {
 	if content, err := rawio.ReadFile(r.path); err == nil && r.current.Load() == r.lastCluster && bytes.Equal(content, r.lastContent) {
 		return
 	}
-	directory, err := lockConfigDirectory(r.path)
+	directory, err := lockConfigDirectory(r.path, lockTimeout)
 	if !errors.Is(err, context.DeadlineExceeded) {
 		r.lockFailureTime = time.Time{}
 	} else if r.lockFailureTime = cmp.Or(r.lockFailureTime, time.Now()); time.Since(r.lockFailureTime) < timing.AlarmDelay {
@@ -101,13 +102,13 @@ func (r *reloader) reloadFile() {
 }
 
 // lockConfigDirectory excludes the other processes that share the file at path, such as the host's witness, until the result is closed.
-// After lockTimeout, the error wraps context.DeadlineExceeded.
-func lockConfigDirectory(path string) (*os.File, error) {
+// After timeout, the error wraps context.DeadlineExceeded.
+func lockConfigDirectory(path string, timeout time.Duration) (*os.File, error) {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(lockRetryInterval) {
 		switch err = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
 		case err == nil:
 			return directory, nil
@@ -219,7 +220,11 @@ func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, token
 	}
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
-	directory, err := lockConfigDirectory(r.path)
+	timeout := timing.AlarmDelay
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline) - lockReplyTime
+	}
+	directory, err := lockConfigDirectory(r.path, timeout)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func TestPausedHolderOfConfigurationLockIsReported(t *testing.T) {
 		path, cluster := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(2, 3, 3, "us")
 		require.NoError(t, cluster.Save(path))
 		reloader := newReloader(path, cluster, 0, slog.New(slog.DiscardHandler))
-		lock, err := lockConfigDirectory(path)
+		lock, err := lockConfigDirectory(path, 0)
 		require.NoError(t, err)
 
 		next := cluster.NewSuccessor()
@@ -34,9 +34,11 @@ func TestPausedHolderOfConfigurationLockIsReported(t *testing.T) {
 		reloader.reloadFile()
 		require.Contains(t, *reloader.alarm.Load(), "holds the lock")
 
-		require.NoError(t, lock.Close())
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		time.AfterFunc(1500*time.Millisecond, func() { _ = lock.Close() })
+		require.NoError(t, reloader.applyCluster(ctx, next, "admin"), "a call waits for the lock as long as its deadline allows")
 		reloader.reloadFile()
 		require.Nil(t, reloader.alarm.Load())
-		require.NoError(t, reloader.applyCluster(t.Context(), next, "admin"))
 	})
 }

@@ -6,7 +6,9 @@
 
 **Cause.** The lock was a blocking `flock`.
 
-**Fix.** The wait ends after 400 ms. A call then gets a retryable error that names the lock, and after 5 s the node raises an alarm. It still adopts changes from its peers.
+**Fix.** A call gets a retryable error that names the lock just before its deadline, and after 5 s the node raises an alarm. It still adopts changes from its peers.
+
+The first attempt gave a call only 400 ms. That caused `brief-config-lock-fails-command`, which a model that did not write the code found: a slow write of the witness made `token revoke` fail.
 
 It cannot store them until the holder resumes or stops. A write without the lock could be overwritten by the holder's older one, which would undo a revocation in the file.
 
