@@ -27,7 +27,9 @@ The report of a member that is uncertain too, or has lost its disk, does not cou
 **Cost.** Every byte of the log is written twice, the first time in the background. A segment that grows needs one more sync per 256 KiB. Neither was timed. Earlier releases read filler as unwritten blocks.
 A write that the device loses whole leaves filler. That is a rollback, which only a witness exposes.
 
-`TestDamagedLastFrameLosesNoPayment`, `TestDamagedLastFrameAndEmptyDiskStopShard`, `TestPowerLossNeverMakesTailUncertain`, `TestDamagedLastFrameMakesTailUncertain` and `TestUncertainReplica*` show it.
+`salvage` reports such a frame too. At first it also did so for the zeros that a return to `d572b19` leaves (`salvage-reports-false-loss-after-downgrade`, found by a model that did not write the code), so that needs version 5 too.
+
+`TestSalvageIgnoresZerosBelowClusterVersion5`, `TestDamagedLastFrameLosesNoPayment`, `TestDamagedLastFrameAndEmptyDiskStopShard`, `TestPowerLossNeverMakesTailUncertain`, `TestDamagedLastFrameMakesTailUncertain` and `TestUncertainReplica*` show it.
 
 **Open: a block of history that is damaged on all three replicas stops the shard,** until a restore. Correcting it from its checksum alone would accept one wrong block in 131,072. A repair from another region would cover
 only the streams, and a vote among the three damaged copies needs an exchange of unverified blocks. Neither was built, since no wrong answer follows. `TestBlockDamagedOnAllReplicasDiscardsNothing` has the expected failure.

@@ -35,15 +35,16 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 		}
 		loss = fmt.Errorf("the newest writes of all shards may be lost: %w", loss)
 	}
-	if isWALIntact && wal.IsTailUncertain() {
-		loss = errors.New("the newest writes of all shards may be lost: the last frame of the write-ahead log is damaged")
-	}
 	record, node, err := decodeSalvagedRecord(records[nodeRecordKey], cluster)
 	if err == nil && record == nil {
 		node, err = resolveUnidentifiedDisk(cluster, nodeName)
 	}
 	if err != nil {
 		return err
+	}
+	// Below cluster version 5, an earlier release may have written zeros instead of filler.
+	if isWALIntact && wal.IsTailUncertain() && record.GetFormatVersion() >= version.V5 {
+		loss = errors.New("the newest writes of all shards may be lost: the last frame of the write-ahead log is damaged")
 	}
 	fs := storage.SalvageFS{FS: disk, IsLog: isHistoryFile}
 	for index := range cluster.ShardCount {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -15,6 +16,7 @@ import (
 )
 
 const (
+	walBlockSize       = 4096
 	lastFrameAccount   = "us.confirmed"
 	uncertainTailAlarm = "the last frame of the write-ahead log is damaged; start all other replicas, or see --skip-witness-check if one is lost"
 )
@@ -42,13 +44,12 @@ func startLastFrameRun(t *testing.T) *lastFrameRun {
 
 // damageLastFrame calls damage with the block of the write-ahead log that has lastFrameAccount.
 func (r *lastFrameRun) damageLastFrame(target *node, damage func(block []byte)) {
-	const blockSize = 4096
 	names, err := target.disk.List()
 	require.NoError(r.t, err)
 	for _, name := range names {
 		content := target.disk.GetContent(name)
 		if offset := bytes.Index(content, []byte(lastFrameAccount)); offset >= 0 && strings.HasPrefix(name, "wal.") {
-			damage(content[offset-offset%blockSize:][:blockSize])
+			damage(content[offset-offset%walBlockSize:][:walBlockSize])
 			return
 		}
 	}
@@ -100,13 +101,32 @@ func TestDamagedLastFrameLosesNoPayment(t *testing.T) {
 	}
 }
 
+func (r *rollbackRun) salvageCopy(target *node) error {
+	return replica.SalvageShards(target.disk.Clone(), r.cluster, "", func(int) *archive.Cache { return nil }, func(replica.SalvagedShard) error { return nil })
+}
+
+// After a return to the previous release, a log has segments with filler and segments with zeros.
+func TestSalvageIgnoresZerosBelowClusterVersion5(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRunAt(t, 3, 1, version.V4)
+	r.us[0].killProcess()
+	names, err := r.us[0].disk.List()
+	require.NoError(t, err)
+	for _, name := range names {
+		content := r.us[0].disk.GetContent(name)
+		if offset := bytes.Index(content, bytes.Repeat([]byte{0xF7}, 400)); offset >= 0 && strings.HasPrefix(name, "wal.") {
+			clear(content[offset-offset%walBlockSize:][:walBlockSize])
+		}
+	}
+	require.NoError(t, r.salvageCopy(r.us[0]))
+}
+
 // Both copies of the write are gone, so the region must not continue by itself.
 func TestDamagedLastFrameAndEmptyDiskStopShard(t *testing.T) {
 	t.Parallel()
 	r := startLastFrameRun(t)
 	r.damageLastFrame(r.follower, overwriteBytes)
-	require.ErrorContains(t, replica.SalvageShards(r.follower.disk.Clone(), r.cluster, "", func(int) *archive.Cache { return nil },
-		func(replica.SalvagedShard) error { return nil }), "the last frame of the write-ahead log is damaged")
+	require.ErrorContains(t, r.salvageCopy(r.follower), "the last frame of the write-ahead log is damaged")
 	r.leader.replaceDisk(memfs.New())
 	startProcesses(r.us...)
 	r.requireNoLeader()
