@@ -18,8 +18,6 @@ import (
 // maxAnswerLatency is the limit on any answer while the links are healthy.
 const maxAnswerLatency = 1200 * time.Millisecond
 
-const extraRefusalLatency = 100 * time.Millisecond
-
 func startOneShard(t *testing.T, seed uint64, workloadText string, adjustments ...func(*scenario)) *scriptedRun {
 	t.Parallel()
 	spec, err := workload.Parse([]byte(workloadText))
@@ -68,6 +66,7 @@ func TestRegionsRaceForOneBalance(t *testing.T) {
 	const balance = 1_000_000
 	for seed, race := range []struct{ amount, debitsPerRegion int }{
 		{balance, 1}, {600_000, 1}, {500_000, 1}, {300_000, 2}, {200_000, 1}, {70_000, 5}, {10_000, 40},
+		{500_000, 1}, {balance, 1}, {balance, 1},
 	} {
 		t.Run(fmt.Sprint(race), func(t *testing.T) {
 			run := startIdleAccounts(t, uint64(seed), 1, balance)
@@ -76,13 +75,7 @@ func TestRegionsRaceForOneBalance(t *testing.T) {
 			}
 			require.Zero(t, run.finishRun().FalseRefusalShare)
 			require.Equal(t, balance/race.amount, run.countClass(checker.ClassConfirmed))
-			for _, sample := range run.samples {
-				limit := maxAnswerLatency
-				if sample.class != checker.ClassConfirmed {
-					limit += extraRefusalLatency // A refusal needs a barrier that starts after the last confirmed debit has arrived.
-				}
-				require.LessOrEqual(t, sample.latency, limit)
-			}
+			require.LessOrEqual(t, run.getMaxLatency(), maxAnswerLatency)
 		})
 	}
 }

@@ -70,7 +70,7 @@ func New(options Options) (*Borrower, *Lender, *Placer) {
 	}
 	lender := newLender(borrower, options.Proposer)
 	placer := newPlacer(borrower, lender)
-	borrower.policy = placer.Policy
+	borrower.policy, borrower.answerRequest = placer.Policy, lender.answerRequest
 	return borrower, lender, placer
 }
 
@@ -85,6 +85,8 @@ type Borrower struct {
 	reply        call.ReplyFunc
 	proposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
 	watchAccount func(key postings.AccountKey, deadline time.Duration, resume func(release func()))
+	// answerRequest is that of the Lender.
+	answerRequest func(peer int, request *wire.BorrowRequest, seen cut.Timestamp)
 
 	// queues is in order of creation, and the maps index it.
 	queues      []*debitQueue
@@ -111,8 +113,13 @@ type debitQueue struct {
 	reserve, largestBorrow int64
 	isDue                  bool
 	requestTime            time.Duration
+	// arrivalTime is that of the last new debit.
+	arrivalTime time.Duration
 	// requests is indexed by donor.
 	requests []sentRequest
+	// peerRequests is in ascending order of priority. hasNewGrant means that rights have arrived since the last review.
+	peerRequests []peerRequest
+	hasNewGrant  bool
 	// expired keeps the priorities of debits that timed out, by payment ID.
 	expired map[string]expiredDebit
 	// drawdowns is in the order of their barriers.
@@ -250,6 +257,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 		number: b.debitCount, earlierPeerDebits: queue.peerDebits, bound: balanceBound{amount: math.MaxInt64},
 	}
 	b.debitCount++
+	queue.arrivalTime = b.turn.Now
 	if earlier, found := queue.expired[operation.PaymentId]; found {
 		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
 	}
@@ -327,6 +335,7 @@ func (b *Borrower) Flush() {
 	}
 	for _, queue := range b.due[:count] {
 		b.reviewQueue(queue)
+		b.repeatPeerRequests(queue)
 		queue.isDue = false
 	}
 	b.due = slices.Delete(b.due, 0, count)
@@ -498,8 +507,9 @@ func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall 
 		shortfall = max(min(shortfall, oldestBorrower.amount), shortfall-expected)
 	}
 	amounts := b.policy.PlanBorrow(queue.key, view, shortfall)
+	isContended := b.turn.Now-oldestBorrower.ticket.GetTime() >= contentionDelay || len(b.listCompetingRequests(queue)) > 0
 	for donor := range queue.requests {
-		if donor != b.turn.Region && view.Reachable[donor] && b.turn.Now-oldestBorrower.ticket.GetTime() >= contentionDelay {
+		if donor != b.turn.Region && view.Reachable[donor] && isContended {
 			// The shares change faster than this region sees them, so any region may be the one that has the rights.
 			amounts[donor] = max(amounts[donor], min(shortfall, oldestBorrower.amount))
 		}

@@ -58,6 +58,9 @@ func (o drawdownObserver) ObserveActivity(activity ledger.Activity) {
 func (o drawdownObserver) ObserveGrant(account postings.AccountKey, share int64) {
 	o.Observer.ObserveGrant(account, share)
 	o.borrower.logIncomingGrant(account)
+	if queue := o.borrower.queuesByKey[account]; queue != nil {
+		queue.hasNewGrant = true
+	}
 }
 
 func (d *drawdown) addActivity(activity *ledger.Activity, isLocal bool) {

@@ -63,6 +63,11 @@ func newLender(borrower *Borrower, proposer *proposal.Proposer) *Lender {
 
 // ReceiveRequest grants rights to peer, which has applied this region's postings up to seen.
 func (l *Lender) ReceiveRequest(peer int, request *wire.BorrowRequest, seen cut.Timestamp) {
+	l.borrower.recordPeerRequest(peer, request, seen)
+	l.answerRequest(peer, request, seen)
+}
+
+func (l *Lender) answerRequest(peer int, request *wire.BorrowRequest, seen cut.Timestamp) {
 	key, amount := postings.AccountKey(request.Account), request.Amount
 	if !l.ledger.Accounts.HasAccount(key) || amount <= 0 || seen < l.unseen[peer].floor {
 		return
