@@ -32,7 +32,8 @@ const maxExpiryBytes = 64 << 10
 // most limit of them and about maxExpiryBytes. Applying one has no result, and no effect if the hold has been closed meanwhile. horizon is
 // that of CollectEvidence. After an archive.Miss, the result has the expiries of the other holds.
 func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horizon int) (_ []byte, err error) {
-	l.Holds.VisitDueHolds(now, l.clock, limit, func(offset uint64) bool {
+	appended := map[uint64]bool{}
+	appendExpiry := func(offset uint64) bool {
 		if len(entry) >= maxExpiryBytes {
 			return false
 		}
@@ -41,10 +42,21 @@ func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horiz
 			return err
 		})
 		if lookupErr == nil {
-			entry = binary.AppendUvarint(append(extended, commandExpire), offset)
+			entry, appended[offset] = binary.AppendUvarint(append(extended, commandExpire), offset), true
 		}
 		err = cmp.Or(archive.IgnoreMiss(lookupErr), err, lookupErr)
 		return lookupErr == nil
+	}
+	if l.Holds.VisitDueHolds(now, l.clock, limit, appendExpiry); err == nil {
+		return entry, nil
+	}
+	// The holds that wait for the store must not delay the retained ones.
+	l.Holds.VisitNextDueHolds(now, func(offset uint64) bool {
+		hasRoom := len(appended) < limit && len(entry) < maxExpiryBytes
+		if hasRoom && !appended[offset] && l.Index.RetainedHolds.FindByOffset(offset) != nil {
+			appendExpiry(offset)
+		}
+		return hasRoom
 	})
 	return entry, err
 }

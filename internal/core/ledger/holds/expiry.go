@@ -33,6 +33,23 @@ func (s *Schedule) VisitDueHolds(now, clock cut.Timestamp, limit int, visit func
 	}
 }
 
+// VisitNextDueHolds continues a cyclic search over all due holds, for those that VisitDueHolds does not reach behind rejected ones. It stops
+// at a hold for which visit returns false, or after maxSkippedHolds.
+func (s *Schedule) VisitNextDueHolds(now cut.Timestamp, visit func(offset uint64) bool) {
+	start, count := s.nextDueHold, 0
+	s.nextDueHold = postings.OpenHold{}
+	s.OpenHolds.AscendGreaterOrEqual(start, func(hold postings.OpenHold) bool {
+		if hold.Deadline > now {
+			return false
+		}
+		if count++; count > maxSkippedHolds || s.Clock.GetDeadline(hold) <= now && !visit(hold.Offset) {
+			s.nextDueHold = hold
+			return false
+		}
+		return true
+	})
+}
+
 const (
 	// maxPostponements bounds the replicated state. Above it, two are merged, which makes some holds expire later.
 	maxPostponements = 8

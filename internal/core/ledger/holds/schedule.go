@@ -13,6 +13,8 @@ type Schedule struct {
 	// OpenHolds is a function of the history, like the account table.
 	OpenHolds *btree.BTreeG[postings.OpenHold]
 	Clock     Clock
+	// nextDueHold is where VisitNextDueHolds continues. It is not replicated.
+	nextDueHold postings.OpenHold
 }
 
 // NewSchedule returns the empty schedule of a replica in region.

@@ -11,13 +11,15 @@ import (
 )
 
 // RetainedHolds keeps the postings of this region's open holds in memory and in the image, so that settling one needs no
-// archive. It starts with the first seal. A hold that it lacks is read like any other payment, so replicas may differ in it.
+// archive. It starts with the first seal, and a retentionScan adds the earlier holds. A hold that it lacks
+// is read like any other payment, so replicas may differ in it.
 type RetainedHolds struct {
 	// byHash maps the hash of a hold's key to evidence items: the hold, and then its follow-ups, or those that pruneHold has left.
 	byHash       map[uint64][]byte
 	hashByOffset map[uint64]uint64
 	// current replaces the deleted segments during the lookup of one hold.
 	current []evidenceItem
+	scan    retentionScan
 }
 
 // maxRetainedHoldSize is the size at which a hold is pruned, after about 500 partial captures.

@@ -19,6 +19,8 @@ const (
 	pinDuration = 3 * time.Second
 	// A replica with unpacedSegmentCount waiting segments exceeds the background budget by one step per tick.
 	unpacedSegmentCount = 3
+	// retentionPassInterval is the time between two attempts to retain the open holds that a failing store has.
+	retentionPassInterval = 2 * time.Second
 )
 
 // Worker does one replica's part: it uploads the segments that the leader asks for, fills the filter, repairs, and deletes.
@@ -45,6 +47,9 @@ type Worker struct {
 	mirror           mirrorWriter
 	mirrorGuard      mirrorGuard
 	filterWorkingSet archive.WorkingSet
+	holdWorkingSet   archive.WorkingSet
+	// nextRetentionTime is the earliest start of another pass over the open holds.
+	nextRetentionTime time.Duration
 }
 
 type runningUpload struct {
@@ -181,6 +186,9 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	if w.ledger.Index.HasFilterStep() {
 		w.turn.Background.OfferStep(w.runFilterStep)
 	}
+	if w.turn.Now >= w.nextRetentionTime && w.ledger.Index.HasRetentionStep() {
+		w.turn.Background.OfferStep(w.runRetentionStep)
+	}
 }
 
 // runUnpacedSteps advances what the deletion of history waits for, while that is behind. A busy node's budget lets an image take minutes.
@@ -256,4 +264,19 @@ func (w *Worker) runFilterStep() (hasMore bool) {
 	}
 	w.turn.RecordFailure(archive.IgnoreMiss(err))
 	return err == nil && w.ledger.Index.HasFilterStep()
+}
+
+func (w *Worker) runRetentionStep() (hasMore bool) {
+	if !w.ledger.Files.IsCurrent() {
+		return false
+	}
+	var isPassOver bool
+	err := w.ledger.History.GetArchive().RunAttempt(&w.holdWorkingSet, func() (err error) {
+		isPassOver, err = w.ledger.Index.RunRetentionStep(w.ledger.Holds.OpenHolds)
+		return err
+	})
+	if w.turn.RecordFailure(archive.IgnoreMiss(err)); isPassOver {
+		w.nextRetentionTime = w.turn.Now + retentionPassInterval
+	}
+	return err == nil && !isPassOver
 }

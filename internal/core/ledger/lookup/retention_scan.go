@@ -1,0 +1,88 @@
+package lookup
+
+import (
+	"github.com/google/btree"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+)
+
+const (
+	// A step of the scan visits holdsPerScanStep open holds, or reads holdReadsPerScanStep of them.
+	holdsPerScanStep     = 4096
+	holdReadsPerScanStep = 32
+	// maxScannedFollowUps bounds the reads for one hold. One with more is not retained.
+	maxScannedFollowUps = 1024
+)
+
+// retentionScan finds the open holds that RetainedHolds lacks, since they were posted before the first seal.
+type retentionScan struct {
+	next postings.OpenHold
+	// isIncomplete means that the current pass has skipped a hold because the store fails.
+	isIncomplete, isFinished bool
+}
+
+// HasRetentionStep reports whether RunRetentionStep has work.
+func (x *Index) HasRetentionStep() bool {
+	return !x.RetainedHolds.scan.isFinished && x.history.Archive.CountSegments() > 0
+}
+
+// RunRetentionStep retains the next of openHolds. It must be repeated after an archive.Miss. If isPassOver, HasRetentionStep tells whether
+// the skipped holds need another pass.
+func (x *Index) RunRetentionStep(openHolds *btree.BTreeG[postings.OpenHold]) (isPassOver bool, err error) {
+	scan, visitCount, readCount := &x.RetainedHolds.scan, 0, 0
+	isPassOver = true
+	openHolds.AscendGreaterOrEqual(scan.next, func(open postings.OpenHold) bool {
+		scan.next, visitCount = open, visitCount+1
+		isPassOver = visitCount <= holdsPerScanStep && readCount < holdReadsPerScanStep
+		if isPassOver && x.RetainedHolds.FindByOffset(open.Offset) == nil {
+			readCount++
+			err = x.RunWithoutPeers(func() error { return x.retainOpenHold(open.Offset) })
+			if miss := archive.FindMiss(err); miss != nil && miss.IsFailing {
+				scan.isIncomplete, err = true, nil
+			}
+			isPassOver = err == nil
+		}
+		return isPassOver
+	})
+	if isPassOver {
+		*scan = retentionScan{isFinished: !scan.isIncomplete}
+	}
+	return isPassOver, err
+}
+
+// retainOpenHold retains the hold at offset with all its follow-ups, or nothing. It leaves out a hold that a restore has changed.
+func (x *Index) retainOpenHold(offset uint64) error {
+	var record postings.Record
+	if err := x.readOwnPosting(offset, &record); err != nil {
+		return err
+	}
+	name := record.PaymentName.String()
+	if record.Kind == postings.KindAdjustment {
+		name = string(record.GetRelatedName())
+	}
+	var collected Index
+	key := record.Account
+	collectRecord := func() bool {
+		isPlain := len(x.candidates) == 1 && record.Role == 0 && !record.IsRefused()
+		if isPlain {
+			collected.RetainHoldPosting(&record, x.accounts.GetRow(key), postings.Link(x.candidates[0]))
+		}
+		return isPlain
+	}
+	found, err := x.FindPayment(x.accounts.GetAccountID(key), x.region, []byte(name), &record)
+	if !found || record.Kind != postings.KindHold || !collectRecord() {
+		return err
+	}
+	sibling := postings.Posting{Kind: postings.KindVoid, Account: key, Detail: postings.AppendVoidDetail(nil, name, 0)}
+	for sequence, limit := record.GetSequence()+1, record.GetSequence()+maxScannedFollowUps; sequence <= limit; sequence++ {
+		switch found, err := x.FindFollowUp(&sibling, x.region, sequence, &record); {
+		case err != nil || found && !collectRecord():
+			return err
+		case !found:
+			x.RetainedHolds.AddHold(collected.RetainedHolds.FindByOffset(offset))
+			return nil
+		}
+	}
+	return nil
+}
