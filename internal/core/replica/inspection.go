@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
@@ -23,6 +24,14 @@ func (h *Host) IterateLedTerms() iter.Seq2[uint32, uint64] {
 
 // GetLedger returns the state of a shard that this node hosts.
 func (h *Host) GetLedger(shard int) *ledger.Ledger { return h.shards[shard].Ledger }
+
+// GetAppliedVersion returns the ledger.Ledger.GetVersion of a shard, or 0 if this node has no state of it.
+func (h *Host) GetAppliedVersion(shard int) version.Number {
+	if shard >= len(h.shards) || h.shards[shard] == nil || h.shards[shard].Ledger == nil {
+		return 0
+	}
+	return h.shards[shard].GetVersion()
+}
 
 // GetArchive returns nil if the region has no archive.
 func (h *Host) GetArchive() *archive.Cache { return h.archive }

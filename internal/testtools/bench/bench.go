@@ -142,6 +142,8 @@ type run struct {
 	checker    *checker.Checker
 	cluster    *sdkCluster
 	progress   *progress.Display
+	// statuses is nil until the measurement starts.
+	statuses *statusMonitor
 	// part is this process's share of the workload.
 	part       workload.Part
 	loadSender sender
@@ -215,6 +217,9 @@ func (r *run) newChecker() *checker.Checker {
 	return checker.New(checker.Options{
 		Regions: r.regions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true, WorkerCount: runtime.GOMAXPROCS(0),
 		StaticRights: r.AssumeStaticRights,
+		GetVersion5Period: func(region int, _ checker.AccountIndex) (earliest, latest time.Duration) {
+			return r.statuses.getVersion5Period(region)
+		},
 		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
 	})
 }
@@ -222,6 +227,7 @@ func (r *run) newChecker() *checker.Checker {
 func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, error) {
 	dispatch := r.newDispatcher(r.loadSender)
 	statuses := newStatusMonitor(r.cluster.clients, r.clock)
+	r.statuses = statuses
 	statuses.pollAllNodes(ctx)
 	snapshotAccounts, err := r.chooseSnapshotAccounts()
 	if err != nil {

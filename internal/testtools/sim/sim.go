@@ -17,7 +17,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
@@ -106,6 +105,8 @@ type simulation struct {
 	usage      *UsageReport
 
 	termWinners map[groupTerm]termWinner
+	// version5Times is nil unless monitorVersions has run.
+	version5Times map[regionShard]time.Duration
 
 	clockMonitor   clockMonitor
 	silenceMonitor silenceMonitor
@@ -180,7 +181,7 @@ func (s *simulation) runPhases() {
 	s.checker = checker.New(checker.Options{
 		Regions: s.scenario.topology.Regions, GetAccountID: traffic.getAccountID,
 		DeadlineSlack: deadlineSlack, Exclusive: true, StaticRights: hasStaticRights,
-		ConfirmsEveryVoid: s.cluster.GetClusterVersion() >= version.V5,
+		GetVersion5Period: s.monitorVersions(traffic.getAccountID),
 	})
 	s.waitUntilRecovered()
 
