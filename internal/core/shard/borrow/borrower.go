@@ -347,12 +347,15 @@ func (b *Borrower) Flush() {
 func (b *Borrower) reviewQueue(queue *debitQueue) {
 	b.dropEnded(queue)
 	view := b.getView(queue.key)
-	local, obtainable := view.Shares[b.turn.Region], int64(0)
-	for _, share := range view.Shares[:b.turn.RegionCount] {
-		obtainable = money.AddSaturating(obtainable, share)
+	local, obtainable, reachable := view.Shares[b.turn.Region], int64(0), int64(0)
+	for region, share := range view.Shares[:b.turn.RegionCount] {
+		if reachable = money.AddSaturating(reachable, share); region != b.turn.Region && !b.canLend(region) {
+			view.Shares[region], view.Reachable[region] = 0, false
+		}
+		obtainable = money.AddSaturating(obtainable, view.Shares[region])
 	}
 	var oldestBorrower *waitingDebit
-	reachable, needsQuery := obtainable, false
+	needsQuery := false
 	queue.reserve, queue.largestBorrow = 0, 0
 	for _, debit := range queue.debits {
 		if debit.state == debitRefusing {
@@ -397,6 +400,11 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 	if oldestBorrower != nil && b.turn.Now-queue.requestTime >= requestInterval {
 		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
 	}
+}
+
+// canLend reports whether a grant of a reachable peer can arrive. A debit that needs any other peer must reserve no rights.
+func (b *Borrower) canLend(peer int) bool {
+	return !b.links.IsStalled(peer, 0) && (!b.turn.Cluster.IsClosed(peer) || b.turn.Cluster.IsClosed(b.turn.Region))
 }
 
 // requireWatch reports whether the account has every credit that this region has confirmed, and will until debit ends.

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+)
+
+// One shard of us has no leader, so neither region can borrow from the other.
+func TestDebitThatCannotBorrowReservesNoLocalRights(t *testing.T) {
+	t.Parallel()
+	for _, region := range []int{regionUS, regionEU} {
+		t.Run(fmt.Sprint(region), func(t *testing.T) {
+			r, accountIDs := startShardOutage(t, func(r *clockRun, accountIDs []string) {
+				r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": %q, "id": "eu.deposit", "amount": 10000}}`, accountIDs[0])
+				r.runFor(15 * time.Second)
+			})
+			formatWithdrawal := func(amount int64) string {
+				return fmt.Sprintf(`{"withdraw": {"account_id": %q, "id": %q, "amount": %d}}`, accountIDs[0], r.newID(region), amount)
+			}
+			var repeatDebit func(debit string)
+			repeatDebit = func(debit string) {
+				r.startOperation(region, debit, func(outcome string) {
+					require.Contains(t, []string{"DeadlineExceeded", "Unavailable"}, outcome)
+					repeatDebit(debit)
+				})
+			}
+			for range 2 {
+				repeatDebit(formatWithdrawal(19000))
+				r.runFor(3 * time.Second)
+			}
+			for range 5 {
+				startTime := r.now
+				require.Equal(t, "none", r.getOutcome(region, formatWithdrawal(10)))
+				require.Less(t, r.now-startTime, 30*time.Millisecond)
+				r.runFor(300 * time.Millisecond)
+			}
+		})
+	}
+}
