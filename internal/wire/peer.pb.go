@@ -3364,7 +3364,9 @@ type BorrowRequest struct {
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	Amount  int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The timestamp of the oldest waiting debit.
-	Priority      uint64 `protobuf:"fixed64,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority uint64 `protobuf:"fixed64,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The sender's own credits cover its debit, so it asks only for rights that the donor's debits have left unspent. Cluster version 5.
+	IsIdleOnly    bool `protobuf:"varint,4,opt,name=is_idle_only,json=isIdleOnly,proto3" json:"is_idle_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3418,6 +3420,13 @@ func (x *BorrowRequest) GetPriority() uint64 {
 		return x.Priority
 	}
 	return 0
+}
+
+func (x *BorrowRequest) GetIsIdleOnly() bool {
+	if x != nil {
+		return x.IsIdleOnly
+	}
+	return false
 }
 
 // WitnessQuery asks for the receiver's record of the sender's disk.
@@ -3910,11 +3919,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"sendTimeMs\"C\n" +
 	"\rBarrierAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"]\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x7f\n" +
 	"\rBorrowRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1a\n" +
-	"\bpriority\x18\x03 \x01(\x06R\bpriority\"M\n" +
+	"\bpriority\x18\x03 \x01(\x06R\bpriority\x12 \n" +
+	"\fis_idle_only\x18\x04 \x01(\bR\n" +
+	"isIdleOnly\"M\n" +
 	"\fWitnessQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
 	"\x0fnew_incarnation\x18\x02 \x01(\x04R\x0enewIncarnation\"\x81\x01\n" +

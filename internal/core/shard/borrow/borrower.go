@@ -525,13 +525,13 @@ func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall 
 		isChanged := next.amount > last.amount || next.donorShare != last.donorShare || next.priority != last.priority
 		if next.amount > 0 && (isChanged || next.time-last.time >= timing.RemoteResendInterval) {
 			*last, queue.requestTime = next, b.turn.Now
-			b.sendRequest(queue.key, donor, next.amount, next.priority)
+			b.sendRequest(queue.key, donor, next.amount, next.priority, b.needsOnlyIdleRights(oldestBorrower))
 		}
 	}
 }
 
-func (b *Borrower) sendRequest(key postings.AccountKey, donor int, amount int64, priority cut.Timestamp) {
-	b.barrier.QueueBorrowRequest(donor, &wire.BorrowRequest{Account: uint32(key), Amount: amount, Priority: priority})
+func (b *Borrower) sendRequest(key postings.AccountKey, donor int, amount int64, priority cut.Timestamp, isIdleOnly bool) {
+	b.barrier.QueueBorrowRequest(donor, &wire.BorrowRequest{Account: uint32(key), Amount: amount, Priority: priority, IsIdleOnly: isIdleOnly})
 	b.turn.Counters["borrow_requests"]++
 }
 

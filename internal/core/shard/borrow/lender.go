@@ -86,6 +86,9 @@ func (l *Lender) answerRequest(peer int, request *wire.BorrowRequest, seen cut.T
 		}
 		amount = max(0, amount-earlier.amounts[peer])
 	}
+	if request.IsIdleOnly {
+		amount = min(amount, l.borrower.getIdleRights(key))
+	}
 	reserve := l.borrower.getReserveAgainst(key, peer, request.Priority)
 	if amount = min(amount, l.ledger.Accounts.GetShare(key, l.turn.Region)-reserve); amount > 0 {
 		var amounts rights.Amounts

@@ -76,7 +76,7 @@ func (p *Placer) Grant(key postings.AccountKey, amounts *rights.Amounts, reserve
 
 // Prefetch implements rights.Shard.
 func (p *Placer) Prefetch(key postings.AccountKey, donor int, amount int64) {
-	p.borrower.sendRequest(key, donor, amount, barrier.PrefetchPriority)
+	p.borrower.sendRequest(key, donor, amount, barrier.PrefetchPriority, false)
 }
 
 // Tick runs the policy.
