@@ -64,8 +64,8 @@ func (i *injector) isolateWithWrongClocks() {
 type clockMonitor struct {
 	steppedNodes []*node
 	writes       map[string]timedWrite
-	// wereClocksRepaired means that no majority of the clocks was right until repairClocksIfNeeded ran.
-	wereClocksRepaired bool
+	// repairTime is 0, or when repairClocksIfNeeded last made a majority of the clocks right.
+	repairTime time.Duration
 }
 
 type timedWrite struct {
@@ -129,15 +129,24 @@ func (s *simulation) hasRightClockMajority() bool {
 }
 
 // repairClocksIfNeeded acts as the operator after the load. Clock steps outlast the heal, and without a majority of right clocks,
-// a write on a hold that is overdue by its region's clock cannot be decided.
+// a write on a hold that is overdue by its region's clock cannot be decided. It fails the run if the hold is not overdue, and leaves as
+// many regions wrong as the promise allows, that of the hold first.
 func (s *simulation) repairClocksIfNeeded(response *wire.Response) {
 	if s.client.isLoading || !strings.Contains(response.GetMessage(), "the regions agree on no time") || s.hasRightClockMajority() {
 		return
 	}
+	holdID := strings.Split(response.GetMessage(), `"`)[1]
+	owner, hold := s.getOwner(holdID), s.clockMonitor.writes[holdID]
+	fastest := slices.MaxFunc(s.regions[owner].nodes, func(a, b *node) int { return cmp.Compare(a.clockOffset, b.clockOffset) })
+	if remaining := hold.deadline - s.now - fastest.clockOffset; len(hold.extensionIDs) == 0 && hold.deadline > 0 && remaining > maxTimeError {
+		failRun("%s, although no clock of its region is within %v of its deadline", response.GetMessage(), remaining)
+	}
 	s.counters["sim_clock_repairs"]++
-	s.clockMonitor.wereClocksRepaired = true
-	for _, target := range s.nodes {
-		target.clockOffset = 0
+	s.clockMonitor.repairTime = s.now
+	for distance := 1; !s.hasRightClockMajority(); distance++ {
+		for _, target := range s.regions[(owner+distance)%len(s.regions)].nodes {
+			target.clockOffset = 0
+		}
 	}
 }
 

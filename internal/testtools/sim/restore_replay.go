@@ -223,7 +223,7 @@ func (l *regionLoss) getAllowedDelay(hold *replayedWrite) time.Duration {
 	switch s, dated := l.s, hold.getDeadlineWrite(); {
 	case l.isOverdueAtRestore(hold):
 		return 0
-	case !s.hasRightClockMajority() || s.clockMonitor.wereClocksRepaired:
+	case !s.hasRightClockMajority() || s.clockMonitor.repairTime > 0 && dated.answerTime <= s.clockMonitor.repairTime+maxTimeError:
 		return unboundedDelay
 	case len(s.listWrongRegions()) > len(s.regions)/2:
 		return max(0, time.Unix(0, int64(dated.answer.Timestamp)).Sub(epoch)-dated.answerTime)
