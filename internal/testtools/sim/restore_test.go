@@ -161,10 +161,16 @@ func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
 
 func (r restoreRun) restoreAllFromBackup() {
 	archive := r.newArchive()
-	require.NoError(r.t, archive.ForEachStream(func(shard, origin int) error {
-		_, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin})
-		return err
-	}))
+	// Like the command, it takes no backup while a stream lacks history after a net change.
+	for hasGap, deadline := true, r.now+time.Minute; hasGap; {
+		require.Less(r.t, r.now, deadline, "the backfill has not ended")
+		hasGap = false
+		require.NoError(r.t, archive.ForEachStream(func(shard, origin int) error {
+			end, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin})
+			hasGap = hasGap || archive.Shards[shard].Streams[origin].End.Offset < end.Offset
+			return err
+		}))
+	}
 	archive.Cut = new(archive.GetOldestMarker(0))
 	for _, target := range r.nodes {
 		target.cutPower()
