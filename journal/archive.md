@@ -212,7 +212,7 @@ budget lets an image take longer than the run. Unlike the index, an image does n
 ## Limits
 
 - Two damaged objects in one parity group of arrivals, index or filter keys cannot be repaired. Neither can the loss of a whole segment or bucket.
-- History from before the first seal has no subtotals, and its open holds need the store. So does a hold with over about 500 partial captures.
+- History from before the first seal has no subtotals. A few [open holds](bugs/store-outage-stops-expiry.md) need the store.
 - A new replica loads the whole filter from the store, which grows with history, and cannot lead while the store is down.
 - A store that hangs counts as down only after a request's timeout of 10 s. Until then, a retry of an archived ID waits instead of asking another region.
 - A replica that starts with a damaged image replays the whole archive.

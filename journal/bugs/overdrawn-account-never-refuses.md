@@ -29,13 +29,29 @@ At 1,500 credits/s, every cut showed credits without their debits, and the ledge
 
 **Not built.** Holding back the peers' debits only lets their credits add up. Holding back credits would delay deposits.
 
-**What remains.** With mixed amounts, each region keeps a remainder that is too small for its next debit. Their sum covers the smaller debits nearly always, so those
-can be neither refused nor all paid. In the simulator, with amounts from one to three credits, 34% of the debits timed out at 150 debits/s.
+**Mixed amounts.** Each region keeps a remainder that is too small for its next debit, and lent it to the others' older debits. That paid no more debits, but rights in flight count as balance, so none could be
+refused. Now a region whose credits of the last 0.5 s cover its debit asks only for idle rights: a lender with waiting debits gives the least share that it had in that time (`borrow/idle_rights.go`). This changes only
+who lends, and no proof of a refusal. The table has the percentage of timeouts in the simulator, seed 1, without the first and last seconds of the load. Three regions each credit 100, and debit twice as often.
+
+| Debits/s | Amounts | Before | All rights to the oldest debit | No borrowing | Idle rights only |
+| --- | --- | --- | --- | --- | --- |
+| 600 | 100 to 300 | 66 | 92 | 29 | 24 |
+| 150 | 100 to 300 | 67 | 82 | 16 | 25 |
+| 150 | 100 to 1,000 | 65 | 88 | 8 | 8 |
+| 60 | 100 to 300 | 64 | 79 | 8 | 9 |
+| 30 | 100 to 300 | 24 | 67 | 2 | 7 |
+| 15 | 100 to 300 | 0 | 0 | 1 | 1 |
+
+A strict order of the debits across regions failed: all credits are then in flight to the oldest one, so fewer are paid, and the balance never falls.
+
+**What remains.** The debits just above those that the local credits pay still time out, since the bound includes each peer's highest remainder. No rule decides them all while deposits are
+confirmed locally. Let every debit have the amount A, and let clients keep depositing A/2 in regions whose share is below A/2, faster than a grant travels. The unspent deposits of two regions then cover a debit at every
+instant, so no refusal is true. If the debits exceed the credits, not all can be paid. Only delaying deposits for several round trips would end that.
 
 **Cost.** One query per round trip and contended account. Transfers to such an account wait for its shard in every region. A refusal has no
 `amount_limit` if the live balance covers it again. Until `cluster upgrade`, the bug remains in full.
 
 **Tests.** `TestOverdrawnAccountOfAllRegionsRefusesItsExcessDebits`, its variants for a partition and a slow path,
- `TestDebitIsNotRefusedOnABoundFromBeforeADeposit`, `TestCoveredDebitBorrowsIdleRightsOfAContendedAccount`,
+ `TestDebitIsNotRefusedOnABoundFromBeforeADeposit`, `TestCoveredDebitBorrowsIdleRightsOfAContendedAccount` and `…OfAnOverdrawnRegion`,
 `TestAmountLimitOfAContendedAccountIncludesEarlierDeposits` and `TestActivityLogBoundsTheRiseOfABalance`.
-`TestDebitIsNotRefusedOnAMixOfOldCreditsAndNewDebits` fails if the peers' answers are ignored. `TestOverdrawnAccountDecidesDebitsOfMixedAmounts` is expected to fail.
+`TestDebitIsNotRefusedOnAMixOfOldCreditsAndNewDebits` fails if the peers' answers are ignored. `TestOverdrawnAccountDecidesDebitsOfMixedAmounts` limits the timeouts, and is expected to fail at requiring none.
