@@ -191,7 +191,7 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 	}
 	rejectedCount := 0
 	for _, result := range results {
-		buffer = append(buffer, n.attempts.remove(result.GetTag()))
+		buffer = append(buffer, n.attempts.removeAnswered(result.GetTag()))
 		if buffer[len(buffer)-1] == nil && n.lateCount > 0 {
 			n.lateCount--
 			rejectedCount++
@@ -225,6 +225,7 @@ func (n *node) handleStreamStart() {
 	defer n.mutex.Unlock()
 	n.window.observeResults(time.Now(), n.unansweredCount, 0, n.lateCount)
 	n.streamStart, n.roundTrip, n.silence, n.unansweredCount, n.lateCount = time.Now(), 0, 0, 0, 0
+	n.attempts.clearAbandonedReads()
 	n.requestProbeLocked()
 }
 

@@ -128,3 +128,23 @@ func TestDeferredReadWaitsForAResultOrItsExpiry(t *testing.T) {
 	sent, _ = n.takeUnsent(nil, now)
 	require.Empty(t, sent)
 }
+
+func TestCanceledReadsKeepTheirShareOfTheWindowUntilTheirResults(t *testing.T) {
+	n, now := newResponsiveNode(), time.Now()
+	sendReads := func() []attempt {
+		reads := make([]*operation, maxSentReads)
+		for index := range reads {
+			reads[index] = &operation{call: &call{ctx: t.Context(), startTime: now, deadline: now.Add(time.Hour)}}
+		}
+		require.True(t, n.enqueueOperations(reads, now))
+		sent, _ := n.takeUnsent(nil, now)
+		require.Len(t, n.removeExpired(now.Add(time.Minute)), maxSentReads)
+		return sent
+	}
+	abandoned := sendReads()
+	require.Zero(t, len(sendReads()))
+	n.takeAnswered([]*pb.Result{{Tag: abandoned[0].tag}}, nil)
+	require.Len(t, sendReads(), 1)
+	n.handleStreamStart()
+	require.Equal(t, maxSentReads, len(sendReads()))
+}

@@ -18,8 +18,10 @@ type attemptTable struct {
 	// operations would cost two cache misses each.
 	expiryTimes []time.Time
 	freeSlots   []uint32
-	// sentReadCount is the number of operations with isSentRead.
-	sentReadCount int
+	// sentReadCount is the number of operations with isSentRead, plus that of abandonedReads, which has the tags of the removed ones
+	// that the node has yet to answer.
+	sentReadCount  int
+	abandonedReads map[uint64]bool
 }
 
 func (t *attemptTable) isEmpty() bool { return len(t.freeSlots) == len(t.slots) }
@@ -57,12 +59,33 @@ func (t *attemptTable) remove(tag uint64) *operation {
 	slot := &t.slots[uint32(tag)]
 	pending := slot.operation
 	if pending.isSentRead {
-		pending.isSentRead = false
-		t.sentReadCount--
+		if t.abandonedReads == nil {
+			t.abandonedReads = map[uint64]bool{}
+		}
+		pending.isSentRead, t.abandonedReads[tag] = false, true
 	}
 	*slot = attempt{tag: tag + 1<<slotBits}
 	t.freeSlots = append(t.freeSlots, uint32(tag))
 	return pending
+}
+
+// removeAnswered is remove for a tag whose result has arrived.
+func (t *attemptTable) removeAnswered(tag uint64) *operation {
+	if t.contains(tag) {
+		if pending := t.slots[uint32(tag)].operation; pending.isSentRead {
+			pending.isSentRead = false
+			t.sentReadCount--
+		}
+	} else if t.abandonedReads[tag] {
+		delete(t.abandonedReads, tag)
+		t.sentReadCount--
+	}
+	return t.remove(tag)
+}
+
+// clearAbandonedReads is called for a new stream, which answers none of them.
+func (t *attemptTable) clearAbandonedReads() {
+	t.sentReadCount, t.abandonedReads = t.sentReadCount-len(t.abandonedReads), nil
 }
 
 // removeExpired removes and returns the operations whose expiry time has come. earliest is that of the others, or zero.
