@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -99,6 +100,13 @@ func (s *service) wrapRoute(next runtime.HandlerFunc) runtime.HandlerFunc {
 			return
 		}
 		getCallOptions(ctx).acceptsLargeResponse = true
+		if getCallOptions(ctx).timeout > DefaultTimeout && (request.Method == http.MethodGet || strings.HasSuffix(request.URL.Path, ":batchGet")) {
+			// After EOF, a read keeps its slot only for the default timeout, since its client has probably gone.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(request.Context(), func() { time.AfterFunc(DefaultTimeout, cancel) })()
+		}
 		request = request.WithContext(ctx)
 		// MultiReader drops its reference at EOF, so a waiting call does not retain the body.
 		request.Body, request.Form = io.NopCloser(io.MultiReader(bytes.NewReader(body))), query

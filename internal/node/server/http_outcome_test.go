@@ -78,3 +78,16 @@ func TestEachStatementPageHasItsOwnTimeoutOnABusyListener(t *testing.T) {
 	require.Contains(t, body, "closing_balance")
 	require.GreaterOrEqual(t, <-delays, time.Duration(0))
 }
+
+func TestAbandonedReadReleasesItsSlotBeforeItsTimeout(t *testing.T) {
+	t.Parallel()
+	backend := make(manualBackend)
+	f := startFixture(t, backend, nil)
+	connection, err := net.Dial("tcp", f.httpAddress)
+	require.NoError(t, err)
+	_, err = fmt.Fprintf(connection, "GET /v1/accounts/us.a HTTP/1.1\r\nHost: node\r\nAuthorization: %s\r\nRequest-Timeout: 60s\r\n\r\n", f.writeHeader)
+	require.NoError(t, err)
+	<-backend
+	require.NoError(t, connection.Close())
+	require.Eventually(t, func() bool { return f.server.service.queue.getActiveCount() == 0 }, 5*DefaultTimeout, 10*time.Millisecond)
+}
