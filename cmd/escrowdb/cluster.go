@@ -152,7 +152,7 @@ func applyConfiguration(ctx context.Context, s *adminSession, arguments []string
 	isRepeated := next.ReplaceHistory(s.Cluster.History).ComputeDigest() == s.Cluster.ComputeDigest()
 	if isRepeated {
 		next = s.Cluster
-	} else if err := cmp.Or(s.Cluster.CheckEdit(next), s.checkOwnToken(next)); err != nil {
+	} else if err := cmp.Or(s.Cluster.CheckEdit(next), s.Cluster.CheckTokenNames(next), s.checkOwnToken(next)); err != nil {
 		return err
 	}
 	previous := s.Cluster

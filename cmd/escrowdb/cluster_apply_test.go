@@ -103,3 +103,14 @@ func TestMoveOfAnArchiveNeedsEveryNodeOfItsRegion(t *testing.T) {
 	require.NoError(t, r.runCommand("cluster archive --local-history 2MiB"))
 	require.ErrorContains(t, r.runCommand("cluster archive --archive s3://new"), "[us-3] have not confirmed the new archive URL")
 }
+
+func TestApplyRejectsAnAmbiguousTokenName(t *testing.T) {
+	r := startConfiguredRegion(t)
+	for name, expected := range map[string]string{"application": "two tokens are named", "first\nsecond": "control character"} {
+		edited := r.initial.NewSuccessor()
+		edited.AddToken(name, config.ScopeRead)
+		require.NoError(t, edited.Save("edited.json"))
+		require.ErrorContains(t, r.runCommand("cluster apply edited.json"), expected)
+	}
+	require.Zero(t, r.applyCount.Load())
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
 )
 
 // CheckEdit is CheckSuccessor for a file that an operator has edited. It also requires that merging the file into c
@@ -49,10 +51,32 @@ func (c *Cluster) checkOmittedCredentials(next *Cluster) error {
 // ErrLastAdmin reports a change after which no command could change the configuration for good.
 var ErrLastAdmin = errors.New("the last admin token that does not expire; create another first")
 
+func isPermanentAdmin(token Token) bool {
+	return token.Scope == ScopeAdmin && token.ExpireTime.IsZero()
+}
+
+func (c *Cluster) hasPermanentAdmin() bool { return slices.ContainsFunc(c.Tokens, isPermanentAdmin) }
+
+// CheckTokenNames returns an error if a token that next adds or renames has a control character in its name, or another token's name.
+// Only a merge may result in equal names.
+func (c *Cluster) CheckTokenNames(next *Cluster) error {
+	for _, token := range next.Tokens {
+		if index := c.indexToken(token.SHA256); index >= 0 && c.Tokens[index].Name == token.Name {
+			continue
+		}
+		if strings.ContainsFunc(token.Name, unicode.IsControl) {
+			return fmt.Errorf("token %q has a control character in its name", token.Name)
+		}
+		if slices.ContainsFunc(next.Tokens, func(other Token) bool { return other.Name == token.Name && other.SHA256 != token.SHA256 }) {
+			return fmt.Errorf("two tokens are named %q, so `escrowdb token revoke` could not tell them apart", token.Name)
+		}
+	}
+	return nil
+}
+
 // CheckAdminRemains returns ErrLastAdmin if c has an admin token without an expiry, and next has none.
 func (c *Cluster) CheckAdminRemains(next *Cluster) error {
-	isPermanentAdmin := func(token Token) bool { return token.Scope == ScopeAdmin && token.ExpireTime.IsZero() }
-	if index := slices.IndexFunc(c.Tokens, isPermanentAdmin); index >= 0 && !slices.ContainsFunc(next.Tokens, isPermanentAdmin) {
+	if index := slices.IndexFunc(c.Tokens, isPermanentAdmin); index >= 0 && !next.hasPermanentAdmin() {
 		return fmt.Errorf("token %q is %w", c.Tokens[index].Name, ErrLastAdmin)
 	}
 	return nil

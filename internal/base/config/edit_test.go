@@ -115,7 +115,7 @@ func TestRequestMustNotOmitCredentials(t *testing.T) {
 // A node that starts has no previous file with which to compare its own.
 func TestLoadRejectsEditedIssuedTokens(t *testing.T) {
 	cluster, path := configtest.NewCluster(1, 3, 3, "us"), filepath.Join(t.TempDir(), "cluster.json")
-	cluster.AddToken("leaked", config.ScopeAdmin)
+	cluster.AddToken("leaked", config.ScopeWrite)
 	var fields map[string]any
 	require.NoError(t, json.Unmarshal(cluster.Encode(), &fields))
 	loadWithout := func(key string) error {

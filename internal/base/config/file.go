@@ -23,6 +23,8 @@ type clusterFile struct {
 	Cluster
 	// IssuedTokensDigest shows an edit of IssuedTokens without the previous file. Files have it from v4FormatVersion.
 	IssuedTokensDigest uint64 `json:"issued_tokens_digest,omitempty,string"`
+	// HasPermanentAdmin shows the deletion of the last admin token without the previous file. Files have it from formatVersion.
+	HasPermanentAdmin bool `json:"has_permanent_admin,omitempty"`
 }
 
 func (f *clusterFile) hashIssuedTokens() uint64 { return hashValues(strings.Join(f.IssuedTokens, " ")) }
@@ -48,6 +50,9 @@ func parseStoredFile(path string, content []byte) (*Cluster, error) {
 	}
 	if file.IssuedTokensDigest != 0 && file.IssuedTokensDigest != file.hashIssuedTokens() {
 		return nil, fmt.Errorf("%s: issued_tokens was edited, so a deleted token could stay valid; undo that, or edit a new export", path)
+	}
+	if file.HasPermanentAdmin && !file.hasPermanentAdmin() {
+		return nil, fmt.Errorf("%s: an edit has removed %w", path, ErrLastAdmin)
 	}
 	return &file.Cluster, nil
 }
@@ -137,7 +142,7 @@ func (c *Cluster) Encode() []byte {
 		file.FormatVersion, file.IssuedTokensDigest = v4FormatVersion, file.hashIssuedTokens()
 	}
 	if c.GetClusterVersion() >= version.V5 {
-		file.FormatVersion = formatVersion
+		file.FormatVersion, file.HasPermanentAdmin = formatVersion, c.hasPermanentAdmin()
 	}
 	content, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {

@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"testing"
 	"time"
@@ -34,4 +35,23 @@ func TestTokenDeletedFromAStoppedNodeStaysRevokedAtVersion3(t *testing.T) {
 	require.Equal(t, initial.NewSuccessor().NewSuccessor().Encode(), edited.Encode(), "the file of a node that never learned of the token")
 	isValid := isValidAfterEdit(edited)
 	knownbugs.ExpectFailure(t, "k27-deleted-token-revived-at-version-3", func(t require.TestingT) { require.False(t, isValid) })
+}
+
+func TestStoppedNodeRejectsTheDeletionOfItsLastAdminToken(t *testing.T) {
+	path, cluster := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(1, 3, 3, "us")
+	cluster.AddToken("admin", config.ScopeAdmin)
+	var file map[string]any
+	require.NoError(t, json.Unmarshal(cluster.Encode(), &file))
+	file["tokens"] = []any{}
+	content, err := json.Marshal(file)
+	require.NoError(t, err)
+	require.NoError(t, config.WriteFile(path, content))
+	_, err = config.LoadAccepted(path, time.Now())
+	require.ErrorIs(t, err, config.ErrLastAdmin)
+
+	// A merge of two revocations can leave none, and the node must still start.
+	cluster.Tokens = nil
+	require.NoError(t, cluster.Save(path))
+	_, err = config.LoadAccepted(path, time.Now())
+	require.NoError(t, err)
 }
