@@ -10,4 +10,4 @@ was itself a [bug](k02-refusal-without-partition.md), and its fix left the reser
 
 **What remains.** A peer counts as stalled after 5 s without a cut, or 15 s after a heal or a change of leader. The small debits can wait until then, as at d572b19.
 
-**Test.** `TestDebitThatCannotBorrowReservesNoLocalRights`.
+**Tests.** `TestDebitThatCannotBorrowReservesNoLocalRights` and `TestDebitThatNeedsAClosedPeerReservesNoLocalRights`.

@@ -42,3 +42,17 @@ func TestDebitThatCannotBorrowReservesNoLocalRights(t *testing.T) {
 		})
 	}
 }
+
+func TestDebitThatNeedsAClosedPeerReservesNoLocalRights(t *testing.T) {
+	r := startClockRun(t, 2)
+	restoreRun{r.simulation, t}.loseRegion()
+	r.restoreRegion(regionUS, nil)
+	r.waitUntilRecovered()
+	r.runFor(2 * time.Second)
+	r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": "us.payer", "id": "eu.deposit", "amount": 100}}`)
+	r.startOperation(regionEU, r.formatPayment("withdraw", regionEU, 1000), func(string) {})
+	r.runFor(100 * time.Millisecond)
+	startTime := r.now
+	require.Equal(t, "none", r.getOutcome(regionEU, r.formatPayment("withdraw", regionEU, 10)))
+	require.Less(t, r.now-startTime, 30*time.Millisecond)
+}
