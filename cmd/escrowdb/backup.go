@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,10 +36,10 @@ func newBackupCommand() *cobra.Command {
 		if verifiesAll {
 			verified = nil
 		}
-		if err := s.Backup(ctx, archive, region); err != nil {
+		if err := s.Backup(ctx, archive, region, func() error { return storeArchiveConfiguration(archive, s.Cluster) }); err != nil {
 			return err
 		}
-		if err := errors.Join(archive.VerifyAfter(verified), storeArchiveConfiguration(archive, s.Cluster)); err != nil {
+		if err := archive.VerifyAfter(verified); err != nil {
 			return err
 		}
 		s.logger.Printf("%s has %d bytes, and every write of %s until %s.", arguments[0], archive.GetSize(), s.region,

@@ -173,9 +173,13 @@ func (o *Operator) checkRestoredStreams(ctx context.Context, archive *backup.Arc
 	})
 }
 
-// Backup extends archive until it contains a cut with every write that the region confirmed before the call.
-func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region int) error {
+// Backup extends archive until it contains a cut with every write that the region confirmed before the call. It calls storeConfiguration
+// before the manifest names a new restore, which a restore from archive needs in its configuration.
+func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region int, storeConfiguration func() error) error {
 	if err := o.checkRestoredStreams(ctx, archive, region); err != nil {
+		return err
+	}
+	if err := storeConfiguration(); err != nil {
 		return err
 	}
 	archive.RecordRestores(o.Cluster)

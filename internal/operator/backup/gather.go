@@ -101,12 +101,14 @@ type shardGathering struct {
 
 // loadLineages must precede the first pass. cluster must not record the restore yet.
 func (g *Gatherer) loadLineages(cluster *config.Cluster) error {
-	for origin := 0; origin < len(cluster.Regions) && !g.isTrimming(); origin++ {
+	for origin := 0; origin < len(cluster.Regions); origin++ {
 		restores, err := newLineage(cluster, origin, g.Sources, len(g.PeerRegions) > 0)
 		if err != nil {
 			return err
 		}
-		g.lineages = append(g.lineages, restores)
+		if !g.isTrimming() {
+			g.lineages = append(g.lineages, restores)
+		}
 	}
 	return nil
 }

@@ -70,8 +70,11 @@ func TestRepeatedRestoreKeepsAllOfTheOldDisks(t *testing.T) {
 }
 
 func TestSourceFromAfterTheConfigurationIsAnError(t *testing.T) {
-	_, _, err := gatherSources(t, testCluster, newSourceOfHistory(t, newRestoredCluster(2), 7, 1, 2))
-	require.ErrorContains(t, err, "pass the newest cluster.json")
+	// A single backup returns all regions to its cut.
+	for _, term := range []uint64{7, 0} {
+		_, _, err := gatherSources(t, testCluster, newSourceOfHistory(t, newRestoredCluster(2), term, 1, 2))
+		require.ErrorContains(t, err, "pass the newest cluster.json")
+	}
 }
 
 func TestBackupThatContradictsItsHistoryIsAnError(t *testing.T) {
