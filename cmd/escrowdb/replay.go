@@ -62,11 +62,11 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 		return nil, err
 	}
 	regions, err := selectReplayRegions(operator, flags.region)
-	if err == nil {
-		err = version.Require(operator.Cluster.GetClusterVersion(), version.V5, "this release's replay")
-	}
 	if err != nil {
 		return nil, err
+	}
+	if err := version.Require(operator.Cluster.GetClusterVersion(), version.V5, "this release's replay"); err != nil {
+		return nil, fmt.Errorf("%w. If a node that is down prevents that, replay with the release that has restored the region", err)
 	}
 	for index, region := range operator.Cluster.Regions {
 		if flags.region == "" && region.Restore.IsFenced() {

@@ -56,6 +56,11 @@ const (
 	connectTimeout = 30 * time.Second
 )
 
+// describeRelease includes the highest cluster version, since all builds without Git metadata have the same release.
+func describeRelease() string {
+	return fmt.Sprintf("%s, cluster version %d", version.GetRelease(), version.Latest)
+}
+
 // restoreJob describes one run of a restore.
 type restoreJob struct {
 	// ID is random. A worker rejects the calls of a job once another has started.
@@ -144,7 +149,7 @@ func (c *workerClient) postRequest(ctx context.Context, path string, body []byte
 	if err != nil {
 		return err
 	}
-	request.Header = http.Header{"Authorization": {"Bearer " + c.job.Endpoints.Token}, releaseHeader: {version.GetRelease()}, jobHeader: {c.job.ID}}
+	request.Header = http.Header{"Authorization": {"Bearer " + c.job.Endpoints.Token}, releaseHeader: {describeRelease()}, jobHeader: {c.job.ID}}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return fmt.Errorf("%s: %w: %w", c.name, errNoAnswer, err)

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
@@ -89,8 +88,8 @@ func (w *RestoreWorker) checkCaller(header http.Header) error {
 	if !token.Scope.Allows(config.ScopeAdmin) || !token.ExpireTime.IsZero() && time.Until(token.ExpireTime) <= 0 {
 		return errors.New("the token is no valid admin token in the node's configuration file")
 	}
-	if release := header.Get(releaseHeader); release != version.GetRelease() {
-		return fmt.Errorf("the caller runs release %q, expected the node's %q", release, version.GetRelease())
+	if release := header.Get(releaseHeader); release != describeRelease() {
+		return fmt.Errorf("the caller runs release %q, expected the node's %q; run restore and restore-node with the same binary", release, describeRelease())
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
@@ -50,6 +51,19 @@ func (c *devCluster) restoreOnNodes(t *testing.T, arguments ...string) (string, 
 	return string(output), err
 }
 
+const readScopeField = `"scope": "read"`
+
+// leaveRejectedEdit stops a node, and leaves its files as if it had rejected an edit that gives the read tokens the scope write.
+func (c *devCluster) leaveRejectedEdit(t *testing.T, name string) {
+	c.applyFault(t, "stop "+name)
+	path := devcluster.GetNodeConfigPath(c.directory, name)
+	accepted, err := config.Load(path)
+	require.NoError(t, err)
+	edited := []byte(strings.ReplaceAll(string(accepted.Encode()), readScopeField, `"scope": "write"`))
+	require.NoError(t, accepted.RecordRejection(path, edited))
+	require.NoError(t, config.WriteFile(path, edited))
+}
+
 func TestRestoreOnNodes(t *testing.T) {
 	c := startRecordingCluster(t)
 	// Each image then has several blocks, and is not rewritten by the restore.
@@ -58,6 +72,7 @@ func TestRestoreOnNodes(t *testing.T) {
 	}
 	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
 	accountID, archived := c.loseTwoDisksAfterRestorePoints(t)
+	c.leaveRejectedEdit(t, "us-1")
 	waitForWorkers := c.startRestoreWorkers(t, "us-1", "us-2", "us-witness")
 
 	// No failure needs a restart of the workers.
@@ -86,6 +101,7 @@ func TestRestoreOnNodes(t *testing.T) {
 
 	configuration, err := os.ReadFile(devcluster.GetNodeConfigPath(c.directory, "us-1"))
 	require.NoError(t, err)
+	require.Contains(t, string(configuration), readScopeField, "the restore has applied a rejected edit")
 	require.NoError(t, os.WriteFile(devcluster.GetNodeConfigPath(c.directory, "us-3"), configuration, 0o600))
 	c.applyFault(t, "start us-3")
 	c.requireSuccess(t, "cluster", "wait", "--region", "us")
