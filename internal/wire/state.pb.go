@@ -1035,11 +1035,13 @@ func (x *LocalBase) GetImage() *AccountImage {
 type ReplayState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of the last restore.
-	RestoreTime   uint64                `protobuf:"fixed64,1,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
-	Periods       []*SummarizedPeriod   `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
-	Debits        []*ReconstructedDebit `protobuf:"bytes,3,rep,name=debits,proto3" json:"debits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreTime uint64                `protobuf:"fixed64,1,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	Periods     []*SummarizedPeriod   `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
+	Debits      []*ReconstructedDebit `protobuf:"bytes,3,rep,name=debits,proto3" json:"debits,omitempty"`
+	// A rebuild may have applied a posting up to this timestamp before the summary that funds it.
+	UnorderedUntil uint64 `protobuf:"fixed64,4,opt,name=unordered_until,json=unorderedUntil,proto3" json:"unordered_until,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplayState) Reset() {
@@ -1091,6 +1093,13 @@ func (x *ReplayState) GetDebits() []*ReconstructedDebit {
 		return x.Debits
 	}
 	return nil
+}
+
+func (x *ReplayState) GetUnorderedUntil() uint64 {
+	if x != nil {
+		return x.UnorderedUntil
+	}
+	return 0
 }
 
 // ReconstructedDebit is a debit or hold that a restore posted for a surviving credit, ahead of the lost writes before it.
@@ -1645,6 +1654,8 @@ type NettedRange struct {
 	// The position of the net change in the origin's net log.
 	NetChangeOffset uint64 `protobuf:"varint,4,opt,name=net_change_offset,json=netChangeOffset,proto3" json:"net_change_offset,omitempty"`
 	NetChangeSize   uint64 `protobuf:"varint,5,opt,name=net_change_size,json=netChangeSize,proto3" json:"net_change_size,omitempty"`
+	// The timestamp of the last marker before start, from cluster version 5.
+	MarkerTimestamp uint64 `protobuf:"fixed64,6,opt,name=marker_timestamp,json=markerTimestamp,proto3" json:"marker_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1710,6 +1721,13 @@ func (x *NettedRange) GetNetChangeOffset() uint64 {
 func (x *NettedRange) GetNetChangeSize() uint64 {
 	if x != nil {
 		return x.NetChangeSize
+	}
+	return 0
+}
+
+func (x *NettedRange) GetMarkerTimestamp() uint64 {
+	if x != nil {
+		return x.MarkerTimestamp
 	}
 	return 0
 }
@@ -2822,11 +2840,12 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x15deleted_segment_count\x18\x01 \x01(\x04R\x13deletedSegmentCount\x12\x1d\n" +
 	"\n" +
 	"log_starts\x18\x02 \x03(\x04R\tlogStarts\x121\n" +
-	"\x05image\x18\x03 \x01(\v2\x1b.escrowdb.wire.AccountImageR\x05image\"\xa6\x01\n" +
+	"\x05image\x18\x03 \x01(\v2\x1b.escrowdb.wire.AccountImageR\x05image\"\xcf\x01\n" +
 	"\vReplayState\x12!\n" +
 	"\frestore_time\x18\x01 \x01(\x06R\vrestoreTime\x129\n" +
 	"\aperiods\x18\x02 \x03(\v2\x1f.escrowdb.wire.SummarizedPeriodR\aperiods\x129\n" +
-	"\x06debits\x18\x03 \x03(\v2!.escrowdb.wire.ReconstructedDebitR\x06debits\"d\n" +
+	"\x06debits\x18\x03 \x03(\v2!.escrowdb.wire.ReconstructedDebitR\x06debits\x12'\n" +
+	"\x0funordered_until\x18\x04 \x01(\x06R\x0eunorderedUntil\"d\n" +
 	"\x12ReconstructedDebit\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x16\n" +
@@ -2872,13 +2891,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12%\n" +
-	"\x0enext_timestamp\x18\x03 \x01(\x06R\rnextTimestamp\"\xcd\x01\n" +
+	"\x0enext_timestamp\x18\x03 \x01(\x06R\rnextTimestamp\"\xf8\x01\n" +
 	"\vNettedRange\x12+\n" +
 	"\x05start\x18\x01 \x01(\v2\x15.escrowdb.wire.CursorR\x05start\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x03end\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x06R\x05floor\x12*\n" +
 	"\x11net_change_offset\x18\x04 \x01(\x04R\x0fnetChangeOffset\x12&\n" +
-	"\x0fnet_change_size\x18\x05 \x01(\x04R\rnetChangeSize\"\xf3\x01\n" +
+	"\x0fnet_change_size\x18\x05 \x01(\x04R\rnetChangeSize\x12)\n" +
+	"\x10marker_timestamp\x18\x06 \x01(\x06R\x0fmarkerTimestamp\"\xf3\x01\n" +
 	"\x0fStagedNetChange\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12*\n" +
 	"\x11net_change_offset\x18\x02 \x01(\x04R\x0fnetChangeOffset\x12&\n" +

@@ -1014,6 +1014,12 @@ func (m *ReplayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnorderedUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnorderedUntil))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Debits) > 0 {
 		for iNdEx := len(m.Debits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Debits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1540,6 +1546,12 @@ func (m *NettedRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MarkerTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkerTimestamp))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.NetChangeSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetChangeSize))
@@ -2933,6 +2945,9 @@ func (m *ReplayState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UnorderedUntil != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3148,6 +3163,9 @@ func (m *NettedRange) SizeVT() (n int) {
 	}
 	if m.NetChangeSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NetChangeSize))
+	}
+	if m.MarkerTimestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6175,6 +6193,16 @@ func (m *ReplayState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnorderedUntil", wireType)
+			}
+			m.UnorderedUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnorderedUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7393,6 +7421,16 @@ func (m *NettedRange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerTimestamp", wireType)
+			}
+			m.MarkerTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkerTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12415,6 +12453,16 @@ func (m *ReplayState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnorderedUntil", wireType)
+			}
+			m.UnorderedUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnorderedUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13630,6 +13678,16 @@ func (m *NettedRange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerTimestamp", wireType)
+			}
+			m.MarkerTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkerTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

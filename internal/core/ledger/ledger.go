@@ -188,7 +188,7 @@ func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) erro
 			l.notifyPlacementChange(record.Account)
 		}
 	}
-	return l.Accounts.ApplyChanges(record, account)
+	return l.Accounts.ApplyChanges(record, account, l.Restores.MayPrecedeFunding)
 }
 
 // GetRegion returns the index of the region.

@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
@@ -40,7 +41,11 @@ func (l *Ledger) ApplyCut(next *cut.Cut) error {
 	if next.Number != l.History.GetCut().Number+1 {
 		return nil
 	}
-	if err := l.ApplyRemotePostings(next); err != nil {
+	postponed, err := l.ApplyRemotePostings(next)
+	if err == nil {
+		err = l.ApplyPostponed(postponed) // This fails unless it is empty.
+	}
+	if err != nil {
 		return err
 	}
 	l.clock = max(l.clock, next.Clock) + 1
@@ -50,22 +55,24 @@ func (l *Ledger) ApplyCut(next *cut.Cut) error {
 }
 
 // ApplyRemotePostings applies the postings and net changes of other origins that next covers and the applied cut does not.
-func (l *Ledger) ApplyRemotePostings(next *cut.Cut) error {
+// It returns those whose account none of them opens.
+func (l *Ledger) ApplyRemotePostings(next *cut.Cut) (PostponedRecords, error) {
 	l.clock = max(l.clock, slices.Max(next.Vector[:l.options.RegionCount]))
-	netChanges, err := l.History.CollectCut(next)
+	netChanges, err := l.History.CollectCut(next, l.version)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	observer := l.observer
 	if len(netChanges) > 0 {
 		// The shares lack the net changes until those are folded, so they would mislead an observer.
 		l.observer = nil
 	}
-	err = l.History.ApplyCovered(l.ApplyRecord)
+	var postponed PostponedRecords
+	err = l.History.ApplyCovered(func(record *postings.Record) error { return l.applyOrPostpone(record, &postponed) })
 	for l.observer = observer; err == nil && len(netChanges) > 0; netChanges = netChanges[1:] {
 		err = l.Audits.AddNetChangeTotals(netChanges[0])
 	}
-	return err
+	return postponed, err
 }
 
 func (l *Ledger) applySeal(number uint64) error {

@@ -43,6 +43,9 @@ func CheckShard(l *ledger.Ledger) (ShardCheck, error) {
 		}
 		check.Surpluses[total.Currency] = balanceSum.Add(postings.NegateSum(inflow))
 	}
+	if key, found := l.Accounts.FindNegativeShare(); found {
+		return check, fmt.Errorf("%w: account %q has a negative share", postings.ErrInvariant, l.Accounts.GetAccountID(key))
+	}
 	unexplained, err := computeUnexplainedHeld(l)
 	maps.DeleteFunc(unexplained, func(_ postings.AccountKey, amount money.Sum) bool { return amount == money.Sum{} })
 	if len(unexplained) > 0 {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/money"
@@ -29,10 +30,12 @@ type Rebuilder struct {
 	ShardCount int
 	// Floor is a cut whose marker all the region's own streams have, and that no replacement follows.
 	Floor cut.Cut
+	// PeerFloors has, for each other region that has been lost, its own component of its last floor.
+	PeerFloors cut.Vector
 	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
 	RegionName string
-	// SummarizedPeriods is set by ReplayRecords, and Repairs by RunRound.
+	// SummarizedPeriods is set by Resume and ReplayRecords, and Repairs by RunRound.
 	SummarizedPeriods []SummarizedPeriod
 	Repairs           []Repair
 
@@ -45,6 +48,8 @@ type Rebuilder struct {
 	// replacement is nil unless the shard's own stream has one. needsFeedCorrections means that any shard's has.
 	replacement          *replacementReplay
 	needsFeedCorrections bool
+	// isUnordered means that the postings may precede their funding; see replaystate.State.MayPrecedeFunding.
+	isUnordered bool
 	// nameCount is the number of repair names that are used or skipped.
 	nameCount int
 	// lastDecisionTimestamp is that of the region's last posting above Floor that is no credit. It only rises in a stream.
@@ -179,6 +184,9 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 // Resume replaces the ReplayRecords of all that point has, after a shard has replayed its CopyTo. That may include records above the floor.
 func (r *Rebuilder) Resume(point *restorepoint.Point) error {
 	l := r.Ledger
+	for _, period := range l.Restores.ListSummarizedPeriods() {
+		r.SummarizedPeriods = append(r.SummarizedPeriods, SummarizedPeriod{Shard: l.GetShard(), After: period.After, Until: period.Until})
+	}
 	// Applying a cut raises the clock to its components.
 	offset, err := point.FindOwnOffset(r.Floor.Vector[l.GetRegion()])
 	for span := l.History.GetSpan(l.GetRegion(), offset); err == nil && offset < span.GetEnd().Offset; {
@@ -235,5 +243,19 @@ func (r *Rebuilder) findCut(number uint64) (index int, found bool) {
 // applyCut accepts any later cut. The numbers skip after a replacement, and in a stream from a StreamTrimmer.
 func (r *Rebuilder) applyCut(next *cut.Cut) error {
 	r.Ledger.History.OverrideCut(next.Number-1, &r.Ledger.History.GetCut().Vector)
-	return r.Ledger.ApplyCut(next)
+	splitsPeriod := r.Ledger.History.SplitsSummarizedPeriod(&next.Vector)
+	r.setUnordered(r.isUnordered || splitsPeriod)
+	err := r.Ledger.ApplyCut(next)
+	r.setUnordered(splitsPeriod)
+	return err
+}
+
+// setUnordered starts or ends a range of postings that may precede their funding. CheckShard finds a share that stays negative.
+func (r *Rebuilder) setUnordered(isUnordered bool) {
+	if isUnordered {
+		r.Ledger.Restores.SetUnorderedUntil(math.MaxUint64)
+	} else if r.isUnordered {
+		r.Ledger.Restores.SetUnorderedUntil(r.Ledger.GetClock())
+	}
+	r.isUnordered = isUnordered
 }

@@ -36,7 +36,7 @@ func (r *Rebuilder) isDeferring() bool {
 func (r *Rebuilder) deferRecord(record []byte) bool {
 	l := r.Ledger
 	payload, _ := stream.SplitRecord(record)
-	if !r.isDeferring() && !postings.IsPadding(payload) && !postings.IsEncodedSummary(payload) && !needsLostCut(l, payload) {
+	if !r.isDeferring() && !postings.IsPadding(payload) && !postings.IsEncodedSummary(payload) && !r.needsLostCut(payload) {
 		return false
 	}
 	if r.replacement == nil {
@@ -47,11 +47,13 @@ func (r *Rebuilder) deferRecord(record []byte) bool {
 	return true
 }
 
-// needsLostCut reports whether payload is a grant that the state does not cover. Only a replacement can start with one.
-func needsLostCut(l *ledger.Ledger, payload []byte) bool {
+// needsLostCut reports whether payload is a grant that the state does not cover. Only a replacement can start with one, unless
+// that of another region funds it.
+func (r *Rebuilder) needsLostCut(payload []byte) bool {
+	l := r.Ledger
 	var grant postings.Posting
 	return postings.Kind(payload[0]&postings.KindMask) == postings.KindGrant && grant.Decode(payload) == nil &&
-		(!l.Accounts.HasAccount(grant.Account) || l.Accounts.GetShare(grant.Account, l.GetRegion()) < grant.Amount)
+		(!l.Accounts.HasAccount(grant.Account) || (!r.isUnordered && l.Accounts.GetShare(grant.Account, l.GetRegion()) < grant.Amount))
 }
 
 // replayDeferred replays a replacement and the records up to the marker next. The cuts of the gap are lost, so it first applies
@@ -63,13 +65,19 @@ func (r *Rebuilder) replayDeferred(next *cut.Cut) error {
 		return nil
 	}
 	period := SummarizedPeriod{Shard: l.GetShard(), After: l.History.GetCut().Vector[region]}
-	if err := l.ApplyRemotePostings(next); err != nil {
+	// Another lost region may have spent a grant of the replacement, or used an account that it opens. The application of next ends this.
+	r.setUnordered(true)
+	postponed, err := l.ApplyRemotePostings(next)
+	if err != nil {
 		return err
 	}
 	l.History.OverrideCut(l.History.GetCut().Number, &next.Vector)
 	records, earlierHolds := replay.deferred.Records, l.Holds.OpenHolds.Clone()
 	replay.deferred = stream.Backlog{}
-	err := visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(record) })
+	err = visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(record) })
+	if err == nil {
+		err = l.ApplyPostponed(postponed)
+	}
 	if period.Until = l.History.GetSummaryTimestamp(region); period.Until > period.After {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, period)
 		earlierHolds.Ascend(func(hold postings.OpenHold) bool {
@@ -78,6 +86,26 @@ func (r *Rebuilder) replayDeferred(next *cut.Cut) error {
 		})
 	}
 	return err
+}
+
+// coverSplitPeriods merges the markers of PeerFloors into vector if the last cut splits a summarized period of another region. Such a cut has
+// only a part of that period's transfers, and of what has funded this region's debits. No period follows a floor, on any shard.
+func (r *Rebuilder) coverSplitPeriods(vector *cut.Vector) error {
+	store, last := &r.Ledger.History, r.GetLastCut()
+	if !store.SplitsSummarizedPeriod(&last.Vector) {
+		return nil
+	}
+	for origin, floor := range r.PeerFloors[:store.CountOrigins()] {
+		if floor <= last.Vector[origin] {
+			continue
+		}
+		marker, _, err := store.FindMarkerFrom(origin, floor)
+		if err != nil {
+			return err
+		}
+		vector.Merge(&marker.Vector)
+	}
+	return nil
 }
 
 // releaseSummarizedHolds voids the holds whose state a replacement hides. What each of them still held is unknown, so its void

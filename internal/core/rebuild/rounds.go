@@ -20,7 +20,8 @@ type Message struct {
 	HasReplacement bool
 	// Postings name an account of the receiver. The round says what they are.
 	Postings []TailPosting
-	// OpeningVector covers the openings in other regions that the sender needs, and that no surviving cut covers.
+	// OpeningVector covers the openings in other regions that the sender needs, and that no surviving cut covers. It also covers the
+	// summarized periods that the last cut splits.
 	OpeningVector cut.Vector
 	// UnlistedCredits is the part of a result of addUnlistedCredits for the accounts of the receiver.
 	UnlistedCredits map[string]money.Sum
@@ -136,6 +137,9 @@ func (r *Rebuilder) completeCoveredPayments(inbox []Message, output outbox) erro
 		return err
 	}
 	vector, err := r.findOpeningVector()
+	if err == nil {
+		err = r.coverSplitPeriods(&vector)
+	}
 	for shard := range output {
 		output[shard].OpeningVector = vector
 	}

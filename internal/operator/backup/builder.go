@@ -22,8 +22,9 @@ import (
 // RegionPlan is what the shards of a region must agree on before their replay.
 type RegionPlan struct {
 	Region int
-	// Floor is that of rebuild.Rebuilder.
-	Floor cut.Cut
+	// Floor and PeerFloors are those of rebuild.Rebuilder.
+	Floor      cut.Cut
+	PeerFloors cut.Vector
 	// Later writes are dated after ResumeTimestamp. It is 0 if no peer can confirm the end of the lost period.
 	ResumeTimestamp cut.Timestamp
 	RestoreTime     time.Time
@@ -133,7 +134,7 @@ func (b *LocalBuilder) replayShard(shard int) error {
 		return err
 	}
 	replay.Rebuilder = rebuild.Rebuilder{
-		Ledger: opened, ShardCount: options.ShardCount, Floor: b.plan.Floor,
+		Ledger: opened, ShardCount: options.ShardCount, Floor: b.plan.Floor, PeerFloors: b.plan.PeerFloors,
 		RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
 	}
 	if b.Cluster.GetClusterVersion() >= version.V4 {

@@ -217,15 +217,23 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 // a restored region has passed the lost timestamps. For a region that is rebuilt, its replay detects that.
 func (p *Planner) checkDownRegions(cluster *config.Cluster) error {
 	for _, down := range p.DownRegions {
-		var applied cut.Vector
-		for _, shard := range p.Gathered.Shards {
-			applied.Merge(&shard.Streams[down].Marker.Vector)
+		if err := p.checkAppliedPostings(cluster, down); err != nil {
+			return fmt.Errorf("%w; wait for %s, or salvage its disks", err, cluster.Regions[down].Name)
 		}
-		for _, origin := range p.ListFencedRegions() {
-			if origin != down && applied[origin] > p.getCompleteTimestamp(origin) {
-				return fmt.Errorf("region %s had applied the postings of %s until %v, which survive only until %v; wait for %[1]s, or salvage its disks",
-					cluster.Regions[down].Name, cluster.Regions[origin].Name, convertTimestamp(applied[origin]), convertTimestamp(p.getCompleteTimestamp(origin)))
-			}
+	}
+	return nil
+}
+
+// checkAppliedPostings returns an error if a surviving cut of region covers lost postings of another fenced region.
+func (p *Planner) checkAppliedPostings(cluster *config.Cluster, region int) error {
+	var applied cut.Vector
+	for _, shard := range p.Gathered.Shards {
+		applied.Merge(&shard.Streams[region].Marker.Vector)
+	}
+	for _, origin := range p.ListFencedRegions() {
+		if origin != region && applied[origin] > p.getCompleteTimestamp(origin) {
+			return fmt.Errorf("region %s had applied the postings of %s until %v, which survive only until %v",
+				cluster.Regions[region].Name, cluster.Regions[origin].Name, convertTimestamp(applied[origin]), convertTimestamp(p.getCompleteTimestamp(origin)))
 		}
 	}
 	return nil
@@ -255,10 +263,20 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 		return nil, err
 	}
 	settings, plan := fence.Regions[region], RegionPlan{Region: region, Floor: p.getFloor(region), RestoreTime: restoreTime}
+	for origin, other := range fence.Regions {
+		if periods := other.Restore.LostPeriods; origin != region && slices.Contains(p.ListFencedRegions(), origin) {
+			plan.PeerFloors[origin] = p.getFloor(origin).Vector[origin]
+		} else if origin != region && len(periods) > 0 {
+			plan.PeerFloors[origin] = periods[len(periods)-1].After
+		}
+	}
 	if periods := settings.Restore.LostPeriods; p.requiredTimestamp > 0 {
 		plan.ResumeTimestamp = periods[len(periods)-1].Until
 	}
 	shards, err := p.buildRegion(plan)
+	if cause := p.checkAppliedPostings(fence, region); cause != nil && err != nil && !errors.Is(err, errTailsLimited) {
+		err = fmt.Errorf("%w; add a disk or backup of either region, or restore all regions from a backup (%w)", cause, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("rebuild region %s: %w", settings.Name, err)
 	}

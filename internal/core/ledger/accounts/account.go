@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
@@ -93,6 +94,21 @@ func (t *Table) CountAccountsFrom(start postings.AccountKey) int {
 	return max(0, t.counts[start.GetOwner()]-start.GetCounter())
 }
 
+// FindNegativeShare returns an account that has one. No net change may be folding.
+func (t *Table) FindNegativeShare() (key postings.AccountKey, found bool) {
+	for owner := range t.regionCount {
+		for counter := range t.counts[owner] {
+			key = postings.NewAccountKey(owner, counter)
+			for region, account := 0, t.GetRow(key); region < t.regionCount; region++ {
+				if t.GetStoredShare(key, account, region).Clamp() < 0 {
+					return key, true
+				}
+			}
+		}
+	}
+	return 0, false
+}
+
 // AccountMemorySize is the approximate number of bytes of memory that a replica needs for each account.
 const AccountMemorySize = 100
 
@@ -120,11 +136,12 @@ func (t *Table) ResolveAccount(record *postings.Record) (Row, error) {
 	return t.GetRow(record.Account), nil
 }
 
-// ApplyChanges adds record to the shares and held amounts of account.
-func (t *Table) ApplyChanges(record *postings.Record, account Row) error {
+// ApplyChanges adds record to the shares and held amounts of account. mayPrecedeFunding is called only if one of them is then negative.
+func (t *Table) ApplyChanges(record *postings.Record, account Row, mayPrecedeFunding func(timestamp cut.Timestamp) bool) error {
 	valid := true
 	record.VisitChanges(record.Origin, func(region int, share, held int64) {
-		valid = valid && region < t.regionCount && (t.addChange(record.Account, account, region, share, held) || len(t.folds) > 0)
+		valid = valid && region < t.regionCount &&
+			(t.addChange(record.Account, account, region, share, held) || len(t.folds) > 0 || mayPrecedeFunding(record.Timestamp))
 	})
 	if !valid {
 		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share or held amount of account %q negative",

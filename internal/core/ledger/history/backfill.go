@@ -70,6 +70,10 @@ func (s *Store) ReceiveBackfill(origin int, batch stream.Batch, apply func(recor
 			return err
 		}
 	}
+	if next == end && log.filledCount < len(log.ranges) {
+		// The markers between two ranges are no backfill.
+		log.historyTimestamp = max(log.historyTimestamp, log.ranges[log.filledCount].markerTimestamp)
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -78,7 +79,7 @@ func (s *Store) ReceiveNetChange(origin, source int, batch stream.Batch) error {
 
 // adoptNetChange moves the staged net change of origin and its tail into the stream, if a cut at limit needs them. It
 // returns that net change, or nil.
-func (s *Store) adoptNetChange(origin int, limit cut.Timestamp) (*stagedNetChange, error) {
+func (s *Store) adoptNetChange(origin int, limit cut.Timestamp, number version.Number) (*stagedNetChange, error) {
 	log := &s.origins[origin]
 	if !log.hasCompleteNetChange() || limit <= log.marker.Vector[origin] {
 		return nil, nil
@@ -96,8 +97,11 @@ func (s *Store) adoptNetChange(origin int, limit cut.Timestamp) (*stagedNetChang
 	if log.filledCount == len(log.ranges) {
 		log.historyTimestamp = log.marker.Vector[origin]
 	}
-	log.AddRange(NettedRange{Start: staged.RangeStart, End: staged.RangeEnd, floor: floor, netChangeOffset: staged.netChangeOffset,
-		netChangeSize: netChangeSize})
+	netted := NettedRange{Start: staged.RangeStart, End: staged.RangeEnd, floor: floor, netChangeOffset: staged.netChangeOffset, netChangeSize: netChangeSize}
+	if number >= version.V5 {
+		netted.markerTimestamp = log.marker.Vector[origin]
+	}
+	log.AddRange(netted)
 	log.append(tail)
 	log.streamEnd, log.staged = staged.tail, nil
 	s.queueFold(log, &staged.NetChange)

@@ -65,6 +65,8 @@ type NettedRange struct {
 	Start, End stream.Cursor
 	// floor is at least the timestamp of every posting before end.
 	floor cut.Timestamp
+	// markerTimestamp is that of the last marker before Start. It is 0 below version.V5.
+	markerTimestamp cut.Timestamp
 	// backfillOffset is the total size of the earlier ranges.
 	backfillOffset uint64
 	// netChangeOffset and netChangeSize locate the net change in the net change log.

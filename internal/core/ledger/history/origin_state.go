@@ -21,7 +21,7 @@ func (o *OriginLog) encodeState(regionCount int) *wire.OriginState {
 	}
 	for _, netted := range o.ranges {
 		state.NettedRanges = append(state.NettedRanges, &wire.NettedRange{
-			Start: netted.Start.Encode(), End: netted.End.Encode(), Floor: netted.floor,
+			Start: netted.Start.Encode(), End: netted.End.Encode(), Floor: netted.floor, MarkerTimestamp: netted.markerTimestamp,
 			NetChangeOffset: netted.netChangeOffset, NetChangeSize: netted.netChangeSize,
 		})
 	}
@@ -56,7 +56,7 @@ func (s *Store) restoreOrigin(log *OriginLog, state *wire.OriginState) error {
 	log.ranges, log.filledCount, log.staged = nil, 0, nil
 	for index, stored := range state.NettedRanges {
 		log.AddRange(NettedRange{
-			Start: stream.DecodeCursor(stored.Start), End: stream.DecodeCursor(stored.End), floor: stored.Floor,
+			Start: stream.DecodeCursor(stored.Start), End: stream.DecodeCursor(stored.End), floor: stored.Floor, markerTimestamp: stored.MarkerTimestamp,
 			netChangeOffset: stored.NetChangeOffset, netChangeSize: stored.NetChangeSize,
 		})
 		if log.ranges[index].getBackfillEnd() <= log.backfill.Length {

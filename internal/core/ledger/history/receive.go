@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
@@ -56,12 +57,13 @@ func (s *Store) RecordCut(next *cut.Cut, clock cut.Timestamp) {
 }
 
 // CollectCut selects for ApplyCovered the remote postings that next newly covers. It returns the net changes that it adopts.
-func (s *Store) CollectCut(next *cut.Cut) (netChanges []*netchange.NetChange, _ error) {
+// number is the version of the ledger.
+func (s *Store) CollectCut(next *cut.Cut, number version.Number) (netChanges []*netchange.NetChange, _ error) {
 	s.covered = s.covered[:0]
 	for origin := range s.origins {
 		log, limit := &s.origins[origin], next.Vector[origin]
 		if origin != s.region && limit > s.cut.Vector[origin] {
-			netChange, err := s.adoptNetChange(origin, limit)
+			netChange, err := s.adoptNetChange(origin, limit, number)
 			if err == nil {
 				err = s.collectCovered(origin, limit, netChange)
 			}
@@ -178,7 +180,17 @@ const stagedChunkSize = 8 << 10
 
 // FindMarkerAfterOpening searches the staged records of origin.
 func (s *Store) FindMarkerAfterOpening(origin int, accountID string) (marker cut.Cut, found bool, err error) {
-	log, openingTimestamp := &s.origins[origin], cut.Timestamp(math.MaxUint64)
+	return s.findStagedMarker(origin, math.MaxUint64, accountID)
+}
+
+// FindMarkerFrom returns the first staged marker of origin that covers timestamp.
+func (s *Store) FindMarkerFrom(origin int, timestamp cut.Timestamp) (marker cut.Cut, found bool, err error) {
+	return s.findStagedMarker(origin, timestamp, "")
+}
+
+// findStagedMarker returns the first marker that covers timestamp, or the opening of accountID.
+func (s *Store) findStagedMarker(origin int, timestamp cut.Timestamp, accountID string) (marker cut.Cut, found bool, err error) {
+	log := &s.origins[origin]
 	for offset := log.stagedOffset; origin != s.region && offset < log.end.Offset; {
 		records, err := stream.ReadRecords(new(log.getSpan(offset)), offset, stagedChunkSize)
 		if err != nil {
@@ -186,13 +198,13 @@ func (s *Store) FindMarkerAfterOpening(origin int, accountID string) (marker cut
 		}
 		for offset += uint64(len(records)); len(records) > 0; {
 			payload, size := stream.SplitRecord(records)
-			if postings.IsMarker(payload) && postings.GetTimestamp(payload) >= openingTimestamp {
+			if postings.IsMarker(payload) && postings.GetTimestamp(payload) >= timestamp {
 				marker, err = postings.DecodeMarker(payload, len(s.origins))
 				return marker, true, err
 			}
 			var posting postings.Posting
 			if posting.Decode(payload) == nil && posting.Kind == postings.KindOpening && string(posting.AccountID) == accountID {
-				openingTimestamp = posting.Timestamp
+				timestamp = posting.Timestamp
 			}
 			records = records[size:]
 		}

@@ -65,3 +65,15 @@ func (s *Store) FindSummarizedPeriod(timestamp cut.Timestamp) (SummarizedPeriod,
 	}
 	return SummarizedPeriod{}, false
 }
+
+// SplitsSummarizedPeriod reports whether a cut at vector is strictly inside a period of another origin, of which it then has no effect.
+func (s *Store) SplitsSummarizedPeriod(vector *cut.Vector) bool {
+	for origin := range s.origins {
+		for _, period := range s.origins[origin].summaries.periods {
+			if origin != s.region && period.After < vector[origin] && vector[origin] < period.Until {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -44,7 +44,23 @@ func (s *State) ObservePosting(record *postings.Record) {
 
 // EnableReplay makes a shard of a Rebuilder accept replays, which needs cluster version 4.
 func (s *State) EnableReplay(restoreTime time.Time) {
-	s.replay = &wire.ReplayState{RestoreTime: uint64(max(0, restoreTime.UnixNano())), Periods: s.replay.GetPeriods(), Debits: s.replay.GetDebits()}
+	s.replay = &wire.ReplayState{
+		RestoreTime: uint64(max(0, restoreTime.UnixNano())), Periods: s.replay.GetPeriods(), Debits: s.replay.GetDebits(), UnorderedUntil: s.replay.GetUnorderedUntil(),
+	}
+}
+
+// MayPrecedeFunding reports whether a posting at timestamp may make a share negative until a later summary or grant arrives. Those of a
+// replacement are dated at its end, but another lost region may have spent them earlier, and two replacements may fund each other.
+func (s *State) MayPrecedeFunding(timestamp cut.Timestamp) bool {
+	_, isInside := s.history.FindSummarizedPeriod(timestamp - 1)
+	return isInside || timestamp <= s.replay.GetUnorderedUntil()
+}
+
+// SetUnorderedUntil makes MayPrecedeFunding true up to timestamp, in a shard of a Rebuilder.
+func (s *State) SetUnorderedUntil(timestamp cut.Timestamp) {
+	if s.replay != nil {
+		s.replay.UnorderedUntil = timestamp
+	}
 }
 
 // DatePeriods is called after a Rebuilder has replayed the region's stream. It keeps a later restore from widening the range of IDs
@@ -102,6 +118,9 @@ func (s *State) FindSummarizedPeriod(timestamp cut.Timestamp) *wire.SummarizedPe
 	}
 	return nil
 }
+
+// ListSummarizedPeriods returns those of this region, which the caller must not modify.
+func (s *State) ListSummarizedPeriods() []*wire.SummarizedPeriod { return s.replay.GetPeriods() }
 
 // CountUnreplayedPayments returns the number of payments in this region's summarized periods that no replay has recorded.
 func (s *State) CountUnreplayedPayments() (count uint64) {

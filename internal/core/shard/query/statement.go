@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger/listing"
@@ -99,6 +100,9 @@ func (r *Reader) describeStatement(statement runningStatement) *wire.StatementPa
 		} else {
 			balance = balance.AddAmount(entry.Amount)
 			entry.Balance = new(balance.String())
+		}
+		if strings.HasPrefix(entry.GetBalance(), "-") && r.ledger.Restores.MayPrecedeFunding(record.Timestamp) {
+			entry.Balance = nil
 		}
 		page.Statement.Entries, byteCount = append(page.Statement.Entries, entry), byteCount+entry.SizeVT()
 	}

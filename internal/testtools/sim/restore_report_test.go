@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReportListsASummarizedPeriodFromBeforeItsRestorePoint(t *testing.T) {
+	forEachArchivingSeed(t, func(r restoreRun) {
+		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation}}
+		loss.changeIsolation(1)
+		r.runFor(4 * time.Second)
+		loss.changeIsolation(-1)
+		r.waitForCounterIncrease("nets_applied")
+		r.cutPowerOfRegions(0)
+		clear(r.regions[0].store.objects)
+		first := r.restoreRegion(nil)
+		if len(first.SummarizedPeriods) == 0 {
+			r.t.Skip("the backfill of this seed has ended before the loss")
+		}
+		for deadline := r.now + time.Minute; r.countRestorePoints() < 2*r.cluster.ShardCount; r.runFor(100 * time.Millisecond) {
+			require.Less(r.t, r.now, deadline, "restore points are missing")
+		}
+		r.loseRegion()
+		require.Equal(r.t, first.SummarizedPeriods, r.restoreRegion(nil).SummarizedPeriods)
+		require.Positive(r.t, r.counters["sim_restore_points_used"])
+	})
+}
