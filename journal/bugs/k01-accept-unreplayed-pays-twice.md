@@ -31,7 +31,7 @@ that, unless it gets `--accept-unreplayed`. Below version 5 the rule of the earl
 | Trust the clients' clocks where the digest is missing | Rejected: that is the bug. |
 | Read the time of a UUIDv7 without hyphens | Rejected: one in 16 hexadecimal hashes has that form. |
 
-**Cost.** Summing a posting hashes one or two names, and a net change grows by up to about 1 KiB. A small gap needs the dense layout more often. While hundreds of writes are unreplayed, a shard
+**Cost.** Summing a posting hashes one or two names, and a net change grows by up to about 1.5 KiB. A small gap needs the dense layout more often. While hundreds of writes are unreplayed, a shard
 takes hardly any plain ID. Without a digest it takes only IDs with the suffix, the SDK's excluded, until the replay is complete. A retry that an earlier release has already executed again keeps its first
 execution unreplayed, until the operator records that under another ID.
 

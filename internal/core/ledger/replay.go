@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
@@ -216,7 +217,10 @@ func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
 func (l *Ledger) replayRefusal(write *Write) (pb.ReplayOutcome, error) {
 	refusal := write.Posting
 	refusal.Timestamp, refusal.Refusal = write.Answer.Timestamp, write.Answer.Refusal
-	l.Restores.MarkReplayed(&refusal)
+	// The replay command invents these refusals, so no summary has them.
+	if !strings.HasPrefix(write.PaymentName.String(), "restore-expiry-") {
+		l.Restores.MarkReplayed(&refusal)
+	}
 	return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: refusal.Refusal})
 }
 

@@ -101,3 +101,17 @@ func TestSummarizedIDFromAFastClockIsNotTakenForNew(t *testing.T) {
 		require.False(t, f.mayHideName(mintName(lead, 0)), "lead %v", lead)
 	}
 }
+
+// The command's own refusal that expires the hold is dated inside the summarized period.
+func TestInferredExpiryLeavesTheNameDigestUnchanged(t *testing.T) {
+	f := newLedgerFixture(t)
+	f.loseSteps([]*pb.Operation{
+		newHold(300), newDeposit(ledgertest.NearPayee, "unanswered", 5), nil, newDeposit(ledgertest.Payer, "funding", 1000), newWithdrawal("cash", 1900),
+	}, holdLoss{summaryEnd: 3, lossStart: 3})
+	f.dropAnswer("unanswered")
+	f.dropAnswer("funding")
+	require.Contains(t, f.replayRecord(), "unfunded us.cash")
+	for index := range 2000 {
+		require.False(t, f.mayHideName(fmt.Sprint("new-", index)))
+	}
+}

@@ -17,7 +17,7 @@ const (
 	maxNearOrderLead = time.Hour
 )
 
-// NameDigest describes the names of a set of writes, and of the holds and payments that they follow, in at most about 1 KiB. It
+// NameDigest describes the names of a set of writes, and of the holds and payments that they follow, in at most about 1.5 KiB. It
 // can prove that a name is not among them, and depends on no clock for that. Its encoding is stored, and needs version.V5.
 type NameDigest struct {
 	// PaymentCount is the number of payments among the writes.
@@ -33,8 +33,19 @@ type NameDigest struct {
 
 // digestBucket identifies its name if it has only one.
 type digestBucket struct {
-	count   int64
-	hashSum uint32
+	count int64
+	// sum adds the results of newDigestElement.
+	sum uint64
+}
+
+// newDigestElement returns hash, followed by a check value. So no sum of several elements passes for one, even after the removal of
+// a name that was never added.
+func newDigestElement(hash uint32) uint64 { return uint64(hash)<<32 | MixHash(uint64(hash), 1)>>32 }
+
+// findSingleHash reports whether the bucket has exactly one name.
+func (b digestBucket) findSingleHash() (hash uint32, found bool) {
+	hash = uint32(b.sum >> 32)
+	return hash, b.count == 1 && b.sum == newDigestElement(hash)
 }
 
 // Clone returns nil if d is nil.
@@ -69,7 +80,7 @@ func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 func (d *NameDigest) addName(name *Name, timestamp cut.Timestamp, sign int64) {
 	hash := computeDigestHash(name)
 	bucket := &d.buckets[getBucketIndex(hash)]
-	bucket.count, bucket.hashSum = bucket.count+sign, bucket.hashSum+uint32(sign)*hash
+	bucket.count, bucket.sum = bucket.count+sign, bucket.sum+uint64(sign)*newDigestElement(hash)
 	if sign < 0 {
 		return
 	}
@@ -97,7 +108,7 @@ func (d *NameDigest) AddDigest(other *NameDigest, sign int64) {
 	d.addDistantOrders(other.firstDistantOrder, other.lastDistantOrder)
 	for index, bucket := range other.buckets {
 		d.buckets[index].count += sign * bucket.count
-		d.buckets[index].hashSum += uint32(sign) * bucket.hashSum
+		d.buckets[index].sum += uint64(sign) * bucket.sum
 	}
 }
 
@@ -107,11 +118,12 @@ func (d *NameDigest) MayContain(name *Name) bool {
 		return false
 	}
 	hash := computeDigestHash(name)
-	switch bucket := d.buckets[getBucketIndex(hash)]; {
+	bucket := d.buckets[getBucketIndex(hash)]
+	switch singleHash, isSingle := bucket.findSingleHash(); {
 	case d.OmitsBuckets:
 		return true
-	case bucket.count == 1 && getBucketIndex(bucket.hashSum) == getBucketIndex(hash):
-		return bucket.hashSum == hash
+	case isSingle:
+		return singleHash == hash
 	default:
 		// After the removal of a write that was never added, a sum can be left without a count.
 		return bucket != digestBucket{}
@@ -124,6 +136,9 @@ const (
 	digestHasNearOrder
 	digestHasDistantOrders
 )
+
+// singleNameTag replaces the index of an encoded bucket that has one name, whose hash follows.
+const singleNameTag = 1 << digestBucketBits
 
 // AppendTo appends the encoding of d, which must be the last field of buffer.
 func (d *NameDigest) AppendTo(buffer []byte) []byte {
@@ -142,8 +157,10 @@ func (d *NameDigest) AppendTo(buffer []byte) []byte {
 	}
 	buffer[flagsIndex] |= digestHasBuckets
 	for index, bucket := range d.buckets {
-		if bucket != (digestBucket{}) {
-			buffer = binary.LittleEndian.AppendUint32(binary.AppendVarint(append(buffer, byte(index)), bucket.count), bucket.hashSum)
+		if hash, isSingle := bucket.findSingleHash(); isSingle {
+			buffer = binary.LittleEndian.AppendUint32(append(buffer, singleNameTag), hash)
+		} else if bucket != (digestBucket{}) {
+			buffer = binary.LittleEndian.AppendUint64(binary.AppendVarint(append(buffer, byte(index)), bucket.count), bucket.sum)
 		}
 	}
 	return buffer
@@ -160,8 +177,12 @@ func ReadNameDigest(reader *codec.Reader) *NameDigest {
 		d.firstDistantOrder, d.lastDistantOrder = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
 	}
 	for reader.HasMore() {
-		index := reader.ReadUvarint(uint64(len(d.buckets) - 1))
-		d.buckets[index] = digestBucket{reader.ReadVarint(), reader.ReadUint32()}
+		if index := reader.ReadUint8(); index < singleNameTag {
+			d.buckets[index] = digestBucket{reader.ReadVarint(), reader.ReadUint64()}
+		} else {
+			hash := reader.ReadUint32()
+			d.buckets[getBucketIndex(hash)] = digestBucket{1, newDigestElement(hash)}
+		}
 	}
 	return d
 }
