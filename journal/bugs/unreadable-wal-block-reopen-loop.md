@@ -14,3 +14,5 @@ be also counts as needed: the one after the last frame, and the first of each sp
 A device that fails for a moment must not cost an intact disk. So before a quarantine, the node writes a file and reads the blocks again.
 
 **Test.** `TestWALRecoversAroundUnreadableBlock`.
+The reproduction stops with a harness error, since it requires the unused block to be zero, and that now holds [filler](k16-damaged-last-frame.md). A copy that
+also accepts the byte 0xF7 there passes, and shows the bug at `d572b19`.
