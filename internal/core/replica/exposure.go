@@ -88,7 +88,9 @@ func (h *Host) tickRollbackNotices() {
 	if !isReporting && !h.isDiskSuspect() || !state.sendTimer.TryFire(h.Now, timing.LocalResendInterval) {
 		return
 	}
-	if h.isDiskSuspect() {
+	if h.isDiskSuspect() && h.startup.check.HasRemoteAnswer() {
+		h.RaiseAlarm("another disk of the region was rolled back, and the peers of its node have not shown that the other disks are current")
+	} else if h.isDiskSuspect() {
 		h.RaiseAlarm("another disk of the region was rolled back, and no other region has checked this one")
 	}
 	for _, notice := range h.disk.record.RollbackNotices {
