@@ -18,6 +18,8 @@ type WALOptions struct {
 	SegmentSize int64
 	// CheckRecords, if set, is called with the recovered records before OpenWAL changes a file. Its error fails OpenWAL.
 	CheckRecords func(records map[uint32][][]byte) error
+	// ExpectsFiller, if set, reports from the recovered records whether the log was written with filler, even if none is left.
+	ExpectsFiller func(records map[uint32][][]byte) bool
 }
 
 func (o WALOptions) getSegmentSize() int64 {

@@ -33,7 +33,7 @@ func FormatWAL(fs FS, o WALOptions) error {
 // needed frame is damaged or missing.
 func OpenWAL(fs FS, s Scheduler, o WALOptions) (*WAL, map[uint32][][]byte, error) {
 	w := &WAL{fs: fs, scheduler: s, segmentSize: o.getSegmentSize(), bases: map[uint32]baseRecord{}}
-	records, err := w.recoverState(o.CheckRecords)
+	records, err := w.recoverState(o)
 	if err != nil {
 		for _, opened := range w.live {
 			if opened.file != nil {
@@ -45,7 +45,7 @@ func OpenWAL(fs FS, s Scheduler, o WALOptions) (*WAL, map[uint32][][]byte, error
 	return w, records, nil
 }
 
-func (w *WAL) recoverState(checkRecords func(map[uint32][][]byte) error) (map[uint32][][]byte, error) {
+func (w *WAL) recoverState(o WALOptions) (map[uint32][][]byte, error) {
 	var err error
 	if w.manifest, err = readManifest(w.fs); err != nil {
 		return nil, err
@@ -76,11 +76,11 @@ func (w *WAL) recoverState(checkRecords func(map[uint32][][]byte) error) (map[ui
 			}
 		}
 	}
-	if err == nil && checkRecords != nil {
-		err = checkRecords(records)
+	if err == nil && o.CheckRecords != nil {
+		err = o.CheckRecords(records)
 	}
 	if err == nil {
-		err = w.recordUncertainTail(contents)
+		err = w.recordUncertainTail(contents, o.ExpectsFiller != nil && o.ExpectsFiller(records))
 	}
 	if err != nil {
 		return nil, err

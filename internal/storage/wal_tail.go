@@ -60,14 +60,14 @@ func (s *segment) mayHoldDurableFrame(content []byte, sequence uint64) bool {
 }
 
 // recordUncertainTail sets w.isTailUncertain, and makes that durable before recovery erases the evidence.
-func (w *WAL) recordUncertainTail(contents [][]byte) error {
+func (w *WAL) recordUncertainTail(contents [][]byte, expectsFiller bool) error {
 	names, err := w.fs.List()
 	if err != nil {
 		return err
 	}
 	w.isTailUncertain = slices.Contains(names, uncertainTailName)
 	// The log of an earlier release has no filler, and its unwritten blocks look damaged.
-	if slices.ContainsFunc(contents, func(content []byte) bool { return bytes.Contains(content, fillerSector) }) {
+	if expectsFiller || slices.ContainsFunc(contents, func(content []byte) bool { return bytes.Contains(content, fillerSector) }) {
 		for index, s := range w.live {
 			// The next frame follows the last one, or begins an erased segment.
 			if s.lastSequence == w.sequence || s.lastSequence == 0 {

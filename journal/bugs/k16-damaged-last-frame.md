@@ -28,6 +28,10 @@ The report of a member that is uncertain too, or has lost its disk, does not cou
 A write that the device loses whole leaves filler. That is a rollback, which only a witness exposes.
 
 `salvage` reports such a frame too. At first it also did so for the zeros that a return to `d572b19` leaves (`salvage-reports-false-loss-after-downgrade`, found by a model that did not write the code), so that needs version 5 too.
+Such a disk still counts as a whole Raft log in a restore, which ranks logs by the last entry that they have.
+
+At first, a log without any filler was taken for that of an earlier release, so damage that removed all filler went unnoticed. The same model found that by reading. The node record now says that filler is expected
+(`TestDamageThatRemovesAllFillerLosesNoPayment`).
 
 `TestSalvageIgnoresZerosBelowClusterVersion5`, `TestDamagedLastFrameLosesNoPayment`, `TestDamagedLastFrameAndEmptyDiskStopShard`, `TestPowerLossNeverMakesTailUncertain`, `TestDamagedLastFrameMakesTailUncertain` and `TestUncertainReplica*` show it.
 

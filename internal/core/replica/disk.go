@@ -64,7 +64,7 @@ func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord
 
 // openDisk opens the write-ahead log, creating it on an empty disk, and returns the groups' records.
 func openDisk(options *Options) (*disk, map[uint32][][]byte, error) {
-	walOptions := storage.WALOptions{SegmentSize: options.Tuning.SegmentSize, CheckRecords: newFormatCheck(version.Latest)}
+	walOptions := storage.WALOptions{SegmentSize: options.Tuning.SegmentSize, CheckRecords: newFormatCheck(version.Latest), ExpectsFiller: hasWALFiller}
 	wal, records, err := storage.OpenWAL(options.FS, options.Scheduler, walOptions)
 	if errors.Is(err, os.ErrNotExist) {
 		if err = requireNoHistory(options.FS); err == nil {
@@ -124,7 +124,10 @@ func (d *disk) append(key uint32, base bool, record []byte) {
 	d.hasUnflushed = true
 }
 
-func (d *disk) storeNodeRecord() { d.append(nodeRecordKey, true, wire.Marshal(d.record)) }
+func (d *disk) storeNodeRecord() {
+	d.record.HasWalFiller = d.record.FormatVersion >= version.V5
+	d.append(nodeRecordKey, true, wire.Marshal(d.record))
+}
 
 func (d *disk) storeWitnessTable(now time.Duration) {
 	d.append(witnessTableKey, true, d.witnessTable.Encode())

@@ -21,7 +21,7 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 	visit func(shard SalvagedShard) error,
 ) error {
 	checkFormat := newFormatCheck(version.Latest)
-	wal, records, loss := storage.OpenWAL(disk, new(storage.InlineScheduler), storage.WALOptions{CheckRecords: checkFormat})
+	wal, records, loss := storage.OpenWAL(disk, new(storage.InlineScheduler), storage.WALOptions{CheckRecords: checkFormat, ExpectsFiller: hasWALFiller})
 	isWALIntact := loss == nil
 	if errors.Is(loss, version.ErrUnsupported) {
 		return loss

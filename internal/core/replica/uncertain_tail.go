@@ -5,7 +5,14 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/wire"
 )
+
+// hasWALFiller is a storage.WALOptions.ExpectsFiller.
+func hasWALFiller(records map[uint32][][]byte) bool {
+	record, encoded := new(wire.NodeRecord), records[nodeRecordKey]
+	return len(encoded) > 0 && record.UnmarshalVT(encoded[0]) == nil && record.HasWalFiller
+}
 
 // loadUncertainTail selects the replicas that must recover what a damaged last frame of the write-ahead log may have held.
 func (h *Host) loadUncertainTail() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,8 @@ const (
 	lastFrameAccount   = "us.confirmed"
 	uncertainTailAlarm = "the last frame of the write-ahead log is damaged; start all other replicas, or see --skip-witness-check if one is lost"
 )
+
+var fillerPattern = bytes.Repeat([]byte{0xF7}, 400)
 
 // lastFrameRun is a stopped region. Only leader and follower have the confirmed lastFrameAccount, and no witness has heard of that write.
 type lastFrameRun struct {
@@ -114,7 +117,7 @@ func TestSalvageIgnoresZerosBelowClusterVersion5(t *testing.T) {
 	require.NoError(t, err)
 	for _, name := range names {
 		content := r.us[0].disk.GetContent(name)
-		if offset := bytes.Index(content, bytes.Repeat([]byte{0xF7}, 400)); offset >= 0 && strings.HasPrefix(name, "wal.") {
+		if offset := bytes.Index(content, fillerPattern); offset >= 0 && strings.HasPrefix(name, "wal.") {
 			clear(content[offset-offset%walBlockSize:][:walBlockSize])
 		}
 	}
@@ -135,4 +138,24 @@ func TestDamagedLastFrameAndEmptyDiskStopShard(t *testing.T) {
 	r.follower.killProcess()
 	startProcesses(append([]*node{r.follower}, r.eu...)...)
 	r.waitUntilRecovered()
+}
+
+func TestDamageThatRemovesAllFillerLosesNoPayment(t *testing.T) {
+	t.Parallel()
+	r := startLastFrameRun(t)
+	r.damageLastFrame(r.follower, func(block []byte) { clear(block) })
+	names, err := r.follower.disk.List()
+	require.NoError(t, err)
+	for _, name := range names {
+		for block := range slices.Chunk(r.follower.disk.GetContent(name), walBlockSize) {
+			if strings.HasPrefix(name, "wal.") && bytes.Contains(block, fillerPattern) {
+				clear(block)
+			}
+		}
+	}
+	startProcesses(r.follower, r.lagging, r.witness)
+	r.requireNoLeader()
+	startProcesses(append([]*node{r.leader}, r.eu...)...)
+	r.waitUntilRecovered()
+	require.Equal(t, wire.Code_OK, r.readAccount())
 }
