@@ -70,6 +70,7 @@ var plantedBugs = []plantedBug{
 		{"storage/archive/upload.go", "err == nil && bytes.Equal(data, o.data)", "true || bytes.Equal(data, o.data)"},
 		{"storage/archive/check.go", "range segments {", "range segments[:0] {"},
 		{"core/shard/archiving/rebuilder.go", "if !r.isLocal(number) ||", "if true || !r.isLocal(number) ||"},
+		{"core/shard/archiving/mirror_guard.go", "case !g.calls.isEnabled():", "case true:"},
 	}},
 	{"ignore_peer_postings", "archive", []substitution{
 		{"core/ledger/lookup/peer_lookup.go", "lookups.answers[id] = items", "lookups.answers[id] = items[:0]"},
