@@ -93,7 +93,9 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 		return 0, err
 	}
 	answer, last, outcome := write.Answer, hold.Last.GetProgress(), pb.ReplayOutcome_skipped
-	if hasRestoreVoid || last.Totals.Accuracy == postings.AccuracyReleased || l.Index.IsHoldStateUnknown(&hold) {
+	// An earlier replay has restated the hold from a record that lacked a capture.
+	isOutdated := hold.Base.IsRestatement() && answer.Settlement.Captured > hold.GetCaptured()
+	if hasRestoreVoid || (isOutdated && last.Remaining > 0) || last.Totals.Accuracy == postings.AccuracyReleased || l.Index.IsHoldStateUnknown(&hold) {
 		return l.restateReleasedHold(write, &hold)
 	}
 	if last.Remaining > 0 && last.Totals.DeadlineTime <= answer.HoldStart && l.isOverdue(&hold, answer) {
@@ -107,7 +109,7 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 	progress := settlement.computeProgress(write)
 	progress.Hold = postings.OpenHold{Deadline: cmp.Or(answer.HoldDeadline, last.Hold.Deadline), Offset: l.History.GetOwnLength()}
 	switch {
-	case last.Remaining > 0 || last.Totals.Accuracy == postings.AccuracyExact:
+	case last.Remaining > 0 || (last.Totals.Accuracy == postings.AccuracyExact && !isOutdated):
 	case l.Restores.MayHideName(&hold.PaymentName, hold.Last.Timestamp):
 		// The replay of an unreplayed capture releases only a hold that has not changed since.
 	case hold.GetCaptured() > settlement.Captured || last.Totals.AmountTime > settlement.AmountTime || (closure.IsEnded() && !progress.Closure.IsEnded()):

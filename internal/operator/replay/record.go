@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	maxLineSize = 2 * server.MaxBodySize
+	// maxLineSize is far above server.MaxBodySize, since a client also logs a request that the API rejects for its size.
+	maxLineSize = 16 << 20
 	// maxLineErrors is the number of bad lines after which Parse stops.
 	maxLineErrors = 20
 	byteOrderMark = "\uFEFF"

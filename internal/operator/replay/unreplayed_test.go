@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,4 +115,35 @@ func TestInferredExpiryLeavesTheNameDigestUnchanged(t *testing.T) {
 	for index := range 2000 {
 		require.False(t, f.mayHideName(fmt.Sprint("new-", index)))
 	}
+}
+
+// restoreWithLateCapture summarizes the second of two captures, and replays a record that lacks the first. It returns the whole record.
+func (f *ledgerFixture) restoreWithLateCapture() (wholeRecord []string) {
+	f.loseSteps([]*pb.Operation{newHold(300), newCapture("a", 100, keepOpen), newCapture("b", 100, keepOpen)}, holdLoss{summaryStart: 2, summaryEnd: 3, lossStart: 3})
+	wholeRecord = slices.Clone(f.record)
+	f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, `"us.a"`) })
+	require.Empty(f.T, f.replayRecord())
+	return wholeRecord
+}
+
+func TestCompleteReplayCorrectsAHoldThatAnIncompleteOneHasRestated(t *testing.T) {
+	for _, between := range [][]*pb.Operation{{}, {nil}, {newVoid("cancel", false)}, {newCapture("c", 50, keepOpen)}} {
+		f, reference := newLedgerFixture(t), newLedgerFixture(t)
+		f.record = f.restoreWithLateCapture()
+		f.runSteps(between...)
+		require.Empty(t, f.replayRecord())
+		lengths := f.GetStreamLengths()
+		require.Empty(t, f.replayRecord())
+		require.Equal(t, lengths, f.GetStreamLengths())
+		reference.openAccounts()
+		reference.runSteps(append([]*pb.Operation{newHold(300), newCapture("a", 100, keepOpen), newCapture("b", 100, keepOpen)}, between...)...)
+		require.Equal(t, reference.probeHold(), f.probeHold(), "after %v", between)
+	}
+}
+
+func TestRequestThatWasRejectedForItsSizeIsDropped(t *testing.T) {
+	request := fmt.Sprintf(`{"deposit": {"account_id": "us.a", "id": "us.large", "amount": "1", "reference": %q}}`, strings.Repeat("x", 1<<20))
+	f := newLedgerFixture(t)
+	f.record = []string{`{"request": ` + request + `, "answer": null}`, `{"request": ` + request + `, "answer": {"code": 3, "message": "too large"}}`}
+	require.Empty(t, f.replayRecord())
 }
