@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -30,6 +31,8 @@ const (
 type Converter struct {
 	cluster *config.Cluster
 	region  int
+	// running, if set, has the successors of cluster. A restore of another region changes the meaning of its tokens.
+	running *atomic.Pointer[config.Cluster]
 }
 
 // NewConverter returns the Converter for a node of the region with the given index.

@@ -171,7 +171,11 @@ func (c *Converter) MergeToken(timestamps []uint64, field, text string) ([]uint6
 		return nil, newFieldError(field, text, "token has %d components, and the cluster has %d regions",
 			len(parsed), len(c.cluster.Regions))
 	}
-	if parsed = c.cluster.AdoptToken(parsed, time.Now); len(timestamps) == 0 {
+	cluster := c.cluster
+	if c.running != nil {
+		cluster = c.running.Load()
+	}
+	if parsed = cluster.AdoptToken(parsed, time.Now); len(timestamps) == 0 {
 		return parsed, nil
 	}
 	return token.Merge(timestamps, parsed), nil

@@ -84,6 +84,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		pacer:        o.Pacer,
 	}
 	service.cluster.Store(o.Cluster)
+	service.converter.running = &service.cluster
 	service.reportClient.Store(newReportClient(o.NodeTLS))
 	service.announceReload()
 	httpServer, err := newHTTPServer(service, o.TLS, o.Logger)
