@@ -43,7 +43,7 @@ func (l *Ledger) ApplyCut(next *cut.Cut) error {
 	}
 	postponed, err := l.ApplyRemotePostings(next)
 	if err == nil {
-		err = l.ApplyPostponed(postponed) // This fails unless it is empty.
+		err = l.ApplyPostponed(&postponed)
 	}
 	if err != nil {
 		return err
@@ -55,19 +55,19 @@ func (l *Ledger) ApplyCut(next *cut.Cut) error {
 }
 
 // ApplyRemotePostings applies the postings and net changes of other origins that next covers and the applied cut does not.
-// It returns those whose account none of them opens.
+// It returns those that must wait for ApplyPostponed.
 func (l *Ledger) ApplyRemotePostings(next *cut.Cut) (PostponedRecords, error) {
 	l.clock = max(l.clock, slices.Max(next.Vector[:l.options.RegionCount]))
 	netChanges, err := l.History.CollectCut(next, l.version)
 	if err != nil {
-		return nil, err
+		return PostponedRecords{}, err
 	}
 	observer := l.observer
 	if len(netChanges) > 0 {
 		// The shares lack the net changes until those are folded, so they would mislead an observer.
 		l.observer = nil
 	}
-	var postponed PostponedRecords
+	postponed := l.newPostponedRecords()
 	err = l.History.ApplyCovered(func(record *postings.Record) error { return l.applyOrPostpone(record, &postponed) })
 	for l.observer = observer; err == nil && len(netChanges) > 0; netChanges = netChanges[1:] {
 		err = l.Audits.AddNetChangeTotals(netChanges[0])

@@ -74,9 +74,15 @@ func (r *Rebuilder) replayDeferred(next *cut.Cut) error {
 	l.History.OverrideCut(l.History.GetCut().Number, &next.Vector)
 	records, earlierHolds := replay.deferred.Records, l.Holds.OpenHolds.Clone()
 	replay.deferred = stream.Backlog{}
-	err = visitWholeRecords(records, func(record []byte) error { return r.replayOwnPosting(record) })
+	err = visitWholeRecords(records, func(record []byte) error {
+		nextKey := l.Accounts.GetNextKey(region)
+		if err := r.replayOwnPosting(record); err != nil || !l.Accounts.HasAccount(nextKey) {
+			return err
+		}
+		return l.ApplyPostponedOf(&postponed, nextKey)
+	})
 	if err == nil {
-		err = l.ApplyPostponed(postponed)
+		err = l.ApplyPostponed(&postponed)
 	}
 	if period.Until = l.History.GetSummaryTimestamp(region); period.Until > period.After {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, period)

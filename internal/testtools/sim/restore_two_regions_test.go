@@ -40,7 +40,7 @@ func (r restoreRun) cutPowerOfRegions(regions ...int) {
 	}
 }
 
-// Each lost region has spent a deposit of the other, also on an account that the other has opened meanwhile.
+// Each lost region has spent a deposit of the other, also on an account that the other has opened meanwhile, and lifted its freezes.
 func TestRegionsWhoseSummariesFundEachOtherAreRestored(t *testing.T) {
 	t.Parallel()
 	for name, restores := range map[string][][]int{"together": {{regionUS, regionEU}}, "after a fence": {{regionUS}, {regionEU}}} {
@@ -54,6 +54,14 @@ func TestRegionsWhoseSummariesFundEachOtherAreRestored(t *testing.T) {
 				f.confirmWrites(funder, fmt.Sprintf(`deposit {account_id: %q id: "%s.deposit-%d" amount: %d}`, accountID, names[funder], index, 1000-100*index))
 				f.confirmWrites(1-funder, fmt.Sprintf(`withdraw {account_id: %q id: "%s.withdrawal-%d" amount: 600}`, accountID, names[1-funder], index))
 			}
+			for index, accountID := range []string{"us.a", "us.b", "eu.b", "us.b"} {
+				freezer, names := index/2, f.scenario.topology.Regions
+				f.confirmWrites(freezer, fmt.Sprintf(`freeze_account {account_id: %q id: "%s.freeze-%d"}`, accountID, names[freezer], index))
+				f.confirmWrites(1-freezer, fmt.Sprintf(`unfreeze_account {account_id: %q id: "%s.unfreeze-%d"}`, accountID, names[1-freezer], index))
+			}
+			// Each summary is then dated after the unfreezes.
+			f.confirmWrites(regionUS, `deposit {account_id: "us.a" id: "us.last" amount: 1}`)
+			f.confirmWrites(regionEU, `withdraw {account_id: "us.a" id: "eu.last" amount: 1}`)
 			f.runFor(5 * time.Second)
 			loss.changeIsolation(-1)
 			f.waitForCounterIncrease("nets_applied")
@@ -73,7 +81,11 @@ func TestRegionsWhoseSummariesFundEachOtherAreRestored(t *testing.T) {
 			requireBalances := func() {
 				loss.waitForEqualAudits()
 				for accountID, balance := range map[string]string{"us.a": "500", "us.b": "300", "eu.b": "200"} {
-					require.Equal(t, balance, loss.requireAccount(regionEU, accountID).Balance)
+					for region := range f.regions {
+						account := loss.requireAccount(region, accountID)
+						require.Equal(t, balance, account.Balance)
+						require.Empty(t, account.Freezes, "%s in region %d", accountID, region)
+					}
 				}
 			}
 			requireBalances()
