@@ -10,9 +10,9 @@ so no node needs another region's credentials. A repair that parity cannot make 
 
 The first version deleted a segment without waiting for its mirror, so an outage of the next region's store left history in one store. Now:
 
-- Each replica deletes a segment only after two replicas of another region have reported every part to it. A follower sends a part itself if the leader has not within 2 s, since a leader may lack the store.
+- Each replica deletes a segment only after two replicas of another region have reported every part to it. A follower sends a part itself if the leader has made no progress for 4 s, since a leader may lack the store.
 - If no pair of replicas in the next region confirms a part, a replica uses the region after it for a minute. A repair asks all regions. So one dead region or store fills no disk elsewhere, unless there are only two.
-- Up to 12 parts are in flight, and one after a failure. One part per round trip would by estimate not keep up with the peak load, and deletion now depends on it.
+- Up to 12 parts are in flight, one after a failure, and [fewer writes on a narrow link](mirror-burst-delays-replication.md). One part per round trip would by estimate not keep up with the peak load, and deletion now depends on it.
 - Segments that were deleted before version 5 follow separately, newest first, so that they delay no deletion. A new leader finds the start of the mirror by bisection. A part that is damaged in the region's own store used to end
   the copy of its segment after 40 reads. It now delays no other part, and is retried at every second turn of the scrub.
 - A replica finds every object before it deletes its copy, and rebuilds a missing one from its logs ([unmounted-directory-store-deletes-history](unmounted-directory-store-deletes-history.md)).

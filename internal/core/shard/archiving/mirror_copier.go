@@ -11,8 +11,12 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// mirrorTakeoverDelay is how long a follower waits for the leader to send a missing part.
-const mirrorTakeoverDelay = 2 * timing.ReplyTimeout
+const (
+	// mirrorTakeoverDelay is how long a follower waits for the leader to send any missing part. It exceeds the timeout of a write.
+	mirrorTakeoverDelay = 4 * timing.ReplyTimeout
+	// A write has queued on the link if it takes maxMirrorQueueDelay longer than two of the fastest probes.
+	maxMirrorQueueDelay = 300 * time.Millisecond
+)
 
 // mirrorCopier makes sure that the store of another region has the parts in its queue. It probes one replica there, writes the part to
 // that replica if it is missing, and then probes a second one, since a node may have a private store.
@@ -33,6 +37,13 @@ type mirrorCopier struct {
 	isLeader     bool
 	// isTakingOver lets a follower write, until it finds a part that another replica has sent.
 	isTakingOver bool
+	// progressTime is when a part was last confirmed.
+	progressTime time.Duration
+
+	// The writes in flight have writingSize bytes, and at most those of extraWriteCount + 1 full parts. That count rises with each write
+	// that has not queued, and halves otherwise, since the replication streams share the link.
+	writingSize, extraWriteCount int
+	minProbeDuration             time.Duration
 }
 
 type queuedPart struct {
@@ -73,9 +84,13 @@ func (c *mirrorCopier) handleTick(isLeader bool) {
 }
 
 func (c *mirrorCopier) probeWriter(attempt partAttempt) {
+	startTime := c.turn.Now
 	c.calls.startCall(attempt.writer, wire.MirrorChunk_PROBE, attempt.MirrorPart, nil, func(reply *wire.MirrorChunk) {
 		if attempt.takeoverTime == 0 && reply != nil {
 			attempt.takeoverTime = c.turn.Now + mirrorTakeoverDelay
+		}
+		if duration := c.turn.Now - startTime; reply != nil && (c.minProbeDuration == 0 || duration < c.minProbeDuration) {
+			c.minProbeDuration = duration
 		}
 		switch {
 		case reply == nil:
@@ -83,7 +98,7 @@ func (c *mirrorCopier) probeWriter(attempt partAttempt) {
 		case reply.IsStored:
 			c.isTakingOver = false
 			c.confirmPart(attempt)
-		case c.isLeader || c.isTakingOver || c.turn.Now >= attempt.takeoverTime:
+		case c.isLeader || c.isTakingOver || c.turn.Now >= max(attempt.takeoverTime, c.progressTime+mirrorTakeoverDelay):
 			c.isTakingOver = !c.isLeader
 			c.sendPart(attempt)
 		default:
@@ -93,8 +108,17 @@ func (c *mirrorCopier) probeWriter(attempt partAttempt) {
 }
 
 func (c *mirrorCopier) sendPart(attempt partAttempt) {
-	cache := c.ledger.History.GetArchive()
+	cache, size := c.ledger.History.GetArchive(), min(attempt.segment.GetPayloadSize(attempt.ObjectID), archive.MirrorPartSize)
+	if c.writingSize+size > (c.extraWriteCount+1)*archive.MirrorPartSize {
+		c.scheduleRetry(attempt.queuedPart)
+		return
+	}
+	c.writingSize += size
 	attempt.segment.ReadMirrorPart(cache.GetStore(), attempt.MirrorPart, func(encoded []byte, err error) {
+		if err != nil {
+			c.writingSize -= size
+		}
+		startTime := c.turn.Now
 		switch cache.ObserveRead(attempt.ObjectID, err); {
 		case archive.IsDamage(err) && c.onDamage != nil:
 			c.removePart(attempt.queuedPart)
@@ -103,7 +127,7 @@ func (c *mirrorCopier) sendPart(attempt partAttempt) {
 			c.scheduleRetry(attempt.queuedPart)
 		default:
 			c.calls.startCall(attempt.writer, wire.MirrorChunk_WRITE, attempt.MirrorPart, encoded, func(reply *wire.MirrorChunk) {
-				if !reply.GetIsStored() {
+				if c.finishWrite(size, c.turn.Now-startTime); !reply.GetIsStored() {
 					c.failAttempt(attempt)
 					return
 				}
@@ -114,13 +138,21 @@ func (c *mirrorCopier) sendPart(attempt partAttempt) {
 	})
 }
 
+func (c *mirrorCopier) finishWrite(size int, duration time.Duration) {
+	if c.writingSize -= size; duration > 2*c.minProbeDuration+maxMirrorQueueDelay {
+		c.extraWriteCount /= 2
+	} else if size == archive.MirrorPartSize {
+		c.extraWriteCount = min(c.extraWriteCount+1, c.maxWindow)
+	}
+}
+
 func (c *mirrorCopier) confirmPart(attempt partAttempt) {
 	c.calls.startCall(attempt.prober, wire.MirrorChunk_PROBE, attempt.MirrorPart, nil, func(reply *wire.MirrorChunk) {
 		if !reply.GetIsStored() {
 			c.failAttempt(attempt)
 			return
 		}
-		c.windowReduction, c.failureCount = max(c.windowReduction-1, 0), 0
+		c.windowReduction, c.failureCount, c.progressTime = max(c.windowReduction-1, 0), 0, c.turn.Now
 		c.removePart(attempt.queuedPart)
 	})
 }
