@@ -86,3 +86,41 @@ func TestRejectionAfterAnUnansweredReplayIsNotFinal(t *testing.T) {
 	require.ErrorContains(t, err, "unknown token")
 	require.NotErrorIs(t, err, client.ErrUnauthorized)
 }
+
+// expiringTokenServer rejects the token from the first replay on, which it does not answer.
+type expiringTokenServer struct {
+	pb.UnimplementedLedgerServer
+	expired context.Context
+	expire  context.CancelFunc
+}
+
+func (s *expiringTokenServer) Execute(stream pb.Ledger_ExecuteServer) error {
+	if s.expired.Err() == nil && stream.Send(new(pb.ResultBatch)) == nil {
+		<-s.expired.Done()
+	}
+	return status.Error(codes.Unauthenticated, "the token has expired")
+}
+
+func (s *expiringTokenServer) ReplayWrites(ctx context.Context, _ *pb.ReplayWritesRequest) (*pb.ReplayWritesResponse, error) {
+	s.expire()
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestRejectionOfAllStreamsDuringAReplayIsNotFinal(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, service := grpc.NewServer(), new(expiringTokenServer)
+	service.expired, service.expire = context.WithCancel(t.Context())
+	pb.RegisterLedgerServer(server, service)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	nodes := []client.NodeEndpoint{{Name: "us-1", GRPC: listener.Addr().String()}}
+	ledger, err := client.New(&client.Endpoints{Token: clienttest.Token, Regions: map[string]client.RegionEndpoints{"us": {Nodes: nodes}}},
+		client.Options{Region: "us", DisableLeaderRouting: true})
+	require.NoError(t, err)
+	defer ledger.Close()
+	_, err = ledger.ReplayWrites(t.Context(), []*pb.AnsweredWrite{{}})
+	require.ErrorContains(t, err, "the token has expired")
+	require.NotErrorIs(t, err, client.ErrUnauthorized)
+}

@@ -92,6 +92,15 @@ func (c *Client) requestStatuses(ctx context.Context, nodes []*node, visit func(
 	group.Wait()
 }
 
+// convertFinalFailure returns the error of a unary call that failure ends after failureCount other attempts. One of those may have
+// executed a replay, so its error must not match one that rules that out.
+func convertFinalFailure(request proto.Message, failure *attemptError, failureCount int) error {
+	if _, isReplay := request.(*pb.ReplayWritesRequest); isReplay && failureCount > 0 {
+		return newNoAnswerError("", errors.New(failure.Error()))
+	}
+	return failure
+}
+
 // callUnary runs a read that the Execute stream does not carry, with the same retry policy. An attemptTimeout of 0
 // lets one attempt run until the call's deadline.
 func callUnary[Request proto.Message, Response any](
@@ -142,7 +151,7 @@ func callUnary[Request proto.Message, Response any](
 		target := c.selectNode("", lastNode, c.rotation.Add(1))
 		if target == nil {
 			if rejection := c.findRejection(); rejection != nil {
-				return nil, rejection
+				return nil, convertFinalFailure(request, rejection, failureCount)
 			}
 			timing.WaitFor(ctx, tickInterval)
 			continue
@@ -154,11 +163,7 @@ func callUnary[Request proto.Message, Response any](
 		lastNode, lastError = target, newAttemptError(target.name, err)
 		if !lastError.isRetryable() {
 			c.token.replaceLostToken(lastError, current.token)
-			if _, isReplay := any(request).(*pb.ReplayWritesRequest); isReplay && failureCount > 0 {
-				// An earlier attempt may have been executed, so the error must not match one that rules that out.
-				return nil, newNoAnswerError("", errors.New(lastError.Error()))
-			}
-			return nil, lastError
+			return nil, convertFinalFailure(request, lastError, failureCount)
 		}
 		failureCount++
 		timing.WaitFor(ctx, max(lastError.retryDelay, computeBackoff(failureCount, lastError.code)))
