@@ -23,7 +23,8 @@ type configurationExchange struct {
 	// lastReceived is the last configuration from a peer, which other peers are likely to send too. The envelope's digest
 	// does not identify it, since the sender's configuration can change while the envelope waits.
 	lastReceived []byte
-	// lastOffered and lastCommitted are the inputs that were merged last. Both are polled at every tick.
+	// lastOffered and lastCommitted are the inputs that were merged last. Both are polled at every tick. Neither advances
+	// while Host.Err is set, since no merge happens then, and the host continues if the error was damage.
 	lastOffered   *config.Cluster
 	lastCommitted *wire.Membership
 }
@@ -34,7 +35,7 @@ func (e *configurationExchange) setCluster(cluster *config.Cluster) {
 
 // SetCluster merges a configuration into the running one. Its memberships must be committed; see ProposeMembership.
 func (h *Host) SetCluster(cluster *config.Cluster) {
-	if state := &h.membership; cluster != h.Cluster && cluster != state.lastOffered {
+	if state := &h.membership; h.Err == nil && cluster != h.Cluster && cluster != state.lastOffered {
 		state.lastOffered = cluster
 		h.mergeCluster(cluster)
 	}
@@ -121,7 +122,7 @@ func (h *Host) supersedeMembership(foreignVersion uint64) {
 
 // adoptCommittedMembership merges the membership in the state of this node's replica of the coordinator.
 func (h *Host) adoptCommittedMembership(committed *wire.Membership) {
-	if committed.GetVersion() <= h.getMembershipVersion() || committed == h.membership.lastCommitted {
+	if h.Err != nil || committed.GetVersion() <= h.getMembershipVersion() || committed == h.membership.lastCommitted {
 		return
 	}
 	h.membership.lastCommitted = committed

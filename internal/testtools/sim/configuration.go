@@ -100,7 +100,7 @@ func (o *operator) changeCredentials(target *node) {
 // applySettings must be called in a turn of p. Like the API, it stores the node's file.
 func (o *operator) applySettings(p *process, next *config.Cluster) {
 	p.host.SetCluster(next)
-	p.cluster = next
+	p.cluster, p.acceptedCluster = next, next
 	o.observeCluster(next)
 }
 

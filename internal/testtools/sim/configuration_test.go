@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/operator/admin"
+	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
 
@@ -56,6 +57,25 @@ func TestRevocationSurvivesADrainAcrossAPartition(t *testing.T) {
 			_, isAccepted := target.process.host.Cluster.Authenticate(secret)
 			require.False(t, isAccepted, "%s accepts the revoked token", target.name)
 			require.Equal(t, config.NodeDraining, target.process.host.Cluster.GetNode(drained.id).State, target.name)
+		}
+	})
+}
+
+func TestRevocationInATurnThatFindsDamageReachesEveryNode(t *testing.T) {
+	t.Parallel()
+	runOnTwoRegions(t, func(s *simulation, secret string) {
+		revoked, us := s.cluster.NewSuccessor(), s.regions[regionUS].servers[0].process
+		revoked.Tokens = nil
+		us.enqueueInput(func() {
+			// A failed read of history sets the error until the end of its turn.
+			us.host.Err = storage.ErrCorrupt
+			s.operator.applySettings(us, revoked)
+			us.host.Err = nil
+		})
+		s.runFor(convergenceLimit)
+		for _, target := range s.nodes {
+			_, isAccepted := target.process.host.Cluster.Authenticate(secret)
+			require.False(t, isAccepted, "%s accepts the revoked token", target.name)
 		}
 	})
 }

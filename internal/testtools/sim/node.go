@@ -90,6 +90,8 @@ type process struct {
 	pacer        pace.Pacer
 	// streams is indexed by client.
 	streams []*executeStream
+	// acceptedCluster is the last configuration that the operator has sent to this process, or nil.
+	acceptedCluster *config.Cluster
 }
 
 type diskTask struct {
@@ -256,11 +258,19 @@ func (p *process) handleError(err error) {
 func (p *process) scheduleTick(delay time.Duration) {
 	p.s.scheduleAfter(delay, func() {
 		if p.isAlive() {
-			p.enqueueInput(p.host.Tick)
+			p.enqueueInput(p.runTick)
 			p.sweepCalls()
 			p.scheduleTick(max(p.s.scenario.tickInterval, p.pausedUntil-p.s.now))
 		}
 	})
+}
+
+// runTick offers the host the configuration that the process has accepted, as a real node does at every tick.
+func (p *process) runTick() {
+	if p.acceptedCluster != nil {
+		p.host.SetCluster(p.acceptedCluster)
+	}
+	p.host.Tick()
 }
 
 // enqueueInput adds input to the next batch of the event loop.
