@@ -124,9 +124,6 @@ const (
 	RuleFeed          Rule = "feed"
 )
 
-// GetAccountID is Options.GetAccountID.
-func (c *Checker) GetAccountID(account AccountIndex) string { return c.options.GetAccountID(account) }
-
 // Violation is one broken promise.
 type Violation struct {
 	Rule    Rule   `json:"rule"`

@@ -10,7 +10,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -148,15 +147,5 @@ func (s *simulation) rebuildRegion(planner *backup.Planner, region int) *backup.
 	s.clockMonitor.forgetListedExtensions()
 	reports, err := planner.RebuildRegions(s.cluster, []int{region}, func(int) time.Time { return epoch.Add(s.now) })
 	requireRestoreStep(err)
-	for _, repair := range reports[0].Repairs {
-		if repair.Kind == rebuild.RepairAdvance {
-			s.advances = append(s.advances, listedAdvance{repair, s.now})
-		}
-	}
 	return reports[0]
-}
-
-type listedAdvance struct {
-	rebuild.Repair
-	restoreTime time.Duration
 }

@@ -100,21 +100,8 @@ func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 	return report
 }
 
-// recordAdvances makes each advance that a restore has listed a deposit without an answer. The sum of a set of accounts may then exceed
-// that of its payments by exactly those amounts (k05-advance-is-unfunded, which has its own test).
-func (r restoreRun) recordAdvances() {
-	for _, advance := range r.advances {
-		account := checker.AccountIndex(0)
-		for r.checker.GetAccountID(account) != advance.AccountID {
-			account++
-		}
-		r.checker.RecordWrite(checker.Write{Kind: pb.PaymentKind_deposit, ID: advance.ID, Account: account, Amount: advance.Amount}, advance.restoreTime)
-	}
-}
-
-// requireConsistency ends the load, and requires equal audits that conserve money. It allows lost payments, and the listed advances.
+// requireConsistency ends the load, and requires equal audits that conserve money. It allows lost payments.
 func (r restoreRun) requireConsistency() {
-	r.recordAdvances()
 	r.waitUntilRecovered()
 	r.runFor(time.Second)
 	r.client.isLoading = false

@@ -107,8 +107,6 @@ type simulation struct {
 	termWinners map[groupTerm]termWinner
 	// version5Times is nil unless monitorVersions has run.
 	version5Times map[regionShard]time.Duration
-	// advances lists those of all restores.
-	advances []listedAdvance
 
 	clockMonitor   clockMonitor
 	silenceMonitor silenceMonitor
