@@ -276,6 +276,7 @@ func TestAmountLimitOfAContendedAccountIncludesEarlierDeposits(t *testing.T) {
 // Each region keeps a remainder that is too small for its next debit, so the balance covers the smaller debits nearly always.
 func TestOverdrawnAccountDecidesDebitsOfMixedAmounts(t *testing.T) {
 	outcomeCounts := runOverdraft(t, overdraftLoad{40 * time.Millisecond, 6 * time.Second, false, 300})
+	require.Greater(t, outcomeCounts["insufficient_funds"], 100)
 	require.Less(t, outcomeCounts["DeadlineExceeded"], 200, "of 900 debits")
 	knownbugs.ExpectFailure(t, "overdrawn-account-never-refuses", func(t require.TestingT) { require.Zero(t, outcomeCounts["DeadlineExceeded"]) })
 }
