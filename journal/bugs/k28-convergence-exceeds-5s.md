@@ -6,7 +6,7 @@ With the sender's leader killed during a net change on a link of 10 Mbit/s, it t
 **Cause.** One cut applies a net change's openings in one step, so a backlog with over 65,536 of them was replayed instead. A new leader's net change has another
 range and ID than its predecessor's, so it is sent from its start.
 
-**Mitigated: the openings.** The limit was that of a batch, far below what one step can take. It is now 262,144, which moves the miss and does not remove it. The reproduction takes 2.6 s. With 260,000 openings
+**Mitigated: the openings.** The limit was that of a batch, far below what one step can take. It is now 262,144 [for all shards together](large-net-change-stalls-deposits.md), and at least 65,536 for each, which moves the miss and does not remove it. The reproduction takes 2.6 s. With 260,000 openings
 and 200 Mbit/s it took 2.8 s, the net change was applied 165 ms after it was staged, and there was no election. A higher limit would risk one, since a cut may adopt a net change of every origin.
 
 To remove the limit, either a cut must be applied over several turns, with no checkpoint, snapshot or read in between, or several net changes must follow each other. Then every shard must stage plain records up to

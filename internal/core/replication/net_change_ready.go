@@ -18,7 +18,8 @@ const (
 	readyLagFactor = 3
 	// storedLagFactor times Tuning.NetChangeThreshold is the lag from which the sums are stored too.
 	storedLagFactor = 8
-	// verbatimLimitFactor times Tuning.NetChangeBatchSize is the most postings that a net change carries verbatim. One cut applies them all.
+	// verbatimLimitFactor times Tuning.NetChangeBatchSize is the most postings that the net changes of all shards carry verbatim, unless there
+	// are more shards than that. One cut applies them all, and a node may host every shard.
 	verbatimLimitFactor = 4
 )
 
@@ -217,6 +218,12 @@ func (s *ReadySums) readTimestamp(origin int, offset uint64) cut.Timestamp {
 // getNetChangeBufferLength returns the number of additions that are sorted at a time. The default takes under 1 ms.
 func (s *ReadySums) getNetChangeBufferLength() int { return s.turn.Tuning.NetChangeBatchSize / 16 }
 
+// exceedsVerbatimLimit reports whether the net change of builder would stall its receiver.
+func (s *ReadySums) exceedsVerbatimLimit(builder *netchange.Builder) bool {
+	batchSize := s.turn.Tuning.NetChangeBatchSize
+	return builder.IsOversized() || builder.CountVerbatimPostings() > max(batchSize, verbatimLimitFactor*batchSize/s.turn.ShardCount)
+}
+
 // moveRange does one step of summing the records from start to the limit. It leaves the builder idle once it is there.
 func (s *ReadySums) moveRange(netChange *summedRange, origin int, start uint64, budget *int) error {
 	return s.ledger.History.GetArchive().RunAttempt(&netChange.workingSet, func() error { return s.tryMoveRange(netChange, origin, start, budget) })
@@ -234,8 +241,7 @@ func (s *ReadySums) tryMoveRange(netChange *summedRange, origin int, start uint6
 	if err := netChange.builder.RunStep(budget); err != nil {
 		return err
 	}
-	if span := s.ledger.History.GetSpan(origin, start); netChange.builder.CountVerbatimPostings() > verbatimLimitFactor*s.turn.Tuning.NetChangeBatchSize &&
-		span.GetEnd().Offset >= limit {
+	if span := s.ledger.History.GetSpan(origin, start); s.exceedsVerbatimLimit(netChange.builder) && span.GetEnd().Offset >= limit {
 		s.turn.Counters["nets_abandoned"]++
 		*netChange = summedRange{isAbandoned: true}
 		return nil

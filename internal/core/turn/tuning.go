@@ -46,7 +46,7 @@ type Tuning struct {
 	// NetChangeAge is the age that the oldest record of such a lag must have too.
 	NetChangeAge time.Duration
 	// NetChangeBatchSize is the volume that one step sums, sends or stages of a net change. One carries
-	// at most four times as many postings verbatim.
+	// as many postings verbatim, or up to four times as many if there are fewer than four shards.
 	NetChangeBatchSize int
 	// CheckpointBytes is the volume of a group's entries between two checkpoints.
 	CheckpointBytes int

@@ -25,7 +25,9 @@ type Builder struct {
 	copiedRun encodedRun
 	// postings holds the payloads of the RecordPosting records in stream order. Some may precede start.
 	postings [][]byte
-	totals   Totals
+	// verbatimSize is about the encoded size of postings.
+	verbatimSize int
+	totals       Totals
 }
 
 // Scan is a pending pass over stream records, or over the records of a net change.
@@ -89,6 +91,14 @@ func (b *Builder) GetRange() (start, end uint64) { return b.start.Offset, b.end.
 
 // CountVerbatimPostings returns the number of postings in the range that are no sums, such as openings.
 func (b *Builder) CountVerbatimPostings() int { return len(b.postings) }
+
+// IsOversized reports whether the verbatim postings leave the sums less than an eighth of maxReservedSize. Above that size, a receiver
+// copies the whole net change on its event loop, each time that its buffer grows.
+func (b *Builder) IsOversized() bool { return b.verbatimSize > maxReservedSize-maxReservedSize/8 }
+
+func (b *Builder) addVerbatimPosting(payload []byte) {
+	b.postings, b.verbatimSize = append(b.postings, payload), b.verbatimSize+len(payload)+stream.HashSize
+}
 
 // IsIdle reports whether the sums are those of the range.
 func (b *Builder) IsIdle() bool { return len(b.scans) == 0 }
@@ -176,7 +186,7 @@ func (b *Builder) addStreamRecord(current *Scan, payload, record []byte) error {
 	case posting.IsSummable():
 		b.addPosting(&posting, current.Sign)
 	case current.Extends:
-		b.postings = append(b.postings, append(binary.AppendUvarint([]byte{RecordPosting}, current.Offset), record...))
+		b.addVerbatimPosting(append(binary.AppendUvarint([]byte{RecordPosting}, current.Offset), record...))
 	}
 	return nil
 }
@@ -213,7 +223,7 @@ func (b *Builder) addNetChangeRecord(current *Scan, payload, record []byte) erro
 	switch payload[0] {
 	case RecordPosting:
 		if offset, _ := SplitPostingRecord(payload); current.Extends && offset >= current.ExtendsFrom {
-			b.postings = append(b.postings, slices.Clone(payload))
+			b.addVerbatimPosting(slices.Clone(payload))
 		}
 	case recordRunEnd:
 		if len(b.copiedRun) > 0 {
