@@ -19,14 +19,14 @@ func (l *Leader) proposeHint(operation *call.Operation) {
 		return
 	}
 	if l.needsHintFence(operation, key) {
-		l.reply(operation, &wire.Response{HintFence: l.ledger.GetClock()})
+		l.reply(operation, l.buildFenceResponse(operation.Hint, key))
 		return
 	}
 	l.turn.Counters["hints"]++
 	l.proposeWrite(operation, pb.Reason_none, 0)
 }
 
-// needsHintFence reports whether a hint must be sent again. Its fence is this shard's clock at a time when its sender still waited
+// needsHintFence reports whether a hint must not be posted. Its fence is this shard's clock at a time when its sender still waited
 // for it. If another hint was posted or proposed since, this may be a delayed attempt, which only a waiting sender will repeat.
 func (l *Leader) needsHintFence(operation *call.Operation, key postings.AccountKey) bool {
 	hint := operation.Hint
@@ -37,6 +37,16 @@ func (l *Leader) needsHintFence(operation *call.Operation, key postings.AccountK
 		slices.ContainsFunc(l.proposed, func(other *call.Operation) bool {
 			return other.Hint != nil && other.Hint.Region == hint.Region && other.Account == operation.Account
 		})
+}
+
+// buildFenceResponse answers a hint that is not posted. If this shard has committed another since the fence, it did so during this
+// hint's call, so this one succeeds as if it had come just before. Otherwise, the answer is a new fence.
+func (l *Leader) buildFenceResponse(hint *wire.Hint, key postings.AccountKey) *wire.Response {
+	clock := l.ledger.GetClock()
+	if timestamp, found := l.ledger.Accounts.FindHintAfterFence(key, int(hint.Region), l.turn.Region, hint.GetFence(), clock); found {
+		return &wire.Response{Origin: uint32(l.turn.Region), Timestamp: timestamp}
+	}
+	return &wire.Response{HintFence: clock}
 }
 
 // buildAuthor returns the postings.Posting.Author of a write. Cluster version 3 cannot store one.
