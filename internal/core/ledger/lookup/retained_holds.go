@@ -15,6 +15,7 @@ import (
 // is read like any other payment, so replicas may differ in it.
 type RetainedHolds struct {
 	// byHash maps the hash of a hold's key to evidence items: the hold, and then its follow-ups, or those that pruneHold has left.
+	// A restatement stands for its hold. It suffices for the expiry, but a lookup by name also needs the earlier parts.
 	byHash       map[uint64][]byte
 	hashByOffset map[uint64]uint64
 	// current replaces the deleted segments during the lookup of one hold.
@@ -60,7 +61,7 @@ func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row,
 		return item.appendTo(nil)
 	}
 	retained := &x.RetainedHolds
-	if record.Kind == postings.KindHold && record.Role == 0 {
+	if record.Kind == postings.KindHold && record.Role == 0 || record.IsRestatement() && record.GetProgress().Remaining > 0 {
 		retained.AddHold(encodeItem(NewPaymentKey(account.GetIDHash(), record.Origin, &record.PaymentName)))
 	}
 	if !record.Kind.FollowsHold() {
@@ -131,7 +132,7 @@ func (x *Index) selectRetainedHold(accountID []byte, origin int, holdName []byte
 	name := postings.NewName(holdName)
 	items := decodeRetainedHold(x.RetainedHolds.byHash[NewPaymentKey(accounts.HashID(accountID), origin, &name).Hash])
 	var hold postings.Record
-	if len(items) > 0 && origin == x.region && hold.DecodeStreamRecord(items[0].record) == nil &&
+	if len(items) > 0 && origin == x.region && hold.DecodeStreamRecord(items[0].record) == nil && hold.Role == 0 &&
 		hold.PaymentName.IsEqual(&name) && bytes.Equal(x.accounts.GetAccountID(hold.Account), accountID) {
 		x.RetainedHolds.current = items
 	}

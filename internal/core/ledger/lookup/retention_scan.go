@@ -51,7 +51,8 @@ func (x *Index) RunRetentionStep(openHolds *btree.BTreeG[postings.OpenHold]) (is
 	return isPassOver, err
 }
 
-// retainOpenHold retains the hold at offset with all its follow-ups, or nothing. It leaves out a hold that a restore has changed.
+// retainOpenHold retains the hold at offset with all its follow-ups, or nothing. Of the holds that a restore has changed, it retains only
+// those with a restatement.
 func (x *Index) retainOpenHold(offset uint64) error {
 	var record postings.Record
 	if err := x.readOwnPosting(offset, &record); err != nil {
@@ -71,8 +72,19 @@ func (x *Index) retainOpenHold(offset uint64) error {
 		return isPlain
 	}
 	found, err := x.FindPayment(x.accounts.GetAccountID(key), x.region, []byte(name), &record)
-	if !found || record.Kind != postings.KindHold || !collectRecord() {
+	if !found || record.Kind != postings.KindHold {
 		return err
+	}
+	if !collectRecord() {
+		hold := Hold{Record: record, Base: record}
+		if err := x.loadRestatement(x.accounts.GetAccountID(key), &hold); err != nil || !hold.Base.IsRestatement() {
+			return err
+		}
+		// FindPayment expands a completion, so hold.Base may differ from the stream's record.
+		if err := x.readOwnPosting(hold.Base.Offset, &record); err != nil {
+			return err
+		}
+		collected.RetainHoldPosting(&record, x.accounts.GetRow(key), 0)
 	}
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: key, Detail: postings.AppendVoidDetail(nil, name, 0)}
 	for sequence, limit := record.GetSequence()+1, record.GetSequence()+maxScannedFollowUps; sequence <= limit; sequence++ {

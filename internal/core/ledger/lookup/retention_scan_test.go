@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/archive/archivetest"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 const earlyHoldCount = 300
@@ -41,15 +43,19 @@ func expireHolds(t *testing.T, c *ArchivingCluster) {
 	c.ApplyEntry(target, entry)
 }
 
-func TestHoldsFromBeforeTheFirstSealAreRetained(t *testing.T) {
-	c := archiveEarlyHolds(t)
-	target := c.GetShard(US)
-	for target.Index.HasRetentionStep() {
+func runRetentionScan(t *testing.T, c *ArchivingCluster) {
+	for target := c.GetShard(US); target.Index.HasRetentionStep(); {
 		require.NoError(t, c.RepeatAfterMisses(func() error {
 			_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds)
 			return err
 		}))
 	}
+}
+
+func TestHoldsFromBeforeTheFirstSealAreRetained(t *testing.T) {
+	c := archiveEarlyHolds(t)
+	target := c.GetShard(US)
+	runRetentionScan(t, c)
 	c.ClearCache(US)
 	c.Stores[US].IsDown = true
 	require.Equal(t, pb.Reason_amount_exceeds_hold, c.RequireResult(NewCapture(Alice, "too-much", "hold-0", 18, true)).Refusal)
@@ -66,4 +72,56 @@ func TestHoldsThatWaitForTheStoreDelayNoOtherExpiry(t *testing.T) {
 	require.Equal(t, earlyHoldCount+1, c.GetShard(US).Holds.CountOpenHolds())
 	expireHolds(t, c)
 	require.Equal(t, earlyHoldCount, c.GetShard(US).Holds.CountOpenHolds())
+}
+
+func TestHoldsThatTheScanHasNotReachedExpireWhileTheStoreIsDown(t *testing.T) {
+	c := archiveEarlyHolds(t)
+	c.Stores[US].IsDown = true
+	expireHolds(t, c)
+	knownbugs.ExpectFailure(t, "store-outage-stops-expiry", func(t require.TestingT) { require.Zero(t, c.GetShard(US).Holds.CountOpenHolds()) })
+}
+
+func TestRestatedHoldExpiresWhileTheStoreIsDown(t *testing.T) {
+	for name, test := range map[string]struct{ isBeforeFirstSeal, isAdjusted bool }{
+		"after the first seal": {false, false}, "after the first seal, adjusted": {false, true},
+		"before the first seal": {true, false}, "before the first seal, adjusted": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &ArchivingCluster{Cluster: NewFundedCluster(t), T: t}
+			hold := c.ExecuteWrites(NewHold(Alice, "hold", Bob, 40))[0]
+			c.Replicate()
+			c.ExecuteWrites(NewDeposit("summarized", 1))
+			c.RestoreFromNetChanges(c.SendAsNetChanges(), 0)
+			target := c.GetShard(US)
+			require.Zero(t, target.Holds.CountOpenHolds())
+			c.Stores[US] = archivetest.NewStore()
+			if c.ClearCache(US); !test.isBeforeFirstSeal {
+				c.ArchiveHistory(US)
+			}
+			answer := hold.Answer
+			answer.ReconcilesHold, answer.Settlement, answer.HoldRemaining = true, new(ledger.Settlement), hold.Amount
+			answer.HoldAmount, answer.HoldTimeout, answer.HoldStart = hold.Amount, hold.GetHoldTimeout(), answer.Timestamp
+			require.Equal(t, pb.ReplayOutcome_applied, c.RequireResult(hold).Replay)
+			if test.isAdjusted {
+				adjustment := NewWrite(postings.KindAdjustment, Alice, "extend", 40, postings.AppendAdjustmentDetail(nil, "hold", HoldTimeout))
+				require.Zero(t, c.RequireResult(adjustment).Refusal)
+			}
+			require.Zero(t, c.RequireResult(NewCapture(Alice, "first", "hold", 3, true)).Refusal)
+			AddDeposits(c, 100)
+			if c.ArchiveHistory(US); test.isBeforeFirstSeal {
+				runRetentionScan(t, c)
+			}
+			require.Equal(t, pb.Reason_amount_exceeds_hold, c.RequireResult(NewCapture(Alice, "excess", "hold", 38, true)).Refusal)
+			require.Zero(t, c.RequireResult(NewCapture(Alice, "second", "hold", 5, true)).Refusal)
+			AddDeposits(c, 100)
+			c.ArchiveHistory(US)
+			require.Equal(t, 1, target.Holds.CountOpenHolds())
+
+			c.ClearCache(US)
+			c.Stores[US].IsDown = true
+			expireHolds(t, c)
+			require.Zero(t, c.GetAccount(US, Alice).Held)
+			require.Zero(t, target.Index.CountRetainedEntries())
+		})
+	}
 }
