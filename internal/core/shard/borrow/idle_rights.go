@@ -33,13 +33,28 @@ func (b *Borrower) needsOnlyIdleRights(debit *waitingDebit) bool {
 	return credits >= debit.amount
 }
 
-// getIdleRights bounds the part of the local share that this region's waiting debits have recently left unspent.
+// getIdleRights bounds the part of the local share that this region's waiting debits have recently left unspent, or cannot spend.
 func (b *Borrower) getIdleRights(key postings.AccountKey) int64 {
 	idle, entries := int64(math.MaxInt64), b.listRecentActivity(key)
 	if queue := b.queuesByKey[key]; queue != nil && len(queue.debits) > 0 {
 		for index := 1; index < len(entries); index++ {
 			idle = min(idle, entries[index].share)
 		}
+		idle = max(idle, b.ledger.Accounts.GetShare(key, b.turn.Region)-b.sumPayableDebits(queue))
 	}
 	return idle
+}
+
+// sumPayableDebits returns the sum of the waiting debits whose amount is within the reachable shares plus the expected local credits.
+func (b *Borrower) sumPayableDebits(queue *debitQueue) (sum int64) {
+	funds := b.getExpectedCredits(queue.key)
+	for _, share := range b.getView(queue.key).Shares {
+		funds = money.AddSaturating(funds, share)
+	}
+	for _, debit := range queue.debits {
+		if debit.amount <= funds {
+			sum = money.AddSaturating(sum, debit.amount)
+		}
+	}
+	return sum
 }
