@@ -12,6 +12,6 @@ so the first burst queued whole. In a cluster of several regions it would never 
 **Second fix.** Freezes do not count toward those 128 slots, and a node has at most 4,096 in flight that are younger than 600 ms. On three shared cores, the longest deposit took 169, 188, 179 and 203 ms,
 against 983, 562 and 1,075 ms before. The two changes were not measured apart.
 
-**Cost.** During a bulk of freezes, a single freeze can get a retryable error on that node. The bulk took 5.3 to 7.3 s, against 4.8 to 6.1 s. With several regions, a node confirms at most 4,096 freezes per wait for them.
+**Cost.** During a bulk of freezes, a single freeze can get a retryable error on that node. The bulk took 5.3 to 7.3 s, against 4.8 to 6.1 s. Their wait for other regions [no longer counts](freeze-limit-fails-bulk-across-regions.md).
 
 **Tests.** `TestBulkOfFreezesCompetesBeyondItsReserve` and `TestBulkOfFreezesIsBoundedAndRejectsNoDeposit`.

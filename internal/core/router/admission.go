@@ -10,6 +10,7 @@ const (
 	// maxPendingCalls bounds the memory of the calls that a node has in flight.
 	maxPendingCalls = 1 << 17
 	// maxPendingCallsForReads leaves the rest to writes. Reads may wait for their whole timeout, as for the token of an unreachable region.
+	// It also applies to a bulk of freezes.
 	maxPendingCallsForReads = maxPendingCalls * 3 / 4
 	// minPendingCalls keeps a light load flowing when it is slow for another reason, such as a slow disk or a shared core.
 	minPendingCalls = 1 << 7
@@ -45,11 +46,11 @@ type admission struct {
 	leastLatency, latencySum time.Duration
 	// peakCount is the most calls in flight during the period. Their number drops with every commit.
 	peakCount int
-	// blockedCount is the number of calls in flight that have reached blockedCallAge.
+	// blockedCount is the number of calls in flight that have reached blockedCallAge, or are committed freezes.
 	blockedCount int
 	// priorityCount is the number of calls in flight that have bypassed the limit. They do not count toward it.
 	priorityCount int
-	// Of the calls in flight that have not reached blockedCallAge, activeFreezeCount are freezes or unfreezes, and activeWriteCount other writes.
+	// Of the calls in flight that are not blocked, activeFreezeCount are freezes or unfreezes, and activeWriteCount other writes.
 	activeFreezeCount, activeWriteCount int
 	// usualLatency is the mean latency of the periods outside an overload.
 	usualLatency, overloadEnd time.Duration

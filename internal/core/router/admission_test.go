@@ -170,3 +170,17 @@ func TestBlockedReadsLeaveCallsForWrites(t *testing.T) {
 		require.Nil(t, submitAndAnswer(r, &wire.Request{Operation: operation, Account: "us.a", PaymentId: "us.k"}, nil))
 	}
 }
+
+func TestCommittedFreezesLeaveMemoryForDeposits(t *testing.T) {
+	r := newLeaderlessRouter(version.Latest)
+	for submitAndAnswer(r, &wire.Request{Operation: wire.Operation_FREEZE, Account: "us.a", PaymentId: "us.k"}, nil) == nil {
+		for range 2 { // A resent call gets the reply again.
+			r.receiveReply(&wire.Reply{Id: r.slots[len(r.slots)-1].id})
+		}
+	}
+	require.Equal(t, maxPendingCallsForReads, r.countPending())
+	require.Nil(t, submitAndAnswer(r, &wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.a", PaymentId: "us.k"}, nil))
+	r.FailAll("the test ends the calls")
+	require.Zero(t, r.admission.blockedCount)
+	require.Zero(t, r.admission.activeFreezeCount)
+}

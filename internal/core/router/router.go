@@ -139,7 +139,9 @@ func (r *Router) ReceiveReplies(replies []*wire.Reply) {
 func (r *Router) receiveReply(reply *wire.Reply) {
 	slot := getCallSlot(reply.Id)
 	switch {
-	case slot >= len(r.slots) || r.slots[slot].id != reply.Id || reply.Id == 0 || reply.Response == nil:
+	case slot >= len(r.slots) || r.slots[slot].id != reply.Id || reply.Id == 0:
+	case reply.Response == nil: // The leader has committed a freeze or unfreeze, which now waits for other regions.
+		r.markCallBlocked(&r.slots[slot])
 	case reply.Response.Code == wire.Code_NOT_LEADER:
 		r.slots[slot].resendTime = r.turn.Now + 5*SweepInterval
 	case reply.Response.RestoreCount > r.slots[slot].restoreCount:
@@ -191,11 +193,18 @@ func (r *Router) Tick() {
 			r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
 		case call.resendTime <= now:
 			r.sendCall(call)
-		case !call.isBlocked && now-call.startTime >= blockedCallAge:
-			call.isBlocked = true
-			r.admission.blockedCount++
-			r.admission.countActiveCall(call.request, -1)
+		case now-call.startTime >= blockedCallAge:
+			r.markCallBlocked(call)
 		}
+	}
+}
+
+// markCallBlocked stops counting call toward the admission limits.
+func (r *Router) markCallBlocked(call *pendingCall) {
+	if !call.isBlocked {
+		call.isBlocked = true
+		r.admission.blockedCount++
+		r.admission.countActiveCall(call.request, -1)
 	}
 }
 

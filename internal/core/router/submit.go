@@ -31,7 +31,7 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	case r.turn.ClusterVersion < version.V4 && findFeatureOfV4(request) != "":
 		done(index, newVersionFailure(findFeatureOfV4(request)))
 	case !request.IsWrite() && r.countPending() >= maxPendingCallsForReads,
-		!isPriority && request.IsFreezeChange() && r.admission.activeFreezeCount >= maxActiveFreezes,
+		!isPriority && request.IsFreezeChange() && (r.admission.activeFreezeCount >= maxActiveFreezes || r.countPending() >= maxPendingCallsForReads),
 		!isPriority && !r.admission.admitRequest(r.countPending()) && !r.admission.isWriteLoadLight(request, r.countPending()):
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))

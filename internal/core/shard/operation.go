@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -86,6 +87,10 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 		return
 	}
 	if l.freezes.withholdReply(operation, response) {
+		if l.turn.RegionCount > 1 && l.turn.ClusterVersion >= version.V5 {
+			// A reply without a response makes the router admit another freeze in its stead.
+			l.outbox.SendReply(operation.Caller.Node, operation.CallID, nil)
+		}
 		return
 	}
 	response.CrossRegion = response.CrossRegion || operation.CrossRegion

@@ -77,7 +77,7 @@ func (s *leaderScenario) endTurn() {
 		}
 		s.replica.services.Router.ReceiveReplies(local.Replies)
 		for _, reply := range local.Replies {
-			if reply.Id <= s.callCount {
+			if reply.Id <= s.callCount && reply.Response != nil {
 				s.LogEventf("reply to call %d: %s", reply.Id, shardtest.FormatResponse(reply.Response))
 			}
 		}
