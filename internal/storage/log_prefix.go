@@ -13,6 +13,9 @@ func (l *Log) GetStart() uint64 { return l.start }
 // GetFileStart returns the file offset of that block.
 func (l *Log) GetFileStart() int64 { return getLogFileSize(l.start) }
 
+// getDurableFileStart returns the file offset of the first block that a reopening may read. It precedes GetFileStart until ReleasePrefix.
+func (l *Log) getDurableFileStart() int64 { return max(l.prefix.initialSize, l.prefix.freeableSize) }
+
 // IsBlockDeleted reports whether the block at a file offset precedes the log's start.
 func (s LogState) IsBlockDeleted(fileOffset int64) bool { return fileOffset < getLogFileSize(s.Start) }
 

@@ -113,7 +113,7 @@ func (l *Log) fillDamagedBlocks(blocks []byte, target File, start int64) {
 // must have ended, and the log cannot be used afterwards. It blocks, and may be repeated after an error.
 func (l *Log) MoveDeletedFile() (err error) {
 	for isLinked := false; !isLinked && err == nil; {
-		isLinked, err = l.copyStep(l.GetFileStart(), true)
+		isLinked, err = l.copyStep(l.getDurableFileStart(), true)
 	}
 	return err
 }
@@ -131,7 +131,7 @@ func (l *Log) IsRestoring() bool { return l.isRestoring }
 
 func (l *Log) scheduleRestoreStep(done func()) {
 	var restored File
-	start := l.GetFileStart()
+	start := l.getDurableFileStart()
 	l.scheduler.Schedule(LaneHistory, func() error {
 		isLinked, err := l.copyStep(start, false)
 		if isLinked {
@@ -157,7 +157,7 @@ func (l *Log) scheduleRestoreStep(done func()) {
 func RestoreLogFiles(scheduler Scheduler, logs []*Log, done func()) {
 	scheduler.Schedule(LaneHistory, func() error {
 		for ; len(logs) > 0; logs = logs[1:] {
-			if isLinked, err := logs[0].copyStep(logs[0].GetFileStart(), false); err != nil || !isLinked {
+			if isLinked, err := logs[0].copyStep(logs[0].getDurableFileStart(), false); err != nil || !isLinked {
 				return err
 			}
 		}

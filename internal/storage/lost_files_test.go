@@ -312,3 +312,28 @@ func TestRestoreKeepsIntactBlocksOfReplacement(t *testing.T) {
 		require.True(t, bytes.Equal(expected, readWholeFile(t, fs, "log")), "isSameLog=%t", isSameLog)
 	}
 }
+
+func TestRestoreKeepsThePrefixThatTheDurableStateHas(t *testing.T) {
+	for name, restore := range map[string]func(*testing.T, *storage.Log, *memfs.Scheduler){
+		"running": func(_ *testing.T, log *storage.Log, _ *memfs.Scheduler) { log.RestoreFile(func() {}) },
+		"suspended": func(_ *testing.T, log *storage.Log, scheduler *memfs.Scheduler) {
+			storage.RestoreLogFiles(scheduler, []*storage.Log{log}, func() {})
+		},
+		"closing": func(t *testing.T, log *storage.Log, _ *memfs.Scheduler) { require.NoError(t, log.MoveDeletedFile()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs, scheduler := memfs.New(), new(memfs.Scheduler)
+			log, expected := openFilledLog(t, fs, scheduler, scheduler.RunAll)
+			log.DeletePrefix(3 * storage.LogBlockPayloadSize)
+			log.ReleasePrefix(log.GetStart())
+			durableFileStart := log.GetFileStart()
+			clear(expected[:durableFileStart])
+			log.DeletePrefix(9 * storage.LogBlockPayloadSize)
+
+			deleteFile(t, fs, "log", nil)
+			restore(t, log, scheduler)
+			require.NoError(t, scheduler.RunAll())
+			require.True(t, bytes.Equal(expected, readWholeFile(t, fs, "log")), "the copy must start at offset %d", durableFileStart)
+		})
+	}
+}
