@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,4 +96,27 @@ func TestLostSegmentOfASingleRegionIsRepaired(t *testing.T) {
 	t.Parallel()
 	f := startArchiveFixtureWith(t, useRegions(1))
 	knownbugs.ExpectFailure(t, "k15-lost-segment-not-repaired", f.requireRepairOfDeletedSegments)
+}
+
+func TestHistoryIsDeletedWhileTheMirrorsStoreIsSlow(t *testing.T) {
+	for _, delay := range []time.Duration{2200 * time.Millisecond, 8 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			f := startArchiveFixtureWith(t, useRegions(2))
+			f.regions[regionEU].store.minDelay = delay
+			for range 4 {
+				f.growHistory()
+			}
+			replicas := f.listReplicas(regionUS)
+			horizon := f.getProgress(replicas[0]).Horizon
+			isDeleted := func() bool {
+				return !slices.ContainsFunc(replicas, func(target *node) bool { return f.getProgress(target).DeletedCount < horizon })
+			}
+			require.False(t, isDeleted())
+			for deadline := f.now + 40*delay; !isDeleted() && f.now < deadline; {
+				f.runFor(time.Second)
+			}
+			require.True(t, isDeleted(), "horizon %d, progress %+v", horizon, f.getProgress(replicas[0]))
+		})
+	}
 }

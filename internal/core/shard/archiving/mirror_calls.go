@@ -3,6 +3,7 @@ package archiving
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
@@ -16,13 +17,19 @@ import (
 // maxServedMirrorCalls bounds the requests of other regions that wait for the store.
 const maxServedMirrorCalls = 4 * maxGuardWindow
 
+// maxMirrorReadDuration is how long after its start a late reply still counts. It exceeds a store's timeout for one request.
+const maxMirrorReadDuration = 12 * time.Second
+
 // mirrorCalls sends a replica's requests to its mirror, which the store of another region keeps, and serves those of the other regions.
 type mirrorCalls struct {
 	turn   Environment
 	outbox *outbox.Outbox
 	ledger *ledger.Ledger
 
-	pending []*mirrorCall
+	// expired has the calls that have timed out, and whose late reply would raise readDuration.
+	pending, expired []*mirrorCall
+	// readDuration is a decaying maximum over the answered calls that make one request to the store.
+	readDuration time.Duration
 	// readerIndex selects the replica in each region for fetchPart. It advances when none has supplied a part.
 	readerIndex, servedCount int
 }
@@ -32,9 +39,13 @@ type mirrorCall struct {
 	part   archive.MirrorPart
 	to     config.NodeID
 	// timer ends the call.
-	timer timing.Timer
-	done  func(reply *wire.MirrorChunk)
+	timer     timing.Timer
+	startTime time.Duration
+	done      func(reply *wire.MirrorChunk)
 }
+
+// getTimeout leaves time for the two requests of a write. Only replies raise it, so a failed replica does not.
+func (m *mirrorCalls) getTimeout() time.Duration { return max(2*timing.ReplyTimeout, 3*m.readDuration) }
 
 func (m *mirrorCalls) isEnabled() bool {
 	return m.turn.RegionCount > 1 && m.turn.ClusterVersion >= version.V5
@@ -59,8 +70,8 @@ func (m *mirrorCalls) getReplica(regionIndex, index int) config.NodeID {
 
 // startCall calls done with the reply, or with nil if there is none in time.
 func (m *mirrorCalls) startCall(to config.NodeID, action wire.MirrorChunk_Action, part archive.MirrorPart, data []byte, done func(reply *wire.MirrorChunk)) {
-	started, request := &mirrorCall{action: action, part: part, to: to, done: done}, encodeMirrorChunk(action, part)
-	started.timer.TryFire(m.turn.Now, 2*timing.ReplyTimeout)
+	started, request := &mirrorCall{action: action, part: part, to: to, startTime: m.turn.Now, done: done}, encodeMirrorChunk(action, part)
+	started.timer.TryFire(m.turn.Now, m.getTimeout())
 	m.pending, request.Data = append(m.pending, started), data
 	m.sendChunk(to, request)
 }
@@ -94,11 +105,15 @@ func (m *mirrorCalls) finishCalls(isFinished func(pending *mirrorCall) bool, rep
 		return true
 	})
 	for _, pending := range finished {
+		if reply == nil {
+			m.expired = append(m.expired, pending)
+		}
 		pending.done(reply)
 	}
 }
 
 func (m *mirrorCalls) handleTick() {
+	m.expired = slices.DeleteFunc(m.expired, func(expired *mirrorCall) bool { return m.turn.Now-expired.startTime > maxMirrorReadDuration })
 	m.finishCalls(func(pending *mirrorCall) bool { return pending.timer.TryFire(m.turn.Now, 0) }, nil)
 }
 
@@ -109,9 +124,17 @@ func (m *mirrorCalls) receiveChunk(from config.NodeID, chunk *wire.MirrorChunk) 
 		m.serveCall(from, chunk.Action, part, slices.Clone(chunk.Data))
 		return
 	}
-	m.finishCalls(func(pending *mirrorCall) bool {
+	isAnswered := func(pending *mirrorCall) bool {
 		return pending.to == from && pending.action == chunk.Action && pending.part == part
-	}, chunk)
+	}
+	// The reply may belong to any attempt. The newest gives the least duration, so a lost request raises nothing.
+	for _, attempt := range slices.Backward(slices.Concat(m.expired, m.pending)) {
+		if chunk.Action != wire.MirrorChunk_WRITE && isAnswered(attempt) {
+			m.readDuration = max(min(m.turn.Now-attempt.startTime, maxMirrorReadDuration), m.readDuration-m.readDuration/8)
+			break
+		}
+	}
+	m.finishCalls(isAnswered, chunk)
 }
 
 func (m *mirrorCalls) serveCall(from config.NodeID, action wire.MirrorChunk_Action, part archive.MirrorPart, written []byte) {

@@ -5,15 +5,14 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
-	// mirrorTakeoverDelay is how long a follower waits for the leader to send any missing part. It exceeds the timeout of a write.
-	mirrorTakeoverDelay = 4 * timing.ReplyTimeout
+	// mirrorTakeoverFactor times the timeout of a write is how long a follower waits for the leader to send any missing part.
+	mirrorTakeoverFactor = 2
 	// A write has queued on the link if it takes maxMirrorQueueDelay longer than two of the fastest probes.
 	maxMirrorQueueDelay = 300 * time.Millisecond
 )
@@ -86,8 +85,9 @@ func (c *mirrorCopier) handleTick(isLeader bool) {
 func (c *mirrorCopier) probeWriter(attempt partAttempt) {
 	startTime := c.turn.Now
 	c.calls.startCall(attempt.writer, wire.MirrorChunk_PROBE, attempt.MirrorPart, nil, func(reply *wire.MirrorChunk) {
+		takeoverDelay := mirrorTakeoverFactor * c.calls.getTimeout()
 		if attempt.takeoverTime == 0 && reply != nil {
-			attempt.takeoverTime = c.turn.Now + mirrorTakeoverDelay
+			attempt.takeoverTime = c.turn.Now + takeoverDelay
 		}
 		if duration := c.turn.Now - startTime; reply != nil && (c.minProbeDuration == 0 || duration < c.minProbeDuration) {
 			c.minProbeDuration = duration
@@ -98,7 +98,7 @@ func (c *mirrorCopier) probeWriter(attempt partAttempt) {
 		case reply.IsStored:
 			c.isTakingOver = false
 			c.confirmPart(attempt)
-		case c.isLeader || c.isTakingOver || c.turn.Now >= max(attempt.takeoverTime, c.progressTime+mirrorTakeoverDelay):
+		case c.isLeader || c.isTakingOver || c.turn.Now >= max(attempt.takeoverTime, c.progressTime+takeoverDelay):
 			c.isTakingOver = !c.isLeader
 			c.sendPart(attempt)
 		default:
