@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -39,11 +40,12 @@ func (l *Leader) needsHintFence(operation *call.Operation, key postings.AccountK
 		})
 }
 
-// buildFenceResponse answers a hint that is not posted. If this shard has committed another since the fence, it did so during this
-// hint's call, so this one succeeds as if it had come just before. Otherwise, the answer is a new fence.
+// buildFenceResponse answers a hint that is not posted. It succeeds if this shard has committed an equal one since the fence, and so during
+// this hint's call. Otherwise the answer is a new fence: a different hint may be an earlier, abandoned one, which this one must replace.
 func (l *Leader) buildFenceResponse(hint *wire.Hint, key postings.AccountKey) *wire.Response {
 	clock := l.ledger.GetClock()
-	if timestamp, found := l.ledger.Accounts.FindHintAfterFence(key, int(hint.Region), l.turn.Region, hint.GetFence(), clock); found {
+	stored, timestamp, found := l.ledger.Accounts.FindHintAfterFence(key, int(hint.Region), l.turn.Region, hint.GetFence(), clock)
+	if found && stored.Amount == hint.Amount && stored.Deadline-timestamp == uint64(hint.DurationSeconds)*uint64(time.Second) {
 		return &wire.Response{Origin: uint32(l.turn.Region), Timestamp: timestamp}
 	}
 	return &wire.Response{HintFence: clock}

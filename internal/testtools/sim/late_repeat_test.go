@@ -49,8 +49,7 @@ func TestLateAttemptOfAHintReplacesNoLaterHint(t *testing.T) {
 	for _, step := range []struct {
 		delay           time.Duration
 		expectedAmounts []int64
-		isFenceExpired  bool
-	}{{0, []int64{1}, false}, {5 * time.Second, nil, false}, {70 * time.Second, nil, true}} {
+	}{{0, []int64{1}}, {5 * time.Second, nil}, {70 * time.Second, nil}} {
 		r.runFor(step.delay)
 		nextFence := sendHint(900, 600, delayedFence)
 		var amounts []int64
@@ -58,10 +57,6 @@ func TestLateAttemptOfAHintReplacesNoLaterHint(t *testing.T) {
 			amounts = append(amounts, hint.GetAmount())
 		}
 		require.Equal(t, step.expectedAmounts, amounts, "after %v", step.delay)
-		if step.isFenceExpired {
-			require.Greater(t, nextFence, delayedFence)
-		} else {
-			require.Zero(t, nextFence, "the attempt counts as replaced")
-		}
+		require.Greater(t, nextFence, delayedFence)
 	}
 }

@@ -134,10 +134,10 @@ func (t *Table) IsHintFenceCurrent(key postings.AccountKey, region int, fence, n
 	return fence > 0 && hint.timestamp <= fence && now-fence < hintFenceLifetime
 }
 
-// FindHintAfterFence returns the timestamp of the account's hint for region, if origin posted it after a fence that has not expired.
-func (t *Table) FindHintAfterFence(key postings.AccountKey, region, origin int, fence, now cut.Timestamp) (cut.Timestamp, bool) {
+// FindHintAfterFence returns the account's hint for region and its timestamp, if origin posted it after a fence that has not expired.
+func (t *Table) FindHintAfterFence(key postings.AccountKey, region, origin int, fence, now cut.Timestamp) (Hint, cut.Timestamp, bool) {
 	hint, _ := t.findHint(key, region)
-	return hint.timestamp, fence > 0 && hint.timestamp > fence && hint.origin == origin && now-fence < hintFenceLifetime
+	return hint, hint.timestamp, fence > 0 && hint.timestamp > fence && hint.origin == origin && now-fence < hintFenceLifetime
 }
 
 // HasRoomForHint reports whether a hint for an account keeps the shard within MaxHintedAccounts.
