@@ -1,9 +1,13 @@
-# A replay from an incomplete record reopens a hold with too much (open in part)
+# A replay from an incomplete record reopens a hold with too much
 
 - **Found by** a model that did not write the code, testing replays.
 - **Symptom.** A hold had one capture that survived and one that was summarized. A record without the first reopened it with too much, the complete replay changed nothing, and a hold of 1000 paid 1400.
-- **Cause.** The restatement takes the larger of the ledger's total and the record's, which here cover different captures. No later replay corrected a restatement.
-- **Fix.** A replay whose record has captured more than a restated hold restates it again.
-- **Open.** Until that replay, the hold has too much. The ledger gets only the record's sum, and a summary leaves gaps in the sequence of a hold's follow-ups, so it cannot tell which captures both have.
-  Adding the two totals would count those twice for every complete record. A fix needs each capture in the settlement, and was not built.
-- **Tests.** `TestCompleteReplayCorrectsAHoldThatAnIncompleteOneHasRestated`, and `TestHoldKeepsASurvivingCaptureThatTheRecordLacks`, which is expected to fail.
+- **Cause.** The restatement took the larger of the ledger's total and the record's, which here cover different captures. It did not see the follow-ups that survive after a summary at all.
+  No later replay corrected a restatement.
+- **Fix.** A settlement lists the IDs of the record's captures and adjustments. The ledger finds the hold's newest surviving follow-up, also across the gap that a summary leaves in the sequence numbers,
+  and adds the listed captures that were posted after it to its total. It also keeps that follow-up's amount, deadline, void or final capture.
+  A replay whose record has captured more than a restated hold restates it again.
+- **Rejected.** Adding the two totals counts captures twice for every complete record. The answers' timestamps cannot order them either, since a lost leader's clock may have been ahead.
+- **Limit.** A settlement lists the last 256 follow-ups. If more follow the newest surviving one, an incomplete record can still leave too much, until the complete one is replayed.
+- **Cost.** A few lookups per listed follow-up, for released holds only. The command's encoding changed, which no release has.
+- **Tests.** `TestHoldKeepsASurvivingCaptureThatTheRecordLacks` and `TestCompleteReplayCorrectsAHoldThatAnIncompleteOneHasRestated`.

@@ -4516,7 +4516,9 @@ type HoldSettlement struct {
 	// The part of captured that followed the hold's expiry.
 	CapturedAfterExpiry int64 `protobuf:"varint,2,opt,name=captured_after_expiry,json=capturedAfterExpiry,proto3" json:"captured_after_expiry,omitempty"`
 	// voided after a void, captured after a capture without keep_open, expired if an expiry is known, and otherwise open.
-	State         HoldState `protobuf:"varint,3,opt,name=state,proto3,enum=escrowdb.v1.HoldState" json:"state,omitempty"`
+	State HoldState `protobuf:"varint,3,opt,name=state,proto3,enum=escrowdb.v1.HoldState" json:"state,omitempty"`
+	// The IDs of the last confirmed captures and adjustments, at most 256. They tell the ledger which of its captures captured lacks.
+	FollowUpIds   []string `protobuf:"bytes,4,rep,name=follow_up_ids,json=followUpIds,proto3" json:"follow_up_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4570,6 +4572,13 @@ func (x *HoldSettlement) GetState() HoldState {
 		return x.State
 	}
 	return HoldState_state_unspecified
+}
+
+func (x *HoldSettlement) GetFollowUpIds() []string {
+	if x != nil {
+		return x.FollowUpIds
+	}
+	return nil
 }
 
 // What the adjustments of a hold have changed. The hold_deadline of its answer is that of the last one with a timeout.
@@ -6315,11 +6324,12 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0fhold_settlement\x18\x05 \x01(\v2\x1b.escrowdb.v1.HoldSettlementH\x02R\x0eholdSettlement\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
-	"\x10_hold_settlement\"\x8e\x01\n" +
+	"\x10_hold_settlement\"\xb2\x01\n" +
 	"\x0eHoldSettlement\x12\x1a\n" +
 	"\bcaptured\x18\x01 \x01(\x03R\bcaptured\x122\n" +
 	"\x15captured_after_expiry\x18\x02 \x01(\x03R\x13capturedAfterExpiry\x12,\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x16.escrowdb.v1.HoldStateR\x05state\"\xa4\x01\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x16.escrowdb.v1.HoldStateR\x05state\x12\"\n" +
+	"\rfollow_up_ids\x18\x04 \x03(\tR\vfollowUpIds\"\xa4\x01\n" +
 	"\fAdjustedHold\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1c\n" +

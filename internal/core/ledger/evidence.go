@@ -53,6 +53,12 @@ func (l *Ledger) lookUpHold(write *Write, holdName []byte) error {
 	if found && err == nil {
 		_, err = l.Index.IsVoidedByRestore(&hold)
 	}
+	if settlement := write.Answer.Settlement; found && err == nil && settlement != nil {
+		var isReleased bool
+		if isReleased, err = l.isReleasedOrOutdated(&hold, settlement); isReleased && err == nil {
+			_, _, err = l.Index.FindSurvivingState(write.AccountID, &hold, settlement.FollowUpNames)
+		}
+	}
 	key, _ := l.Accounts.FindAccount(write.AccountID)
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: key, Detail: postings.AppendVoidDetail(nil, string(holdName), 0)}
 	return cmp.Or(err, l.Index.FindCandidates(lookup.NewExpiryKey(&sibling, l.options.Region)))

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -20,6 +22,8 @@ type Settlement struct {
 	Closure postings.Closure
 	// AmountTime and DeadlineTime are as in postings.HoldTotals.
 	AmountTime, DeadlineTime cut.Timestamp
+	// FollowUpNames are distinct, and those of the record's last confirmed captures and adjustments.
+	FollowUpNames []string
 }
 
 // NewSettlement converts the validated fields of an AnsweredWrite. It returns nil if settlement is nil.
@@ -31,6 +35,12 @@ func NewSettlement(settlement *pb.HoldSettlement, adjusted *pb.AdjustedHold) *Se
 		Captured: settlement.Captured, CapturedAfterExpiry: settlement.CapturedAfterExpiry,
 		AmountTime: max(adjusted.GetAmountTimestamp(), adjusted.GetTimestamp()), DeadlineTime: adjusted.GetTimestamp(),
 	}
+	for _, id := range settlement.FollowUpIds {
+		_, name := ids.Split(id)
+		converted.FollowUpNames = append(converted.FollowUpNames, name)
+	}
+	slices.Sort(converted.FollowUpNames)
+	converted.FollowUpNames = slices.Compact(converted.FollowUpNames)
 	switch settlement.State {
 	case pb.HoldState_voided:
 		converted.Closure = postings.ClosureVoided
@@ -47,14 +57,22 @@ func (s *Settlement) appendTo(entry []byte) []byte {
 	for _, value := range [...]uint64{uint64(s.Captured), uint64(s.CapturedAfterExpiry), uint64(s.Closure), s.AmountTime, s.DeadlineTime} {
 		entry = binary.AppendUvarint(entry, value)
 	}
+	entry = binary.AppendUvarint(entry, uint64(len(s.FollowUpNames)))
+	for _, name := range s.FollowUpNames {
+		entry = codec.AppendBytes(entry, name)
+	}
 	return entry
 }
 
 func readSettlement(reader *codec.Reader) *Settlement {
-	return &Settlement{
+	settlement := &Settlement{
 		int64(reader.ReadUvarint(math.MaxInt64)), int64(reader.ReadUvarint(math.MaxInt64)),
-		postings.Closure(reader.ReadUvarint(uint64(postings.ClosureVoided))), reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64),
+		postings.Closure(reader.ReadUvarint(uint64(postings.ClosureVoided))), reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64), nil,
 	}
+	for count := reader.ReadUvarint(math.MaxUint32); count > 0 && reader.Err() == nil; count-- {
+		settlement.FollowUpNames = append(settlement.FollowUpNames, string(reader.ReadBytes()))
+	}
+	return settlement
 }
 
 // computeProgress returns the state in which s leaves the hold of write, without its OpenHold.
@@ -88,14 +106,13 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 	if _, err := l.Index.FindHold(write.AccountID, l.options.Region, []byte(write.PaymentName.String()), &hold); err != nil {
 		return 0, err
 	}
-	hasRestoreVoid, err := l.Index.HasRestoreVoid(&hold)
+	isReleased, err := l.isReleasedOrOutdated(&hold, write.Answer.Settlement)
 	if err != nil {
 		return 0, err
 	}
 	answer, last, outcome := write.Answer, hold.Last.GetProgress(), pb.ReplayOutcome_skipped
-	// An earlier replay has restated the hold from a record that lacked a capture.
-	isOutdated := hold.Base.IsRestatement() && answer.Settlement.Captured > hold.GetCaptured()
-	if hasRestoreVoid || (isOutdated && last.Remaining > 0) || last.Totals.Accuracy == postings.AccuracyReleased || l.Index.IsHoldStateUnknown(&hold) {
+	isOutdated := answer.Settlement.exceedsRestatement(&hold)
+	if isReleased {
 		return l.restateReleasedHold(write, &hold)
 	}
 	if last.Remaining > 0 && last.Totals.DeadlineTime <= answer.HoldStart && l.isOverdue(&hold, answer) {
@@ -123,6 +140,19 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 	return outcome, l.addResult(getRetryResult(&hold.Posting))
 }
 
+// exceedsRestatement reports whether an earlier replay has restated hold from a record that lacked a capture of s.
+func (s *Settlement) exceedsRestatement(hold *lookup.Hold) bool {
+	return hold.Base.IsRestatement() && s.Captured > hold.GetCaptured()
+}
+
+// isReleasedOrOutdated reports whether hold needs restateReleasedHold.
+func (l *Ledger) isReleasedOrOutdated(hold *lookup.Hold, settlement *Settlement) (bool, error) {
+	last := hold.Last.GetProgress()
+	hasRestoreVoid, err := l.Index.HasRestoreVoid(hold)
+	return hasRestoreVoid || (settlement.exceedsRestatement(hold) && last.Remaining > 0) || last.Totals.Accuracy == postings.AccuracyReleased ||
+		l.Index.IsHoldStateUnknown(hold), err
+}
+
 // restateReleasedHold is settleHold for a hold that a restore has closed.
 func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.ReplayOutcome, error) {
 	answer, last := write.Answer, hold.Last.GetProgress()
@@ -137,6 +167,17 @@ func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.Replay
 	// Below version.V5, the void after a summary has no totals.
 	if hold.Base.Role != postings.RoleRecorded && (last.Totals.Accuracy == postings.AccuracyReleased || !l.Index.IsHoldStateUnknown(hold)) {
 		addUnrecordedFollowUps(answer, hold)
+	}
+	// The released hold's totals and the record's may each lack captures that the other has.
+	surviving, captured, err := l.Index.FindSurvivingState(write.AccountID, hold, settlement.FollowUpNames)
+	if err != nil {
+		return 0, err
+	}
+	if settlement.Captured = max(settlement.Captured, captured); surviving.HasTotals() {
+		addUnrecordedFollowUps(answer, &surviving)
+		if surviving.GetClosure() == postings.ClosureVoided {
+			settlement.Closure = postings.ClosureVoided
+		}
 	}
 	// A replayed adjustment may have followed an expiry, and a repeated hold that of its summarized predecessor.
 	hasExpiry, err := l.Index.HasExpiry(hold, func(expiry *postings.Record) bool {

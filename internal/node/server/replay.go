@@ -126,6 +126,9 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 	return &pb.ReplayWritesResponse{Results: results}, nil
 }
 
+// MaxFollowUpIDs limits HoldSettlement.follow_up_ids, and so the lookups of one replayed hold.
+const MaxFollowUpIDs = 256
+
 // ConvertReplay converts to the request of the write, with its answer.
 func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request) error {
 	if err := c.ConvertOperation(source.GetRequest(), target); err != nil {
@@ -163,6 +166,13 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	case settlement.GetCapturedAfterExpiry() < 0 || settlement.GetCapturedAfterExpiry() > settlement.GetCaptured():
 		return newFieldError("hold_settlement.captured_after_expiry", settlement.GetCapturedAfterExpiry(), "expected 0 to the captured amount of %d",
 			settlement.GetCaptured())
+	case len(settlement.GetFollowUpIds()) > MaxFollowUpIDs:
+		return newFieldError("hold_settlement.follow_up_ids length", len(settlement.FollowUpIds), "expected at most %d", MaxFollowUpIDs)
+	}
+	for _, followUpID := range settlement.GetFollowUpIds() {
+		if err := c.validateID("hold_settlement.follow_up_ids", followUpID); err != nil {
+			return err
+		}
 	}
 	if err := validateHoldTimeout("adjusted_hold.timeout", adjusted.GetTimeout()); err != nil {
 		return err

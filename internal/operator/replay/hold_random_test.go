@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,6 +78,44 @@ func TestHoldSurvivesTwoRestores(t *testing.T) {
 			f.RestoreRegion(lengths)
 			waitRandomly()
 			require.Empty(t, f.replayRecord())
+			require.Equal(t, reference.probeHold(), f.probeHold())
+		})
+	}
+}
+
+// The record lacks a random subset of the follow-ups that survive with their IDs, before or after a summary.
+func TestHoldKeepsASurvivingCaptureThatTheRecordLacks(t *testing.T) {
+	for seed := range uint64(*holdSeedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			f, reference, steps := newLedgerFixture(t), newLedgerFixture(t), []*pb.Operation{newHold(300)}
+			for index := range 2 + random.IntN(6) {
+				steps = append(steps, newCapture(fmt.Sprint("step-", index), 1<<index, keepOpen))
+			}
+			steps = append(steps, []*pb.Operation{
+				newCapture("end", 100, keepOpen), newCapture("end", 100, 0), newVoid("end", false), newAdjustment("end", 400, time.Hour),
+			}[random.IntN(4)])
+			losses := slices.DeleteFunc(listHoldLosses(len(steps)), func(loss holdLoss) bool { return loss.summaryEnd == 0 })
+			loss := losses[random.IntN(len(losses))]
+			f.loseSteps(steps, loss)
+			for index := 1; index < loss.lossStart; index++ {
+				if (index < loss.summaryStart || index >= loss.summaryEnd) && random.IntN(2) == 0 {
+					id := fmt.Sprintf(`"us.step-%d"`, index-1)
+					if index == len(steps)-1 {
+						id = `"us.end"`
+					}
+					t.Logf("the record lacks %s", id)
+					f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, id) })
+				}
+			}
+			t.Logf("steps %v, loss %+v", steps, loss)
+			require.Empty(t, f.replayRecord())
+			lengths := f.GetStreamLengths()
+			require.Empty(t, f.replayRecord())
+			require.Equal(t, lengths, f.GetStreamLengths(), "stream lengths after a second replay")
+			reference.openAccounts()
+			reference.runSteps(steps...)
 			require.Equal(t, reference.probeHold(), f.probeHold())
 		})
 	}

@@ -40,13 +40,6 @@ func TestReplayedHoldWithoutAnAnswerDeadlineExpiresOnTime(t *testing.T) {
 	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_expired, reason) })
 }
 
-func TestHoldKeepsASurvivingCaptureThatTheRecordLacks(t *testing.T) {
-	f := newLedgerFixture(t)
-	f.restoreWithLateCapture()
-	captured := new(f.findHold(ledgertest.US)).GetCaptured()
-	knownbugs.ExpectFailure(t, "restated-hold-forgets-capture", func(t require.TestingT) { require.EqualValues(t, 200, captured) })
-}
-
 func TestHoldStaysClosedIfTheRecordLacksItsSummarizedVoid(t *testing.T) {
 	f := newLedgerFixture(t)
 	f.loseSteps([]*pb.Operation{newHold(300), newVoid("cancel", false)}, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})

@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/node/server"
 )
 
 // getFollowedHold returns the key of the hold that an adjustment, capture or void names. Its id is empty for any other write.
@@ -94,12 +95,17 @@ func (h *holdHistory) computeSettlement(endTimestamp uint64) *pb.HoldSettlement 
 		if answer.Status == pb.Status_confirmed {
 			settlement.Captured = money.AddSaturating(settlement.Captured, write.capturedAmount)
 		}
+		// Without its exact timestamp, a summarized capture has no order among the surviving ones.
+		if answer.Status == pb.Status_confirmed && answer.Timestamp != 0 && write.message.Request.GetVoidHold() == nil {
+			settlement.FollowUpIds = append(settlement.FollowUpIds, write.ID)
+		}
 		if write.closesHold() && write.capturedAmount == 0 {
 			settlement.State = pb.HoldState_voided
 		} else if write.closesHold() {
 			settlement.State = pb.HoldState_captured
 		}
 	}
+	settlement.FollowUpIds = settlement.FollowUpIds[max(0, len(settlement.FollowUpIds)-server.MaxFollowUpIDs):]
 	return settlement
 }
 

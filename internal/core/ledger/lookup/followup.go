@@ -41,12 +41,14 @@ func (x *Index) FindFollowUp(sibling *postings.Posting, origin int, sequence uin
 		x.deselectRetainedHold()
 		defer func() { x.RetainedHolds.current = retained }()
 	}
-	found, err := x.findRecord(key, record, func() bool {
-		return record.Account == sibling.Account && record.Origin == origin && !record.IsRefused() &&
-			record.Kind.FollowsHold() == sibling.Kind.FollowsHold() && record.Kind != postings.KindCredit &&
-			bytes.Equal(record.GetSubject(), sibling.GetSubject()) && record.GetSequence() == sequence
-	})
+	found, err := x.findRecord(key, record, func() bool { return isFollowUp(record, sibling, origin, sequence) })
 	return found != 0, err
+}
+
+func isFollowUp(record *postings.Record, sibling *postings.Posting, origin int, sequence uint64) bool {
+	return record.Account == sibling.Account && record.Origin == origin && !record.IsRefused() &&
+		record.Kind.FollowsHold() == sibling.Kind.FollowsHold() && record.Kind != postings.KindCredit &&
+		bytes.Equal(record.GetSubject(), sibling.GetSubject()) && record.GetSequence() == sequence
 }
 
 func newFollowUpKey(followUp *postings.Posting, origin int, sequence uint64) Key {
