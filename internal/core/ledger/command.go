@@ -281,7 +281,7 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			next.Vector[origin] = reader.ReadUint64()
 		}
 		if reader.Err() == nil {
-			return l.ApplyCut(&next)
+			return l.ApplyCut(&next, l.version >= version.V5)
 		}
 	default:
 		return fmt.Errorf("command type %d is %w", command, version.ErrUnsupported)

@@ -14,13 +14,14 @@ type PostponedRecords struct {
 	// byAccount has, in their order, the postings that wait for the opening of their account.
 	byAccount map[postings.AccountKey][]postings.Record
 	// unfreezes wait for a freeze that they lift.
-	unfreezes []postings.Record
+	unfreezes          []postings.Record
+	postponesUnfreezes bool
 	// freezeTimestamps has, by origin, a timestamp up to which every freeze has been applied.
 	freezeTimestamps cut.Vector
 }
 
-func (l *Ledger) newPostponedRecords() PostponedRecords {
-	postponed := PostponedRecords{freezeTimestamps: l.History.GetCut().Vector}
+func (l *Ledger) newPostponedRecords(postponesUnfreezes bool) PostponedRecords {
+	postponed := PostponedRecords{postponesUnfreezes: postponesUnfreezes, freezeTimestamps: l.History.GetCut().Vector}
 	postponed.freezeTimestamps[l.options.Region] = l.History.GetLatest(l.options.Region)
 	return postponed
 }
@@ -56,7 +57,7 @@ func (l *Ledger) applyOrPostpone(record *postings.Record, postponed *PostponedRe
 	case record.Kind == postings.KindFreeze:
 		// This may pass a freeze that waits for its account. ApplyPostponedOf applies that before any unfreeze of the account.
 		postponed.freezeTimestamps[record.Origin] = max(postponed.freezeTimestamps[record.Origin], record.Timestamp)
-	case record.Kind.IsUnfreeze() && postponed.liftsPendingFreeze(record):
+	case record.Kind.IsUnfreeze() && postponed.postponesUnfreezes && postponed.liftsPendingFreeze(record):
 		postponed.unfreezes, err = appendRecordCopy(postponed.unfreezes, record)
 		return err
 	}

@@ -37,11 +37,12 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 }
 
 // ApplyCut applies the remote postings that next newly covers, and appends next to this region's stream.
-func (l *Ledger) ApplyCut(next *cut.Cut) error {
+// postponesUnfreezes must be false for a committed entry below version.V5, which a replica of an earlier release applies in stream order.
+func (l *Ledger) ApplyCut(next *cut.Cut, postponesUnfreezes bool) error {
 	if next.Number != l.History.GetCut().Number+1 {
 		return nil
 	}
-	postponed, err := l.ApplyRemotePostings(next)
+	postponed, err := l.ApplyRemotePostings(next, postponesUnfreezes)
 	if err == nil {
 		err = l.ApplyPostponed(&postponed)
 	}
@@ -56,7 +57,7 @@ func (l *Ledger) ApplyCut(next *cut.Cut) error {
 
 // ApplyRemotePostings applies the postings and net changes of other origins that next covers and the applied cut does not.
 // It returns those that must wait for ApplyPostponed.
-func (l *Ledger) ApplyRemotePostings(next *cut.Cut) (PostponedRecords, error) {
+func (l *Ledger) ApplyRemotePostings(next *cut.Cut, postponesUnfreezes bool) (PostponedRecords, error) {
 	l.clock = max(l.clock, slices.Max(next.Vector[:l.options.RegionCount]))
 	netChanges, err := l.History.CollectCut(next, l.version)
 	if err != nil {
@@ -67,7 +68,7 @@ func (l *Ledger) ApplyRemotePostings(next *cut.Cut) (PostponedRecords, error) {
 		// The shares lack the net changes until those are folded, so they would mislead an observer.
 		l.observer = nil
 	}
-	postponed := l.newPostponedRecords()
+	postponed := l.newPostponedRecords(postponesUnfreezes)
 	err = l.History.ApplyCovered(func(record *postings.Record) error { return l.applyOrPostpone(record, &postponed) })
 	for l.observer = observer; err == nil && len(netChanges) > 0; netChanges = netChanges[1:] {
 		err = l.Audits.AddNetChangeTotals(netChanges[0])

@@ -245,7 +245,7 @@ func (r *Rebuilder) applyCut(next *cut.Cut) error {
 	r.Ledger.History.OverrideCut(next.Number-1, &r.Ledger.History.GetCut().Vector)
 	splitsPeriod := r.Ledger.History.SplitsSummarizedPeriod(&next.Vector)
 	r.setUnordered(r.isUnordered || splitsPeriod)
-	err := r.Ledger.ApplyCut(next)
+	err := r.Ledger.ApplyCut(next, true)
 	r.setUnordered(splitsPeriod)
 	return err
 }

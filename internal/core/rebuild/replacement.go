@@ -67,7 +67,7 @@ func (r *Rebuilder) replayDeferred(next *cut.Cut) error {
 	period := SummarizedPeriod{Shard: l.GetShard(), After: l.History.GetCut().Vector[region]}
 	// Another lost region may have spent a grant of the replacement, or used an account that it opens. The application of next ends this.
 	r.setUnordered(true)
-	postponed, err := l.ApplyRemotePostings(next)
+	postponed, err := l.ApplyRemotePostings(next, true)
 	if err != nil {
 		return err
 	}
