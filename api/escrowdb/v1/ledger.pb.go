@@ -4518,7 +4518,10 @@ type HoldSettlement struct {
 	// voided after a void, captured after a capture without keep_open, expired if an expiry is known, and otherwise open.
 	State HoldState `protobuf:"varint,3,opt,name=state,proto3,enum=escrowdb.v1.HoldState" json:"state,omitempty"`
 	// The IDs of the last confirmed captures and adjustments, at most 256. They tell the ledger which of its captures captured lacks.
-	FollowUpIds   []string `protobuf:"bytes,4,rep,name=follow_up_ids,json=followUpIds,proto3" json:"follow_up_ids,omitempty"`
+	FollowUpIds []string `protobuf:"bytes,4,rep,name=follow_up_ids,json=followUpIds,proto3" json:"follow_up_ids,omitempty"`
+	// Every known write that has or names the hold's ID has been replayed with its timestamp, and no earlier restore follows the hold.
+	// If a summary provably has a further one, the hold then stays released, and the outcome is ambiguous.
+	HasAllAnswers bool `protobuf:"varint,5,opt,name=has_all_answers,json=hasAllAnswers,proto3" json:"has_all_answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4579,6 +4582,13 @@ func (x *HoldSettlement) GetFollowUpIds() []string {
 		return x.FollowUpIds
 	}
 	return nil
+}
+
+func (x *HoldSettlement) GetHasAllAnswers() bool {
+	if x != nil {
+		return x.HasAllAnswers
+	}
+	return false
 }
 
 // What the adjustments of a hold have changed. The hold_deadline of its answer is that of the last one with a timeout.
@@ -6324,12 +6334,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0fhold_settlement\x18\x05 \x01(\v2\x1b.escrowdb.v1.HoldSettlementH\x02R\x0eholdSettlement\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
-	"\x10_hold_settlement\"\xb2\x01\n" +
+	"\x10_hold_settlement\"\xda\x01\n" +
 	"\x0eHoldSettlement\x12\x1a\n" +
 	"\bcaptured\x18\x01 \x01(\x03R\bcaptured\x122\n" +
 	"\x15captured_after_expiry\x18\x02 \x01(\x03R\x13capturedAfterExpiry\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.escrowdb.v1.HoldStateR\x05state\x12\"\n" +
-	"\rfollow_up_ids\x18\x04 \x03(\tR\vfollowUpIds\"\xa4\x01\n" +
+	"\rfollow_up_ids\x18\x04 \x03(\tR\vfollowUpIds\x12&\n" +
+	"\x0fhas_all_answers\x18\x05 \x01(\bR\rhasAllAnswers\"\xa4\x01\n" +
 	"\fAdjustedHold\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1c\n" +

@@ -24,6 +24,8 @@ type Settlement struct {
 	AmountTime, DeadlineTime cut.Timestamp
 	// FollowUpNames are distinct, and those of the record's last confirmed captures and adjustments.
 	FollowUpNames []string
+	// HasAllAnswers means that no write which the record knows of can have left the hold's name in a summary's NameDigest.
+	HasAllAnswers bool
 }
 
 // NewSettlement converts the validated fields of an AnsweredWrite. It returns nil if settlement is nil.
@@ -32,7 +34,7 @@ func NewSettlement(settlement *pb.HoldSettlement, adjusted *pb.AdjustedHold) *Se
 		return nil
 	}
 	converted := &Settlement{
-		Captured: settlement.Captured, CapturedAfterExpiry: settlement.CapturedAfterExpiry,
+		Captured: settlement.Captured, CapturedAfterExpiry: settlement.CapturedAfterExpiry, HasAllAnswers: settlement.HasAllAnswers,
 		AmountTime: max(adjusted.GetAmountTimestamp(), adjusted.GetTimestamp()), DeadlineTime: adjusted.GetTimestamp(),
 	}
 	for _, id := range settlement.FollowUpIds {
@@ -61,17 +63,21 @@ func (s *Settlement) appendTo(entry []byte) []byte {
 	for _, name := range s.FollowUpNames {
 		entry = codec.AppendBytes(entry, name)
 	}
-	return entry
+	if s.HasAllAnswers {
+		return append(entry, 1)
+	}
+	return append(entry, 0)
 }
 
 func readSettlement(reader *codec.Reader) *Settlement {
 	settlement := &Settlement{
 		int64(reader.ReadUvarint(math.MaxInt64)), int64(reader.ReadUvarint(math.MaxInt64)),
-		postings.Closure(reader.ReadUvarint(uint64(postings.ClosureVoided))), reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64), nil,
+		postings.Closure(reader.ReadUvarint(uint64(postings.ClosureVoided))), reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64), nil, false,
 	}
 	for count := reader.ReadUvarint(math.MaxUint32); count > 0 && reader.Err() == nil; count-- {
 		settlement.FollowUpNames = append(settlement.FollowUpNames, string(reader.ReadBytes()))
 	}
+	settlement.HasAllAnswers = reader.ReadUint8() != 0
 	return settlement
 }
 
@@ -115,6 +121,10 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 	if isReleased {
 		return l.restateReleasedHold(write, &hold)
 	}
+	// A void of an expired or exhausted hold rules out a capture with AllowExcess.
+	if !l.Index.IsEnded(&hold) && l.lacksSummarizedWrite(answer.Settlement, &hold, hold.Last.Timestamp) {
+		return pb.ReplayOutcome_ambiguous, cmp.Or(l.releaseHold(&hold), l.addResult(Result{Outcome: NotReplayed}))
+	}
 	if last.Remaining > 0 && last.Totals.DeadlineTime <= answer.HoldStart && l.isOverdue(&hold, answer) {
 		if err := cmp.Or(l.expireHold(&hold), l.Index.LoadLastChange(&hold)); err != nil {
 			return 0, err
@@ -153,6 +163,13 @@ func (l *Ledger) isReleasedOrOutdated(hold *lookup.Hold, settlement *Settlement)
 		l.Index.IsHoldStateUnknown(hold), err
 }
 
+// lacksSummarizedWrite reports whether a summary provably has a void or adjustment of the closed hold after timestamp, of which
+// settlement knows nothing. While it may be a capture, MayHideName restricts the hold instead.
+func (l *Ledger) lacksSummarizedWrite(settlement *Settlement, hold *lookup.Hold, timestamp cut.Timestamp) bool {
+	return settlement.HasAllAnswers && !settlement.Closure.IsEnded() && hold.Last.GetProgress().Remaining == 0 &&
+		!l.Restores.MayHideName(&hold.PaymentName, timestamp) && l.Restores.HidesName(&hold.PaymentName, timestamp)
+}
+
 // restateReleasedHold is settleHold for a hold that a restore has closed.
 func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.ReplayOutcome, error) {
 	answer, last := write.Answer, hold.Last.GetProgress()
@@ -178,6 +195,9 @@ func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.Replay
 		if surviving.GetClosure() == postings.ClosureVoided {
 			settlement.Closure = postings.ClosureVoided
 		}
+	}
+	if l.lacksSummarizedWrite(settlement, hold, max(answer.Timestamp, surviving.Last.Timestamp)) {
+		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
 	// A replayed adjustment may have followed an expiry, and a repeated hold that of its summarized predecessor.
 	hasExpiry, err := l.Index.HasExpiry(hold, func(expiry *postings.Record) bool {

@@ -76,8 +76,11 @@ func (g *Gap) removeNames(posting *postings.Posting) {
 // listNameDigests returns the forms of the gap's NameDigest, the most exact first. The last is nil.
 func (g *Gap) listNameDigests() []*postings.NameDigest {
 	names := g.totals.Names
-	if names == nil || names.PaymentCount == 0 {
+	if names == nil || (names.PaymentCount == 0 && !names.HasNames()) {
 		return []*postings.NameDigest{nil}
+	}
+	if names.PaymentCount == 0 {
+		return []*postings.NameDigest{names, nil} // Only the buckets can prove an unreplayed void.
 	}
 	bounds := names.Clone()
 	bounds.OmitsBuckets = true

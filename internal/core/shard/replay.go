@@ -93,7 +93,7 @@ func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Re
 	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Operation == wire.Operation_UNFREEZE:
 		cause = "its answer has no timestamp, and so does not list the freezes that it lifted; send a new unfreeze"
 	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Replay.HoldRemaining != nil:
-		cause = "the hold stays released, since an unreplayed payment of a summarized period may be one of its captures"
+		cause = "the hold stays released, since an unreplayed write of a summarized period may be a capture, adjustment or void of it"
 	case result.Replay == pb.ReplayOutcome_ambiguous:
 		cause = "its answer does not tell whether a summary includes it; check the account's entries"
 	}

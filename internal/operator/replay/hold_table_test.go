@@ -358,22 +358,24 @@ func TestRepeatedHoldIgnoresTheFollowUpsOfItsSummarizedPredecessor(t *testing.T)
 	f.RequireBalance(ledgertest.US, ledgertest.Payer, 900, 0)
 }
 
-// The first run lacks a client's file, and reopens the hold without the follow-up.
+// The first run lacks the follow-up's answer, and reopens the hold without it. If it lacks the request too, the hold stays released.
 func TestSummarizedFollowUpTakesEffectInALaterRun(t *testing.T) {
 	for _, followUp := range []*pb.Operation{newVoid("late", false), newAdjustment("late", 400, time.Hour), newAdjustment("late", 200, 0)} {
 		for _, outage := range []time.Duration{0, expiryDelay} {
-			f, reference, steps := newLedgerFixture(t), newLedgerFixture(t), []*pb.Operation{newHold(300), followUp}
-			f.loseSteps(steps, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
-			f.advanceTime(outage)
-			record := f.record
-			f.record = record[:len(record)-2]
-			require.Empty(t, f.replayRecord())
-			f.record = record
-			require.Empty(t, f.replayRecord())
-			reference.openAccounts()
-			reference.runSteps(steps...)
-			reference.advanceTime(outage)
-			require.Equal(t, reference.probeHold(), f.probeHold(), "%v after %v", followUp, outage)
+			for missingLineCount, expectedProblem := range map[int]string{1: "unanswered us.late", 2: "ambiguous us.hold"} {
+				f, reference, steps := newLedgerFixture(t), newLedgerFixture(t), []*pb.Operation{newHold(300), followUp}
+				f.loseSteps(steps, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
+				f.advanceTime(outage)
+				record := f.record
+				f.record = record[:len(record)-missingLineCount]
+				require.Equal(t, []string{expectedProblem}, f.replayRecord())
+				f.record = record
+				require.Empty(t, f.replayRecord())
+				reference.openAccounts()
+				reference.runSteps(steps...)
+				reference.advanceTime(outage)
+				require.Equal(t, reference.probeHold(), f.probeHold(), "%v after %v", followUp, outage)
+			}
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,11 +42,12 @@ func TestReplayedHoldWithoutAnAnswerDeadlineExpiresOnTime(t *testing.T) {
 	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_expired, reason) })
 }
 
-func TestHoldStaysClosedIfTheRecordLacksItsSummarizedVoid(t *testing.T) {
-	f := newLedgerFixture(t)
-	f.loseSteps([]*pb.Operation{newHold(300), newVoid("cancel", false)}, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
-	f.record = f.record[:len(f.record)-2]
-	f.replayRecord()
-	reason := f.executeOperation(newCapture("late", 300, 0)).Reason
-	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_closed, reason) })
+// A leader answers with an unknown outcome if the digest may hide the name.
+func TestSummarizedRefusalThatTheRecordLacksIsNotDecidedAnew(t *testing.T) {
+	f, capture := newLedgerFixture(t), newCapture("refused", 400, 0)
+	f.loseSteps([]*pb.Operation{newHold(300), capture, newAdjustment("raise", 400, 0)}, holdLoss{summaryEnd: 3, lossStart: 3})
+	f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, `"us.refused"`) })
+	require.Empty(t, f.replayRecord())
+	isPaid := !f.mayHideName("refused") && f.executeOperation(capture).Status == pb.Status_confirmed
+	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.False(t, isPaid) })
 }

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/node/server"
 )
@@ -109,9 +111,39 @@ func (h *holdHistory) computeSettlement(endTimestamp uint64) *pb.HoldSettlement 
 	return settlement
 }
 
+// collectUnreplayedNames returns the names that the record's own writes may leave in a summary's digest. That has no accounts or regions.
+func collectUnreplayedNames(answered, unanswered []*Write, problems []Problem) map[string]bool {
+	names := map[string]bool{}
+	addNames := func(write *Write) {
+		for _, id := range []string{write.ID, write.getFollowedHold().id} {
+			_, name := ids.Split(id)
+			names[name] = true
+		}
+	}
+	for _, write := range answered {
+		if write.message.Answer.Timestamp == 0 {
+			addNames(write)
+		}
+	}
+	for _, write := range unanswered {
+		addNames(write)
+	}
+	for _, problem := range problems {
+		addNames(problem.Write)
+	}
+	return names
+}
+
+// precedesEarlierRestore reports whether a summary may include what an earlier restore or its replay has posted for hold. No record has that.
+func precedesEarlierRestore(cluster *config.Cluster, hold *Write) bool {
+	periods := cluster.Regions[hold.region].Restore.LostPeriods
+	return len(periods) > 1 && hold.timestamp <= periods[len(periods)-2].Until
+}
+
 // listReconciliations returns a replay with hold_remaining for each confirmed hold of answered that is not among problems. The ledger
 // then expires the hold if it is overdue, reopens it if only the restore has closed it, and corrects its totals.
-func listReconciliations(answered []*Write, problems []Problem) (reconciliations []*Write) {
+func listReconciliations(cluster *config.Cluster, answered, unanswered []*Write, problems []Problem) (reconciliations []*Write) {
+	unreplayedNames := collectUnreplayedNames(answered, unanswered, problems)
 	isProblem, isUncertain, endTimestamps := map[writeKey]bool{}, map[writeKey]bool{}, map[int]uint64{}
 	for _, problem := range problems {
 		// An unfunded follow-up is not in effect, but any other may be.
@@ -132,6 +164,8 @@ func listReconciliations(answered []*Write, problems []Problem) (reconciliations
 		// Without a settlement, a hold_remaining of 0 only expires the hold.
 		if !isUncertain[reconciliation.getKey()] {
 			settlement = history.computeSettlement(endTimestamps[reconciliation.region])
+			_, name := ids.Split(reconciliation.ID)
+			settlement.HasAllAnswers = !unreplayedNames[name] && !precedesEarlierRestore(cluster, history.hold)
 		}
 		if settlement.GetState() == pb.HoldState_open && settlement.CapturedAfterExpiry == 0 {
 			remaining = max(0, cmp.Or(history.adjusted.GetAmount(), request.GetCreateHold().Amount)-settlement.Captured)

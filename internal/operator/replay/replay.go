@@ -80,7 +80,7 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	if err != nil {
 		return nil, err
 	}
-	holdProblems, err := holds.sendWrites(ctx, cluster, listReconciliations(answered, problems), map[string]int{}, send)
+	holdProblems, err := holds.sendWrites(ctx, cluster, listReconciliations(cluster, answered, unanswered, problems), map[string]int{}, send)
 	if err != nil {
 		return nil, err
 	}

@@ -147,3 +147,36 @@ func TestRequestThatWasRejectedForItsSizeIsDropped(t *testing.T) {
 	f.record = []string{`{"request": ` + request + `, "answer": null}`, `{"request": ` + request + `, "answer": {"code": 3, "message": "too large"}}`}
 	require.Empty(t, f.replayRecord())
 }
+
+func TestHoldStaysClosedIfTheRecordLacksItsSummarizedVoid(t *testing.T) {
+	for _, historyName := range []string{"open", "partly captured", "exhausted", "extended", "expired"} {
+		steps := slices.Concat([]*pb.Operation{newHold(300)}, holdHistories[historyName], []*pb.Operation{newVoid("cancel", false)})
+		for summaryStart := range steps {
+			t.Run(fmt.Sprintf("%s/%d", historyName, summaryStart), func(t *testing.T) {
+				f, reference := newLedgerFixture(t), newLedgerFixture(t)
+				f.loseSteps(steps, holdLoss{summaryStart: summaryStart, summaryEnd: len(steps), lossStart: len(steps)})
+				record := f.record
+				f.record = record[:len(record)-2]
+				for range 2 {
+					require.Equal(t, []string{"ambiguous us.hold"}, f.replayRecord())
+				}
+				require.Equal(t, pb.Reason_hold_closed, f.executeOperation(newCapture("late", 1, allowExcess)).Reason)
+				f.record = record
+				require.Empty(t, f.replayRecord())
+				reference.openAccounts()
+				reference.runSteps(steps...)
+				require.Equal(t, reference.probeHold(), f.probeHold())
+			})
+		}
+	}
+}
+
+// The digest has names without their accounts.
+func TestUnansweredHoldOfAnotherAccountLeavesNoHoldReleased(t *testing.T) {
+	f, otherHold := newLedgerFixture(t), newHold(5)
+	otherHold.GetCreateHold().AccountId = ledgertest.NearPayee
+	f.loseSteps([]*pb.Operation{newDeposit(ledgertest.NearPayee, "deposit", 5), newHold(300), otherHold}, holdLoss{summaryStart: 2, summaryEnd: 3, lossStart: 3})
+	f.record = f.record[:len(f.record)-1]
+	require.Equal(t, []string{"unanswered us.hold"}, f.replayRecord())
+	f.RequireBalance(ledgertest.US, ledgertest.Payer, 1000, 300)
+}

@@ -130,6 +130,18 @@ func (d *NameDigest) MayContain(name *Name) bool {
 	}
 }
 
+// ContainsName returns true only if a write has or follows name. It cannot tell if the bucket of name has another one too.
+func (d *NameDigest) ContainsName(name *Name) bool {
+	hash := computeDigestHash(name)
+	bucket := d.buckets[getBucketIndex(hash)]
+	return !d.OmitsBuckets && bucket.count > 0 && bucket.sum == uint64(bucket.count)*newDigestElement(hash)
+}
+
+// HasNames reports whether a bucket is in use.
+func (d *NameDigest) HasNames() bool {
+	return !d.OmitsBuckets && d.buckets != [len(d.buckets)]digestBucket{}
+}
+
 // The flags in the first byte of an encoded NameDigest.
 const (
 	digestHasBuckets = 1 << iota

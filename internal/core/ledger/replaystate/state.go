@@ -96,10 +96,10 @@ func (s *State) updateSummarizedPeriods(posting *postings.Posting) {
 // MarkReplayed removes write, which has its first timestamp, from the summarized period that contains it, if any.
 func (s *State) MarkReplayed(write *postings.Posting) {
 	period := s.FindSummarizedPeriod(write.Timestamp)
-	if period.GetUnreplayedCount() == 0 {
+	if period == nil {
 		return
 	}
-	if !write.IsRefused() && write.IsPayment() {
+	if period.UnreplayedCount > 0 && !write.IsRefused() && write.IsPayment() {
 		period.UnreplayedCount--
 	}
 	if len(period.NameDigest) > 0 {
@@ -171,6 +171,13 @@ func (s *State) MayBeSummarized(origin int, name *postings.Name) bool {
 func (s *State) MayHideName(name *postings.Name, timestamp cut.Timestamp) bool {
 	return slices.ContainsFunc(s.replay.GetPeriods(), func(period *wire.SummarizedPeriod) bool {
 		return period.Until > timestamp && mayHideName(period, name)
+	})
+}
+
+// HidesName reports whether a summary that ends after timestamp provably includes an unreplayed write that has or follows name.
+func (s *State) HidesName(name *postings.Name, timestamp cut.Timestamp) bool {
+	return slices.ContainsFunc(s.replay.GetPeriods(), func(period *wire.SummarizedPeriod) bool {
+		return period.Until > timestamp && readNameDigest(period).ContainsName(name)
 	})
 }
 
