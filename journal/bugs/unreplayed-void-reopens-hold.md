@@ -11,5 +11,6 @@
 - **Cost.** If the missing write is an adjustment, the hold's captures get `hold_closed` until its line is replayed.
 - **Open.** Only a proof keeps a hold released, since a doubt would do so for complete records too. There is none if another unreplayed name shares the hold's bucket (one of 128), if the period has no digest,
   or if an earlier restore follows the hold, whose own postings no record has. The void's ID stays unknown, and a refusal is decided anew: a leader has no record, so rejecting the names in the digest
-  would also reject every retry of an unanswered write, which the procedure prescribes. That needs a stored removal of unanswered writes from the digest, which cannot prove that it has a name in a shared bucket.
+  would also reject every retry of an unanswered write, which the procedure prescribes. A further command that removes the unanswered writes from the digest would allow that
+  for the names that it can prove. It was not built.
 - **Tests.** `TestHoldStaysClosedIfTheRecordLacksItsSummarizedVoid`, `TestUnansweredHoldOfAnotherAccountLeavesNoHoldReleased`, and `TestSummarizedRefusalThatTheRecordLacksIsNotDecidedAnew`, which is expected to fail.
