@@ -1470,9 +1470,11 @@ type MirrorChunk struct {
 	// Set in a request to write, and in the reply to a read.
 	Data []byte `protobuf:"bytes,8,opt,name=data,proto3" json:"data,omitempty"`
 	// Set in a reply. A store that fails causes no reply.
-	IsStored      bool `protobuf:"varint,9,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStored bool `protobuf:"varint,9,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	// Set in a reply: how long the request waited for the store.
+	StoreMilliseconds uint32 `protobuf:"varint,10,opt,name=store_milliseconds,json=storeMilliseconds,proto3" json:"store_milliseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MirrorChunk) Reset() {
@@ -1566,6 +1568,13 @@ func (x *MirrorChunk) GetIsStored() bool {
 		return x.IsStored
 	}
 	return false
+}
+
+func (x *MirrorChunk) GetStoreMilliseconds() uint32 {
+	if x != nil {
+		return x.StoreMilliseconds
+	}
+	return 0
 }
 
 // FilterChunk asks another replica of the group for its filter, while the store cannot supply the keys.
@@ -3743,7 +3752,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05chunk\x18\x06 \x01(\v2\x1a.escrowdb.wire.StreamChunkR\x05chunk\x127\n" +
 	"\achecked\x18\a \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\achecked\x12=\n" +
 	"\ffilter_chunk\x18\b \x01(\v2\x1a.escrowdb.wire.FilterChunkR\vfilterChunk\x12=\n" +
-	"\fmirror_chunk\x18\t \x01(\v2\x1a.escrowdb.wire.MirrorChunkR\vmirrorChunkJ\x04\b\x05\x10\x06\"\xc4\x02\n" +
+	"\fmirror_chunk\x18\t \x01(\v2\x1a.escrowdb.wire.MirrorChunkR\vmirrorChunkJ\x04\b\x05\x10\x06\"\xf3\x02\n" +
 	"\vMirrorChunk\x129\n" +
 	"\x06action\x18\x01 \x01(\x0e2!.escrowdb.wire.MirrorChunk.ActionR\x06action\x12\x19\n" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x16\n" +
@@ -3753,7 +3762,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fobject_index\x18\x06 \x01(\x04R\vobjectIndex\x12\x12\n" +
 	"\x04part\x18\a \x01(\rR\x04part\x12\x12\n" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1b\n" +
-	"\tis_stored\x18\t \x01(\bR\bisStored\"(\n" +
+	"\tis_stored\x18\t \x01(\bR\bisStored\x12-\n" +
+	"\x12store_milliseconds\x18\n" +
+	" \x01(\rR\x11storeMilliseconds\"(\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +

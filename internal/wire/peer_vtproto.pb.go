@@ -1440,6 +1440,11 @@ func (m *MirrorChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreMilliseconds))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsStored {
 		i--
 		if m.IsStored {
@@ -3878,6 +3883,9 @@ func (m *MirrorChunk) SizeVT() (n int) {
 	}
 	if m.IsStored {
 		n += 2
+	}
+	if m.StoreMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8324,6 +8332,25 @@ func (m *MirrorChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStored = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreMilliseconds", wireType)
+			}
+			m.StoreMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16432,6 +16459,25 @@ func (m *MirrorChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStored = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreMilliseconds", wireType)
+			}
+			m.StoreMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,7 +29,8 @@ type mirrorCalls struct {
 	// expired has the calls that have timed out, and whose late reply would raise readDuration.
 	pending, expired []*mirrorCall
 	// readDuration is a decaying maximum over the answered calls that make one request to the store.
-	readDuration time.Duration
+	// writeDuration is one over the time that the writes waited for the store.
+	readDuration, writeDuration time.Duration
 	// readerIndex selects the replica in each region for fetchPart. It advances when none has supplied a part.
 	readerIndex, servedCount int
 }
@@ -45,7 +46,13 @@ type mirrorCall struct {
 }
 
 // getTimeout leaves time for the two requests of a write. Only replies raise it, so a failed replica does not.
-func (m *mirrorCalls) getTimeout() time.Duration { return max(2*timing.ReplyTimeout, 3*m.readDuration) }
+func (m *mirrorCalls) getTimeout() time.Duration {
+	return max(2*timing.ReplyTimeout, 3*m.readDuration, 2*m.writeDuration)
+}
+
+func getStoreDuration(reply *wire.MirrorChunk) time.Duration {
+	return time.Duration(reply.GetStoreMilliseconds()) * time.Millisecond
+}
 
 func (m *mirrorCalls) isEnabled() bool {
 	return m.turn.RegionCount > 1 && m.turn.ClusterVersion >= version.V5
@@ -124,6 +131,9 @@ func (m *mirrorCalls) receiveChunk(from config.NodeID, chunk *wire.MirrorChunk) 
 		m.serveCall(from, chunk.Action, part, slices.Clone(chunk.Data))
 		return
 	}
+	if chunk.Action == wire.MirrorChunk_WRITE {
+		m.writeDuration = max(min(getStoreDuration(chunk), maxMirrorReadDuration), m.writeDuration-m.writeDuration/8)
+	}
 	isAnswered := func(pending *mirrorCall) bool {
 		return pending.to == from && pending.action == chunk.Action && pending.part == part
 	}
@@ -142,12 +152,13 @@ func (m *mirrorCalls) serveCall(from config.NodeID, action wire.MirrorChunk_Acti
 		return
 	}
 	m.servedCount++
-	store, name := m.ledger.History.GetArchive().GetStore(), part.GetMirrorName(from.Region())
+	store, name, startTime := m.ledger.History.GetArchive().GetStore(), part.GetMirrorName(from.Region()), m.turn.Now
 	sendReply := func(stored []byte, err error) {
 		if m.servedCount--; err != nil && !archive.IsDamage(err) {
 			return
 		}
 		reply := encodeMirrorChunk(action, part)
+		reply.StoreMilliseconds = uint32((m.turn.Now - startTime).Milliseconds())
 		reply.IsReply, reply.IsStored = true, part.Decode(stored) != nil && (action != wire.MirrorChunk_WRITE || bytes.Equal(stored, written))
 		if action == wire.MirrorChunk_READ {
 			reply.Data = stored

@@ -13,7 +13,7 @@ import (
 const (
 	// mirrorTakeoverFactor times the timeout of a write is how long a follower waits for the leader to send any missing part.
 	mirrorTakeoverFactor = 2
-	// A write has queued on the link if it takes maxMirrorQueueDelay longer than two of the fastest probes.
+	// A write has queued on the link if it takes maxMirrorQueueDelay longer than two of the fastest probes, not counting the time in the store.
 	maxMirrorQueueDelay = 300 * time.Millisecond
 )
 
@@ -89,7 +89,7 @@ func (c *mirrorCopier) probeWriter(attempt partAttempt) {
 		if attempt.takeoverTime == 0 && reply != nil {
 			attempt.takeoverTime = c.turn.Now + takeoverDelay
 		}
-		if duration := c.turn.Now - startTime; reply != nil && (c.minProbeDuration == 0 || duration < c.minProbeDuration) {
+		if duration := c.turn.Now - startTime - getStoreDuration(reply); reply != nil && (c.minProbeDuration == 0 || duration < c.minProbeDuration) {
 			c.minProbeDuration = duration
 		}
 		switch {
@@ -127,7 +127,7 @@ func (c *mirrorCopier) sendPart(attempt partAttempt) {
 			c.scheduleRetry(attempt.queuedPart)
 		default:
 			c.calls.startCall(attempt.writer, wire.MirrorChunk_WRITE, attempt.MirrorPart, encoded, func(reply *wire.MirrorChunk) {
-				if c.finishWrite(size, c.turn.Now-startTime); !reply.GetIsStored() {
+				if c.finishWrite(size, c.turn.Now-startTime-getStoreDuration(reply)); !reply.GetIsStored() {
 					c.failAttempt(attempt)
 					return
 				}
