@@ -47,13 +47,26 @@ func (r *Rebuilder) deferRecord(record []byte) bool {
 	return true
 }
 
-// needsLostCut reports whether payload is a grant that the state does not cover. Only a replacement can start with one, unless
-// that of another region funds it.
+// needsLostCut reports whether payload is a grant, or a record that a net change keeps, whose cause the state lacks. Only a replacement
+// can start with one, unless that of another region funds it.
 func (r *Rebuilder) needsLostCut(payload []byte) bool {
-	l := r.Ledger
-	var grant postings.Posting
-	return postings.Kind(payload[0]&postings.KindMask) == postings.KindGrant && grant.Decode(payload) == nil &&
-		(!l.Accounts.HasAccount(grant.Account) || (!r.isUnordered && l.Accounts.GetShare(grant.Account, l.GetRegion()) < grant.Amount))
+	l, kind := r.Ledger, postings.Kind(payload[0]&postings.KindMask)
+	var posting postings.Posting
+	if (kind != postings.KindGrant && kind != postings.KindEscape && kind.IsSummable()) || posting.Decode(payload) != nil || posting.IsRefused() {
+		return false
+	}
+	switch {
+	case posting.Kind == postings.KindOpening:
+		return false
+	case !l.Accounts.HasAccount(posting.Account):
+		return true
+	case posting.Kind == postings.KindGrant:
+		return !r.isUnordered && l.Accounts.GetShare(posting.Account, l.GetRegion()) < posting.Amount
+	default:
+		return slices.ContainsFunc(posting.GetLiftedFreezes(), func(lifted postings.Freeze) bool {
+			return lifted.Origin != l.GetRegion() && lifted.Timestamp > l.History.GetCut().Vector[lifted.Origin]
+		})
+	}
 }
 
 // replayDeferred replays a replacement and the records up to the marker next. The cuts of the gap are lost, so it first applies
