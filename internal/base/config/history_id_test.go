@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 var backupTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -77,5 +78,35 @@ func TestTokensOfSurvivingWritesStayValidAcrossHistories(t *testing.T) {
 			require.False(t, isTokenLost(t, later, formatWriteToken(issuer, 100*index+10)), "history %d, read in %d", index, index+laterIndex)
 			require.Equal(t, laterIndex > 0, isTokenLost(t, later, formatWriteToken(issuer, 100*index+60)), "history %d, read in %d", index, index+laterIndex)
 		}
+	}
+}
+
+func newClusterWithRegions(regionCount int) *config.Cluster {
+	var regionNames []string
+	for index := range regionCount {
+		regionNames = append(regionNames, string([]rune{'r', 'a' + rune(index)}))
+	}
+	return configtest.NewCluster(1, 3, 3, regionNames...)
+}
+
+func TestTokenOfADiscardedHistoryIsLostWithManyRegions(t *testing.T) {
+	isDiscardedTokenLost := func(regionCount int) bool {
+		atBackup := newClusterWithRegions(regionCount)
+		return isTokenLost(t, restoreRegions(atBackup, true, 0, 110), formatWriteToken(restoreRegions(atBackup, true, 0, 100), 105))
+	}
+	require.True(t, isDiscardedTokenLost(config.MaxRegions-1))
+	isLost := isDiscardedTokenLost(config.MaxRegions)
+	knownbugs.ExpectFailure(t, "lost-token-accepted-after-older-backup", func(t require.TestingT) { require.True(t, isLost) })
+}
+
+func TestWriteMarksTheLostComponentOfItsTokenWithManyRegions(t *testing.T) {
+	computeLossMark := func(regionCount int) uint64 {
+		restored := restoreRegions(newClusterWithRegions(regionCount), false, 1, 100)
+		return restored.ComputeLossMark([]uint64{getTimestamp(50)}, 0, restored.Regions[0].Restore.EncodeToken(getTimestamp(120)))
+	}
+	require.True(t, token.IsLossPending(computeLossMark(14)))
+	for _, regionCount := range []int{15, config.MaxRegions} {
+		mark := computeLossMark(regionCount)
+		knownbugs.ExpectFailure(t, "write-hides-lost-token", func(t require.TestingT) { require.True(t, token.IsLossPending(mark)) })
 	}
 }

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
@@ -50,4 +52,39 @@ func TestSummarizedRefusalThatTheRecordLacksIsNotDecidedAnew(t *testing.T) {
 	require.Empty(t, f.replayRecord())
 	isPaid := !f.mayHideName("refused") && f.executeOperation(capture).Status == pb.Status_confirmed
 	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.False(t, isPaid) })
+}
+
+// The record lacks a surviving capture. The summary has the later ones, of which a settlement lists at most server.MaxFollowUpIDs.
+func TestHoldWithManyFollowUpsKeepsASurvivingCaptureThatTheRecordLacks(t *testing.T) {
+	replayCaptures := func(summarizedCount int) int64 {
+		f, steps := newLedgerFixture(t), []*pb.Operation{newHold(900), newCapture("surviving", 100, keepOpen)}
+		for index := range summarizedCount {
+			steps = append(steps, newCapture(fmt.Sprint("step-", index), 1, keepOpen))
+		}
+		f.loseSteps(steps, holdLoss{summaryStart: 2, summaryEnd: len(steps), lossStart: len(steps)})
+		f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, `"us.surviving"`) })
+		require.Empty(t, f.replayRecord())
+		return new(f.findHold(ledgertest.US)).GetCaptured()
+	}
+	require.EqualValues(t, 100+server.MaxFollowUpIDs, replayCaptures(server.MaxFollowUpIDs))
+	captured := replayCaptures(server.MaxFollowUpIDs + 1)
+	knownbugs.ExpectFailure(t, "restated-hold-forgets-capture", func(t require.TestingT) { require.EqualValues(t, 100+server.MaxFollowUpIDs+1, captured) })
+}
+
+// The record lacks a void and some refusals. With 500 of those, the hold's bucket in the digest has other names too.
+func TestHoldStaysClosedIfTheRecordLacksItsVoidAndOtherWrites(t *testing.T) {
+	captureAfterReplay := func(refusalCount int) pb.Reason {
+		f, steps := newLedgerFixture(t), []*pb.Operation{newHold(300)}
+		for index := range refusalCount {
+			steps = append(steps, newCapture(fmt.Sprint("missing-", index), 400, 0))
+		}
+		steps = append(steps, newVoid("missing-void", false))
+		f.loseSteps(steps, holdLoss{summaryStart: 1, summaryEnd: len(steps), lossStart: len(steps)})
+		f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, `"us.missing-`) })
+		f.replayRecord()
+		return f.executeOperation(newCapture("late", 300, 0)).Reason
+	}
+	require.Equal(t, pb.Reason_hold_closed, captureAfterReplay(1))
+	reason := captureAfterReplay(500)
+	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_closed, reason) })
 }

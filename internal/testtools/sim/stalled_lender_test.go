@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // One shard of us has no leader, so neither region can borrow from the other.
@@ -55,4 +56,23 @@ func TestDebitThatNeedsAClosedPeerReservesNoLocalRights(t *testing.T) {
 	startTime := r.now
 	require.Equal(t, "none", r.getOutcome(regionEU, r.formatPayment("withdraw", regionEU, 10)))
 	require.Less(t, r.now-startTime, 30*time.Millisecond)
+}
+
+// The peer's cuts have stopped, but for less than the 5 s after which it counts as stalled.
+func TestDebitReservesNoLocalRightsAtTheStartOfAShardOutage(t *testing.T) {
+	r, accountIDs := startShardOutage(t, func(r *clockRun, accountIDs []string) {
+		r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": %q, "id": "eu.deposit", "amount": 10000}}`, accountIDs[0])
+		r.runFor(15 * time.Second)
+	})
+	measureWithdrawal := func() time.Duration {
+		startTime := r.now
+		r.getOutcome(regionEU, fmt.Sprintf(`{"withdraw": {"account_id": %q, "id": %q, "amount": 10}}`, accountIDs[0], r.newID(regionEU)))
+		return r.now - startTime
+	}
+	r.runFor(time.Second)
+	require.Less(t, measureWithdrawal(), 30*time.Millisecond)
+	r.startOperation(regionEU, fmt.Sprintf(`{"withdraw": {"account_id": %q, "id": "eu.large", "amount": 19000}}`, accountIDs[0]), func(string) {})
+	r.runFor(100 * time.Millisecond)
+	latency := measureWithdrawal()
+	knownbugs.ExpectFailure(t, "stalled-borrow-blocks-local-debits", func(t require.TestingT) { require.Less(t, latency, 30*time.Millisecond) })
 }
