@@ -419,7 +419,7 @@ receiver:                applied        applied as sums, at one cut   applied as
    case its region must relay them. It stores the runs whenever the postings since the last time are four times their size, so after a
    restart it sums only those.
 2. **Choice.** When the peer subscribes again, it gets a net change if it lags by at least 512 KiB and 3 s, and plain
-   records otherwise. A stream that is flowing stays plain. So does a backlog with over 65,536 verbatim postings ([now 262,144](bugs/k28-convergence-exceeds-5s.md)), or of at most 4 MiB with no posting.
+   records otherwise. A stream that is flowing stays plain. So does a backlog with over 65,536 verbatim postings ([more with fewer than four shards](bugs/k28-convergence-exceeds-5s.md)) or [56 MiB of them](bugs/large-net-change-stalls-deposits.md), or of at most 4 MiB with no posting.
 3. **Transfer.** A net change holds those runs, openings, freezes, rights changes and hints verbatim, and the change to the audit's totals. It is
    itself a stream, so it resumes from a cursor when the link fails or the receiver changes its leader. At most 2 MiB or a
    fifth of it are in flight. The records after it, its **tail**, follow at once.

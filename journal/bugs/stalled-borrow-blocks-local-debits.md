@@ -1,4 +1,4 @@
-# Debits that could not borrow blocked those within the local rights
+# Debits that could not borrow blocked those within the local rights (open in part)
 
 **Found by** a model that did not write the code, killing two replicas of one shard. On another shard, two clients retried debits above the local share. Every debit of 10 on that account then
 timed out, although the local share covered it.
@@ -10,4 +10,4 @@ was itself a [bug](k02-refusal-without-partition.md), and its fix left the reser
 
 **What remains.** A peer counts as stalled after 5 s without a cut, or 15 s after a heal or a change of leader. The small debits can wait until then, as at d572b19.
 
-**Tests.** `TestDebitThatCannotBorrowReservesNoLocalRights` and `TestDebitThatNeedsAClosedPeerReservesNoLocalRights`.
+**Tests.** `TestDebitThatCannotBorrowReservesNoLocalRights` and `TestDebitThatNeedsAClosedPeerReservesNoLocalRights`. `TestDebitReservesNoLocalRightsAtTheStartOfAShardOutage` is expected to fail.

@@ -13,4 +13,5 @@
   or if an earlier restore follows the hold, whose own postings no record has. The void's ID stays unknown, and a refusal is decided anew: a leader has no record, so rejecting the names in the digest
   would also reject every retry of an unanswered write, which the procedure prescribes. A further command that removes the unanswered writes from the digest would allow that
   for the names that it can prove. It was not built.
-- **Tests.** `TestHoldStaysClosedIfTheRecordLacksItsSummarizedVoid`, `TestUnansweredHoldOfAnotherAccountLeavesNoHoldReleased`, and `TestSummarizedRefusalThatTheRecordLacksIsNotDecidedAnew`, which is expected to fail.
+- **Tests.** `TestHoldStaysClosedIfTheRecordLacksItsSummarizedVoid` and `TestUnansweredHoldOfAnotherAccountLeavesNoHoldReleased`.
+  `TestSummarizedRefusalThatTheRecordLacksIsNotDecidedAnew` and `TestHoldStaysClosedIfTheRecordLacksItsVoidAndOtherWrites` are expected to fail.
