@@ -60,6 +60,17 @@ func TestConsoleIsTruthfulDuringAPartition(t *testing.T) {
 	})
 }
 
+func TestConsoleMarksAShownPaymentOnceItsRegionLags(t *testing.T) {
+	c := getSharedCluster(t)
+	accountID := c.openAccount(t, "us", 100)
+	_, err := c.clients["us"].Deposit(newContext(t), accountID, 500, client.WithID("us.salary"))
+	require.NoError(t, err)
+	b := openNodeConsole(t, c, "payer="+accountID+"&payment=us.salary")
+	b.waitForText("#payment-message", "^Read in us at ")
+	defer c.isolateRegion(t, "ap")()
+	b.waitForText("#payment-message.warning", `^Read in us at .* Stale: us is .* behind `)
+}
+
 func TestDevConsoleReadsInTheSelectedRegion(t *testing.T) {
 	c := getSharedCluster(t)
 	accountID := c.openAccount(t, "us", 100)

@@ -105,6 +105,7 @@ function showSelection() {
 async function renderReport(report) {
   accountView.report = report;
   if (!lastReport) showSelection();
+  paymentView.markStaleResult();
   const previous = Date.now() - lastReportTime <= maxSampleIntervalMs ? lastReport : undefined;
   samples = [...listRecentSamples(historyMs), computeSample(previous, report)];
   [lastReport, lastReportTime, pollFailure] = [report, Date.now(), ''];

@@ -19,6 +19,8 @@ export class PaymentView {
   /** Rises with each lookup, so that a slow answer cannot replace a newer one. */
   #lookupNumber = 0;
   #getSource;
+  /** The message of the shown result while it has no warning, or ''. */
+  #unmarkedMessage = '';
 
   /** @param {import('./account.js').AccountView['getSource']} getSource */
   constructor(getSource) {
@@ -44,6 +46,7 @@ export class PaymentView {
     const [number, {region, apiPrefix}] = [++this.#lookupNumber, this.#getSource()];
     [getInput('payment-payer').value, getInput('payment-id').value] = [payer, paymentId];
     getElement('payment').hidden = true;
+    this.#unmarkedMessage = '';
     setMessage(paymentId ? `Loading ${paymentId}…` : "Enter the paying account and the payment's ID, or select an entry.", 'muted');
     if (paymentId === '') return;
     try {
@@ -52,12 +55,29 @@ export class PaymentView {
       const [outcome, refunds] = await Promise.all([describeOutcome(payment, apiPrefix), loadRefunds(payment, apiPrefix)]);
       if (number !== this.#lookupNumber) return;
       renderPayment(payment, outcome, refunds);
-      const {warning} = this.#getSource();
-      setMessage(`Read in ${region} at ${formatTime(new Date().toISOString())} UTC. ${warning}`.trim(), warning ? 'warning' : 'muted');
+      this.#showResult(`Read in ${region} at ${formatTime(new Date().toISOString())} UTC.`, 'muted');
     } catch (error) {
       const message = hasStatus(error, 404) ? await describeAbsence(payer, paymentId, apiPrefix) : describeError(error);
-      if (number === this.#lookupNumber) setMessage([message, this.#getSource().warning].filter(Boolean).join(message.endsWith('.') ? ' ' : '. '), 'warning');
+      if (number === this.#lookupNumber) this.#showResult(message, 'warning');
     }
+  }
+
+  /**
+   * @param {string} message
+   * @param {string} className
+   */
+  #showResult(message, className) {
+    setMessage(message, className);
+    this.#unmarkedMessage = message;
+    this.markStaleResult();
+  }
+
+  /** Runs after each report, since a report shows a partition only some time after it has begun. The warning outlasts the heal. */
+  markStaleResult() {
+    const [message, {warning}] = [this.#unmarkedMessage, this.#getSource()];
+    if (message === '' || warning === '') return;
+    this.#unmarkedMessage = '';
+    setMessage(`${message}${message.endsWith('.') ? '' : '.'} ${warning}`, 'warning');
   }
 }
 
