@@ -117,7 +117,7 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 		return 0, err
 	}
 	answer, last, outcome := write.Answer, hold.Last.GetProgress(), pb.ReplayOutcome_skipped
-	isOutdated := answer.Settlement.exceedsRestatement(&hold)
+	isOutdated := answer.Settlement.exceedsRestatement(&hold) || (hold.Base.IsRestatement() && answer.Settlement.AmountTime > last.Totals.AmountTime)
 	if isReleased {
 		return l.restateReleasedHold(write, &hold)
 	}
@@ -181,10 +181,6 @@ func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.Replay
 		}
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
-	// Below version.V5, the void after a summary has no totals.
-	if hold.Base.Role != postings.RoleRecorded && (last.Totals.Accuracy == postings.AccuracyReleased || !l.Index.IsHoldStateUnknown(hold)) {
-		addUnrecordedFollowUps(answer, hold)
-	}
 	// The released hold's totals and the record's may each lack captures that the other has.
 	surviving, captured, err := l.Index.FindSurvivingState(write.AccountID, hold, settlement.FollowUpNames)
 	if err != nil {
@@ -195,6 +191,11 @@ func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.Replay
 		if surviving.GetClosure() == postings.ClosureVoided {
 			settlement.Closure = postings.ClosureVoided
 		}
+	}
+	// Below version.V5, the void after a summary has no totals. It comes second, since it can pair the time of a summarized adjustment
+	// with the deadline from before that.
+	if hold.Base.Role != postings.RoleRecorded && (last.Totals.Accuracy == postings.AccuracyReleased || !l.Index.IsHoldStateUnknown(hold)) {
+		addUnrecordedFollowUps(answer, hold)
 	}
 	if l.lacksSummarizedWrite(settlement, hold, max(answer.Timestamp, surviving.Last.Timestamp)) {
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})

@@ -205,7 +205,7 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 	case response == nil:
 		return nil
 	case response.ReplayOutcome == pb.ReplayOutcome_unanswered && response.Code == wire.Code_OK:
-		answer := &pb.WriteResponse{Status: pb.Status_confirmed, Reason: response.Reason, Timestamp: response.Timestamp}
+		answer := &pb.WriteResponse{Status: pb.Status_confirmed, Reason: response.Reason, Timestamp: cmp.Or(response.WriteTimestamp, response.Timestamp)}
 		if response.Reason != pb.Reason_none {
 			answer.Status = pb.Status_refused
 		} else if response.HoldDeadline != 0 {

@@ -78,3 +78,8 @@ func TestReplayOrderLetsOnlyCreditsOverlap(t *testing.T) {
 		require.ElementsMatch(t, step.expected, predecessors, "write %d", index)
 	}
 }
+
+func TestLookupOfAnUnansweredWriteReturnsItsTimestampWithoutTheTokenShift(t *testing.T) {
+	result := RenderReplay(&wire.Response{ReplayOutcome: pb.ReplayOutcome_unanswered, WriteTimestamp: 7, Timestamp: 1<<56 + 7})
+	require.EqualValues(t, 7, result.Answer.Timestamp)
+}
