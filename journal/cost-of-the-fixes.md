@@ -15,5 +15,19 @@
 Each median of `50aa38b` lies within the range of `d572b19`, so three runs show no cost. Both commands together took 54 s instead of 49 s. That was not profiled; `bench` now
 also checks the hottest account's history.
 
+After the later fixes, `d572b19` and `19f76a5` ran in the same way, again without a violation:
+
+| Workload | Figure | `d572b19` | `19f76a5` |
+| --- | --- | --- | --- |
+| `peak`, 60,000/s | `on_time_share` | 0.967, 0.988, 0.988 | 0.987, 0.989, 0.988 |
+| | `local_p50_ms` | 4.7, 5.6, 4.2 | 5.1, 5.0, 4.2 |
+| | `local_p99_ms` | 43.8, 18.4, 17.0 | 17.8, 13.0, 14.0 |
+| | `cpu_us_per_payment` | 256, 228, 248 | 242, 245, 249 |
+| `bulk` | `confirmed_per_second` | 448,000, 425,000, 441,000 | 387,000, 400,000, 381,000 |
+| | `cpu_us_per_payment` | 39.8, 37.3, 36.9 | 39.1, 36.7, 35.6 |
+
+`peak` shows no cost. The median of `bulk` is 12% lower, at the same CPU time per payment. That was not profiled. The likely cause is that the [write-ahead log](bugs/k16-damaged-last-frame.md) now writes
+every byte twice, and all nodes share one disk.
+
 These workloads have no fault, and few refusals. The costs elsewhere are in each bug's file, and the largest is that of
 [provable refusals](bugs/overdrawn-account-never-refuses.md). One-core machines and large clusters were not measured again.

@@ -49,7 +49,7 @@ confirmed locally. Let every debit have the amount A, and let clients keep depos
 instant, so no refusal is true. If the debits exceed the credits, not all can be paid. Only delaying deposits for several round trips would end that.
 
 **`contended-debits-time-out-more` is open, and may be this bug.** A model that did not write the code sent mixed writes to 12 accounts with low balances from three regions, without a fault. Of about 5,000, 23 to 103 timed out,
-against 0 to 6 at d572b19. It was measured only on an overloaded machine, its cause was not examined, and it has no test of its own.
+against 0 to 6 at d572b19. That machine was overloaded. With six free cores, the same load had no such timeout in two runs of each version. Its cause was not examined, and it has no test of its own.
 
 **Cost.** One query per round trip and contended account. Transfers to such an account wait for its shard in every region. A refusal has no
 `amount_limit` if the live balance covers it again. Until `cluster upgrade`, the bug remains in full.

@@ -7,4 +7,4 @@ That compilation had not ended after five minutes, and the simulator got as litt
 
 **Failed attempt.** Skipping more of the longest tests on few cores was not enough by itself. It remains, for a margin, and `.ci/run` runs them all.
 
-**Fix.** The test stops the shared cluster first. On two cores, `sim` then took 374 s and `e2e` 286 s.
+**Fix.** The test stops the shared cluster first. On two cores, `sim` then took 343 s and `e2e` 274 s, and the whole command passed.
