@@ -3499,6 +3499,8 @@ type WitnessAnswer struct {
 	Record *DiskPosition `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// The witness's own disk is unproven, so record can expose a disk, but not yet vouch for it. Cluster version 5.
 	IsProvisional bool `protobuf:"varint,3,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// For a node of another region: the witness's records of that region. Cluster version 5.
+	RegionRecords []*WitnessRecord `protobuf:"bytes,4,rep,name=region_records,json=regionRecords,proto3" json:"region_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3554,12 +3556,23 @@ func (x *WitnessAnswer) GetIsProvisional() bool {
 	return false
 }
 
+func (x *WitnessAnswer) GetRegionRecords() []*WitnessRecord {
+	if x != nil {
+		return x.RegionRecords
+	}
+	return nil
+}
+
 // RollbackNotice tells a node of the region that the sender's previous disk was rolled back, so the receiver's may be too.
 type RollbackNotice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// That of the previous disk.
-	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The witness in another region whose record exposes that disk, if one has answered.
+	Witness *uint32 `protobuf:"varint,3,opt,name=witness,proto3,oneof" json:"witness,omitempty"`
+	// That witness's records of the region, if it has one of the receiver.
+	RegionRecords []*WitnessRecord `protobuf:"bytes,4,rep,name=region_records,json=regionRecords,proto3" json:"region_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3606,6 +3619,20 @@ func (x *RollbackNotice) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *RollbackNotice) GetWitness() uint32 {
+	if x != nil && x.Witness != nil {
+		return *x.Witness
+	}
+	return 0
+}
+
+func (x *RollbackNotice) GetRegionRecords() []*WitnessRecord {
+	if x != nil {
+		return x.RegionRecords
+	}
+	return nil
 }
 
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
@@ -3939,14 +3966,19 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"isIdleOnly\"M\n" +
 	"\fWitnessQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
-	"\x0fnew_incarnation\x18\x02 \x01(\x04R\x0enewIncarnation\"\x81\x01\n" +
+	"\x0fnew_incarnation\x18\x02 \x01(\x04R\x0enewIncarnation\"\xc6\x01\n" +
 	"\rWitnessAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
 	"\x06record\x18\x02 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x06record\x12%\n" +
-	"\x0eis_provisional\x18\x03 \x01(\bR\risProvisional\"H\n" +
+	"\x0eis_provisional\x18\x03 \x01(\bR\risProvisional\x12C\n" +
+	"\x0eregion_records\x18\x04 \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\rregionRecords\"\xb8\x01\n" +
 	"\x0eRollbackNotice\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnationB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1d\n" +
+	"\awitness\x18\x03 \x01(\rH\x00R\awitness\x88\x01\x01\x12C\n" +
+	"\x0eregion_records\x18\x04 \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\rregionRecordsB\n" +
+	"\n" +
+	"\b_witnessB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -4015,6 +4047,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Response)(nil),              // 49: escrowdb.wire.Response
 	(*Cursor)(nil),                // 50: escrowdb.wire.Cursor
 	(*Cut)(nil),                   // 51: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 52: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	39, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -4086,11 +4119,13 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	31, // 66: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
 	50, // 67: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
 	39, // 68: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	52, // 69: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	52, // 70: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4103,6 +4138,7 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
 	file_internal_wire_peer_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -2332,8 +2332,8 @@ type NodeRecord struct {
 	RebuildCount uint64 `protobuf:"varint,20,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
 	// The rebuilds whose new replica has not been created yet.
 	Quarantines []*Quarantine `protobuf:"bytes,21,rep,name=quarantines,proto3" json:"quarantines,omitempty"`
-	// The sender and the incarnation of each RollbackNotice that keeps this disk out of Raft. Cluster version 5.
-	RollbackNotices []*WitnessRecord `protobuf:"bytes,30,rep,name=rollback_notices,json=rollbackNotices,proto3" json:"rollback_notices,omitempty"`
+	// Each RollbackNotice that keeps this disk out of Raft. Cluster version 5.
+	RollbackNotices []*StoredRollbackNotice `protobuf:"bytes,30,rep,name=rollback_notices,json=rollbackNotices,proto3" json:"rollback_notices,omitempty"`
 	// Cluster version 5.
 	WitnessedStarts []*WitnessedStarts `protobuf:"bytes,31,rep,name=witnessed_starts,json=witnessedStarts,proto3" json:"witnessed_starts,omitempty"`
 	// The ends of the starts before those in starts that witnessed_starts names.
@@ -2444,7 +2444,7 @@ func (x *NodeRecord) GetQuarantines() []*Quarantine {
 	return nil
 }
 
-func (x *NodeRecord) GetRollbackNotices() []*WitnessRecord {
+func (x *NodeRecord) GetRollbackNotices() []*StoredRollbackNotice {
 	if x != nil {
 		return x.RollbackNotices
 	}
@@ -2535,6 +2535,131 @@ func (x *WitnessedStarts) GetReceivingStartNumber() uint64 {
 	return 0
 }
 
+type StoredRollbackNotice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender.
+	Node uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Has only the incarnation.
+	Position      *DiskPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Witness       *uint32       `protobuf:"varint,3,opt,name=witness,proto3,oneof" json:"witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRollbackNotice) Reset() {
+	*x = StoredRollbackNotice{}
+	mi := &file_internal_wire_state_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRollbackNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRollbackNotice) ProtoMessage() {}
+
+func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRollbackNotice.ProtoReflect.Descriptor instead.
+func (*StoredRollbackNotice) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *StoredRollbackNotice) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *StoredRollbackNotice) GetPosition() *DiskPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *StoredRollbackNotice) GetWitness() uint32 {
+	if x != nil && x.Witness != nil {
+		return *x.Witness
+	}
+	return 0
+}
+
+// Exposure is the content of an exposure file.
+type Exposure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the exposed disk.
+	DiskEnd *DiskPosition `protobuf:"bytes,1,opt,name=disk_end,json=diskEnd,proto3" json:"disk_end,omitempty"`
+	// The witness in another region whose record is later, if one has answered, and its records of the exposed node's region.
+	Witness       *uint32          `protobuf:"varint,2,opt,name=witness,proto3,oneof" json:"witness,omitempty"`
+	RegionRecords []*WitnessRecord `protobuf:"bytes,3,rep,name=region_records,json=regionRecords,proto3" json:"region_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exposure) Reset() {
+	*x = Exposure{}
+	mi := &file_internal_wire_state_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exposure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exposure) ProtoMessage() {}
+
+func (x *Exposure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
+func (*Exposure) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Exposure) GetDiskEnd() *DiskPosition {
+	if x != nil {
+		return x.DiskEnd
+	}
+	return nil
+}
+
+func (x *Exposure) GetWitness() uint32 {
+	if x != nil && x.Witness != nil {
+		return *x.Witness
+	}
+	return 0
+}
+
+func (x *Exposure) GetRegionRecords() []*WitnessRecord {
+	if x != nil {
+		return x.RegionRecords
+	}
+	return nil
+}
+
 type Quarantine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2546,7 +2671,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2683,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2696,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -2603,7 +2728,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2740,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2753,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -2669,7 +2794,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2806,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2819,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -2714,7 +2839,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2851,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2864,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -2951,7 +3076,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
 	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xb6\x05\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xbd\x05\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -2964,15 +3089,27 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x15configuration_version\x18\a \x01(\x04R\x14configurationVersion\x12'\n" +
 	"\x0frestore_version\x18\b \x01(\x04R\x0erestoreVersion\x12#\n" +
 	"\rrebuild_count\x18\x14 \x01(\x04R\frebuildCount\x12;\n" +
-	"\vquarantines\x18\x15 \x03(\v2\x19.escrowdb.wire.QuarantineR\vquarantines\x12G\n" +
-	"\x10rollback_notices\x18\x1e \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\x0frollbackNotices\x12I\n" +
+	"\vquarantines\x18\x15 \x03(\v2\x19.escrowdb.wire.QuarantineR\vquarantines\x12N\n" +
+	"\x10rollback_notices\x18\x1e \x03(\v2#.escrowdb.wire.StoredRollbackNoticeR\x0frollbackNotices\x12I\n" +
 	"\x10witnessed_starts\x18\x1f \x03(\v2\x1e.escrowdb.wire.WitnessedStartsR\x0fwitnessedStarts\x12D\n" +
 	"\x0fretained_starts\x18  \x03(\v2\x1b.escrowdb.wire.DiskPositionR\x0eretainedStarts\x12$\n" +
 	"\x0ehas_wal_filler\x18! \x01(\bR\fhasWalFiller\"\x95\x01\n" +
 	"\x0fWitnessedStarts\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\rR\awitness\x122\n" +
 	"\x15reported_start_number\x18\x02 \x01(\x04R\x13reportedStartNumber\x124\n" +
-	"\x16receiving_start_number\x18\x03 \x01(\x04R\x14receivingStartNumber\":\n" +
+	"\x16receiving_start_number\x18\x03 \x01(\x04R\x14receivingStartNumber\"\x8e\x01\n" +
+	"\x14StoredRollbackNotice\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x127\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\bposition\x12\x1d\n" +
+	"\awitness\x18\x03 \x01(\rH\x00R\awitness\x88\x01\x01B\n" +
+	"\n" +
+	"\b_witness\"\xb2\x01\n" +
+	"\bExposure\x126\n" +
+	"\bdisk_end\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\adiskEnd\x12\x1d\n" +
+	"\awitness\x18\x02 \x01(\rH\x00R\awitness\x88\x01\x01\x12C\n" +
+	"\x0eregion_records\x18\x03 \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\rregionRecordsB\n" +
+	"\n" +
+	"\b_witness\":\n" +
 	"\n" +
 	"Quarantine\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -3000,44 +3137,46 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_wire_state_proto_goTypes = []any{
-	(*Cursor)(nil),             // 0: escrowdb.wire.Cursor
-	(*Cut)(nil),                // 1: escrowdb.wire.Cut
-	(*RaftEntry)(nil),          // 2: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),       // 3: escrowdb.wire.RaftSnapshot
-	(*GroupRecord)(nil),        // 4: escrowdb.wire.GroupRecord
-	(*CoordinatorState)(nil),   // 5: escrowdb.wire.CoordinatorState
-	(*Membership)(nil),         // 6: escrowdb.wire.Membership
-	(*LedgerState)(nil),        // 7: escrowdb.wire.LedgerState
-	(*ArchiveState)(nil),       // 8: escrowdb.wire.ArchiveState
-	(*Segment)(nil),            // 9: escrowdb.wire.Segment
-	(*SegmentObjects)(nil),     // 10: escrowdb.wire.SegmentObjects
-	(*FreezeChange)(nil),       // 11: escrowdb.wire.FreezeChange
-	(*LocalBase)(nil),          // 12: escrowdb.wire.LocalBase
-	(*ReplayState)(nil),        // 13: escrowdb.wire.ReplayState
-	(*ReconstructedDebit)(nil), // 14: escrowdb.wire.ReconstructedDebit
-	(*SummarizedPeriod)(nil),   // 15: escrowdb.wire.SummarizedPeriod
-	(*Debt)(nil),               // 16: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),        // 17: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),       // 18: escrowdb.wire.Postponement
-	(*OriginState)(nil),        // 19: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),        // 20: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),        // 21: escrowdb.wire.NettedRange
-	(*StagedNetChange)(nil),    // 22: escrowdb.wire.StagedNetChange
-	(*CreditStreamState)(nil),  // 23: escrowdb.wire.CreditStreamState
-	(*WatchedKeys)(nil),        // 24: escrowdb.wire.WatchedKeys
-	(*Inflow)(nil),             // 25: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),        // 26: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),            // 27: escrowdb.wire.LogFile
-	(*AccountImage)(nil),       // 28: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),       // 29: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),         // 30: escrowdb.wire.NodeRecord
-	(*WitnessedStarts)(nil),    // 31: escrowdb.wire.WitnessedStarts
-	(*Quarantine)(nil),         // 32: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),      // 33: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),       // 34: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),      // 35: escrowdb.wire.WitnessRecord
+	(*Cursor)(nil),               // 0: escrowdb.wire.Cursor
+	(*Cut)(nil),                  // 1: escrowdb.wire.Cut
+	(*RaftEntry)(nil),            // 2: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),         // 3: escrowdb.wire.RaftSnapshot
+	(*GroupRecord)(nil),          // 4: escrowdb.wire.GroupRecord
+	(*CoordinatorState)(nil),     // 5: escrowdb.wire.CoordinatorState
+	(*Membership)(nil),           // 6: escrowdb.wire.Membership
+	(*LedgerState)(nil),          // 7: escrowdb.wire.LedgerState
+	(*ArchiveState)(nil),         // 8: escrowdb.wire.ArchiveState
+	(*Segment)(nil),              // 9: escrowdb.wire.Segment
+	(*SegmentObjects)(nil),       // 10: escrowdb.wire.SegmentObjects
+	(*FreezeChange)(nil),         // 11: escrowdb.wire.FreezeChange
+	(*LocalBase)(nil),            // 12: escrowdb.wire.LocalBase
+	(*ReplayState)(nil),          // 13: escrowdb.wire.ReplayState
+	(*ReconstructedDebit)(nil),   // 14: escrowdb.wire.ReconstructedDebit
+	(*SummarizedPeriod)(nil),     // 15: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),                 // 16: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),          // 17: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),         // 18: escrowdb.wire.Postponement
+	(*OriginState)(nil),          // 19: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),          // 20: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),          // 21: escrowdb.wire.NettedRange
+	(*StagedNetChange)(nil),      // 22: escrowdb.wire.StagedNetChange
+	(*CreditStreamState)(nil),    // 23: escrowdb.wire.CreditStreamState
+	(*WatchedKeys)(nil),          // 24: escrowdb.wire.WatchedKeys
+	(*Inflow)(nil),               // 25: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),          // 26: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),              // 27: escrowdb.wire.LogFile
+	(*AccountImage)(nil),         // 28: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),         // 29: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),           // 30: escrowdb.wire.NodeRecord
+	(*WitnessedStarts)(nil),      // 31: escrowdb.wire.WitnessedStarts
+	(*StoredRollbackNotice)(nil), // 32: escrowdb.wire.StoredRollbackNotice
+	(*Exposure)(nil),             // 33: escrowdb.wire.Exposure
+	(*Quarantine)(nil),           // 34: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),        // 35: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),         // 36: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),        // 37: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -3081,18 +3220,21 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	27, // 38: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
 	27, // 39: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
 	29, // 40: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	33, // 41: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	32, // 42: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	35, // 43: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.WitnessRecord
+	35, // 41: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	34, // 42: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	32, // 43: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
 	31, // 44: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
 	29, // 45: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
-	35, // 46: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	29, // 47: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	29, // 46: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
+	29, // 47: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
+	37, // 48: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
+	37, // 49: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	29, // 50: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -3100,13 +3242,15 @@ func file_internal_wire_state_proto_init() {
 	if File_internal_wire_state_proto != nil {
 		return
 	}
+	file_internal_wire_state_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_wire_state_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

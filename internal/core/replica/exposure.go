@@ -2,18 +2,22 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/witness"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// These files record that a witness has exposed the node's previous disk. Only their names matter.
+// These files record that a witness has exposed the node's previous disk. Each has a wire.Exposure, and counts without it if it is damaged.
 const (
 	localExposureFile  = "exposed-by-local-witness"
 	remoteExposureFile = "exposed-by-remote-witness"
@@ -29,13 +33,18 @@ func IsExposureFile(name string) bool { return name == localExposureFile || name
 // rejoins only after a refutation, and once its groups have leaders, which ends the suspicion.
 //
 // The other region's answer may rest on a record that is as old as the disk. So notices from two replicas of one group, which has then
-// lost its majority anyway, make every receiver suspect. And one notice stands until the sender's peers, which share its witnesses, have
-// had a leader.
+// lost its majority anyway, make every receiver suspect. And one notice stands until a group that the exposing witness follows has
+// had a leader. The notice carries that witness's records, since the receiver may not reach the witness itself.
 type exposure struct {
 	// fileNames lists the exposure files on the disk.
 	fileNames []string
-	isRefuted bool
-	sendTimer timing.Timer
+	// evidence is the content of the last of fileNames that is intact, or nil.
+	evidence *wire.Exposure
+	// witnessedGroups caches assignment.ListWitnessedGroups for this region.
+	assignment      *witness.Assignment
+	witnessedGroups map[config.NodeID][]int
+	isRefuted       bool
+	sendTimer       timing.Timer
 	// received has the last notice from each other node.
 	received map[config.NodeID]receivedNotice
 }
@@ -43,13 +52,29 @@ type exposure struct {
 type receivedNotice struct {
 	incarnation uint64
 	receiveTime time.Duration
+	witness     *uint32
 }
 
-func (h *Host) storeExposure(witness config.NodeID) error {
-	if witness.Region() == h.Region {
-		return storage.WriteFile(h.options.FS, localExposureFile, nil)
+// rejectStaleDisk stops the host, since a record of exposingWitness has proved its disk stale.
+func (h *Host) rejectStaleDisk(cause error, exposingWitness config.NodeID, regionRecords []*wire.WitnessRecord) {
+	h.Counters["stale_disks_detected"]++
+	h.RecordFailure(errors.Join(fmt.Errorf("%w: %w", ErrDiskUnusable, cause), h.storeExposure(h.startup.check.GetDiskEnd(), exposingWitness, regionRecords)))
+}
+
+func (h *Host) storeExposure(diskEnd *wire.DiskPosition, exposingWitness config.NodeID, regionRecords []*wire.WitnessRecord) error {
+	state, name := &h.startup.exposure, localExposureFile
+	if state.evidence = (&wire.Exposure{DiskEnd: diskEnd}); exposingWitness.Region() != h.Region {
+		name, state.evidence.Witness, state.evidence.RegionRecords = remoteExposureFile, proto.Uint32(uint32(exposingWitness)), regionRecords
 	}
-	return storage.WriteFile(h.options.FS, remoteExposureFile, nil)
+	state.fileNames = append(state.fileNames, name)
+	return storage.WriteFile(h.options.FS, name, wire.Marshal(state.evidence))
+}
+
+// isExposingPreviousDisk reports whether answer is the first from another region to expose the disk that a local witness has exposed.
+func (h *Host) isExposingPreviousDisk(from config.NodeID, answer *wire.WitnessAnswer) bool {
+	evidence := h.startup.exposure.evidence
+	return evidence.GetDiskEnd() != nil && evidence.Witness == nil && from.Region() != h.Region && !h.startup.check.HasIncarnation() &&
+		witness.IsLaterPosition(answer.Record, evidence.DiskEnd)
 }
 
 func (h *Host) loadExposure() error {
@@ -57,6 +82,13 @@ func (h *Host) loadExposure() error {
 	h.startup.exposure.received = map[config.NodeID]receivedNotice{}
 	if names = slices.DeleteFunc(names, func(name string) bool { return !IsExposureFile(name) }); len(names) > 0 {
 		h.startup.exposure.fileNames = names
+	}
+	slices.Sort(names) // remoteExposureFile is last.
+	for _, name := range names {
+		evidence := new(wire.Exposure)
+		if content, err := storage.ReadFile(h.options.FS, name); err == nil && evidence.UnmarshalVT(content) == nil {
+			h.startup.exposure.evidence = evidence
+		}
 	}
 	return err
 }
@@ -67,7 +99,7 @@ func (h *Host) clearExposure() (err error) {
 			err = errors.Join(err, removeErr, h.options.FS.SyncDirectory())
 		}
 	}
-	h.startup.exposure.fileNames = nil
+	h.startup.exposure.fileNames, h.startup.exposure.evidence = nil, nil
 	return err
 }
 
@@ -100,9 +132,29 @@ func (h *Host) tickRollbackNotices() {
 	}
 	for index, node := range h.Cluster.Regions[h.Region].Nodes {
 		if id := config.NewNodeID(h.Region, index); isReporting && id != h.Node && node.State != config.NodeRemoved {
-			h.outbox.GetEnvelope(id, false).RollbackNotice = &wire.RollbackNotice{Nonce: h.startup.nonce, Incarnation: h.startup.check.GetHighestIncarnation()}
+			h.outbox.GetEnvelope(id, false).RollbackNotice = h.newRollbackNotice(id)
 		}
 	}
+}
+
+func (h *Host) newRollbackNotice(receiver config.NodeID) *wire.RollbackNotice {
+	notice := &wire.RollbackNotice{Nonce: h.startup.nonce, Incarnation: h.startup.check.GetHighestIncarnation()}
+	if evidence := h.startup.exposure.evidence; evidence != nil {
+		if notice.Witness = evidence.Witness; findPosition(evidence.RegionRecords, receiver) != nil {
+			notice.RegionRecords = evidence.RegionRecords
+		}
+	}
+	return notice
+}
+
+// findPosition returns the position of node in records, or nil.
+func findPosition(records []*wire.WitnessRecord, node config.NodeID) *wire.DiskPosition {
+	for _, record := range records {
+		if config.NodeID(record.Node) == node {
+			return record.Position
+		}
+	}
+	return nil
 }
 
 // findExposedMajority returns the nodes that isExposed selects in the first group where they are a majority, or nil.
@@ -116,11 +168,23 @@ func (h *Host) findExposedMajority(isExposed func(node config.NodeID) bool) []co
 	return nil
 }
 
-// canOverruleNotice reports whether this node may run despite a notice from sender. A peer of any exposed node needs only another region's answer,
-// since the witness that has exposed that node checks it too, and since no such group could elect a leader otherwise.
+// canOverruleNotice reports whether this node may run despite a notice from sender. A node that the exposing witness of any notice follows
+// needs only another region's answer, since it has passed that witness's record, and since no such group could elect a leader otherwise.
+// The sender's peers take that role for a notice without such a witness.
 func (h *Host) canOverruleNotice(sender config.NodeID) bool {
 	if !h.startup.check.HasRemoteAnswer() {
 		return false
+	}
+	witnesses := h.listExposingWitnesses()
+	for _, exposingWitness := range witnesses {
+		if slices.Contains(h.startup.witnesses, exposingWitness) {
+			return true
+		}
+	}
+	if exposingWitness, found := witnesses[sender]; found {
+		if groups := h.listWitnessedGroups(exposingWitness); len(groups) > 0 {
+			return slices.ContainsFunc(groups, func(group int) bool { return h.Leaders[group].Term != 0 })
+		}
 	}
 	isExposed := func(node config.NodeID) bool {
 		_, found := h.startup.exposure.received[node]
@@ -137,8 +201,48 @@ func (h *Host) canOverruleNotice(sender config.NodeID) bool {
 	return !hasGroup
 }
 
-func (h *Host) hasStoredNotice(node config.NodeID) bool {
-	return slices.ContainsFunc(h.disk.record.RollbackNotices, func(stored *wire.WitnessRecord) bool { return config.NodeID(stored.Node) == node })
+// listExposingWitnesses returns, by sender, the witness of each stored or received notice that names one.
+func (h *Host) listExposingWitnesses() map[config.NodeID]config.NodeID {
+	witnesses := map[config.NodeID]config.NodeID{}
+	for _, stored := range h.disk.record.RollbackNotices {
+		if stored.Witness != nil {
+			witnesses[config.NodeID(stored.Node)] = config.NodeID(*stored.Witness)
+		}
+	}
+	for sender, received := range h.startup.exposure.received {
+		if received.witness != nil {
+			witnesses[sender] = config.NodeID(*received.witness)
+		}
+	}
+	return witnesses
+}
+
+func (h *Host) listWitnessedGroups(exposingWitness config.NodeID) []int {
+	state := &h.startup.exposure
+	if _, found := state.witnessedGroups[exposingWitness]; !found {
+		state.witnessedGroups[exposingWitness] = state.assignment.ListWitnessedGroups(exposingWitness, h.Placement[h.Region])
+	}
+	return state.witnessedGroups[exposingWitness]
+}
+
+func (h *Host) findStoredNotice(node config.NodeID) *wire.StoredRollbackNotice {
+	for _, stored := range h.disk.record.RollbackNotices {
+		if config.NodeID(stored.Node) == node {
+			return stored
+		}
+	}
+	return nil
+}
+
+func (h *Host) hasStoredNotice(node config.NodeID) bool { return h.findStoredNotice(node) != nil }
+
+// checkForwardedRecord treats this node's record in notice like an answer of its witness, except that it never vouches.
+func (h *Host) checkForwardedRecord(notice *wire.RollbackNotice) {
+	if from := config.NodeID(notice.GetWitness()); notice.Witness != nil && h.startup.check.IsAwaitingAnswer(from) {
+		if _, err := h.startup.check.CompareRecord(findPosition(notice.RegionRecords, h.Node)); err != nil {
+			h.rejectStaleDisk(err, from, notice.RegionRecords)
+		}
+	}
 }
 
 func (h *Host) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelope) {
@@ -151,7 +255,14 @@ func (h *Host) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelo
 	if notice == nil || from.Region() != h.Region {
 		return
 	}
-	state.received[from] = receivedNotice{notice.Incarnation, h.Now}
+	if h.checkForwardedRecord(notice); h.Err != nil {
+		return
+	}
+	state.received[from] = receivedNotice{notice.Incarnation, h.Now, notice.Witness}
+	if stored := h.findStoredNotice(from); stored != nil && stored.Witness == nil && notice.Witness != nil {
+		stored.Witness = notice.Witness
+		h.disk.storeNodeRecord()
+	}
 	senders := h.findExposedMajority(func(node config.NodeID) bool {
 		received, found := state.received[node]
 		return found && h.Now-received.receiveTime < timing.AlarmLifetime
@@ -161,8 +272,9 @@ func (h *Host) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelo
 	}
 	for _, sender := range senders {
 		if !h.hasStoredNotice(sender) {
-			position := &wire.DiskPosition{Incarnation: state.received[sender].incarnation}
-			h.disk.record.RollbackNotices = append(h.disk.record.RollbackNotices, &wire.WitnessRecord{Node: uint32(sender), Position: position})
+			h.disk.record.RollbackNotices = append(h.disk.record.RollbackNotices, &wire.StoredRollbackNotice{
+				Node: uint32(sender), Position: &wire.DiskPosition{Incarnation: state.received[sender].incarnation}, Witness: state.received[sender].witness,
+			})
 			h.disk.storeNodeRecord()
 			h.Counters["rollback_notices"]++
 		}
@@ -183,10 +295,10 @@ func (h *Host) dropRollbackNotices(from config.NodeID, incarnation uint64) {
 		delete(received, from)
 	}
 	previousCount := len(record.RollbackNotices)
-	record.RollbackNotices = slices.DeleteFunc(record.RollbackNotices, func(stored *wire.WitnessRecord) bool {
+	record.RollbackNotices = slices.DeleteFunc(record.RollbackNotices, func(stored *wire.StoredRollbackNotice) bool {
 		return config.NodeID(stored.Node) == from && isReplaced(stored.Position.GetIncarnation())
 	})
-	isStanding := func(stored *wire.WitnessRecord) bool { return !h.canOverruleNotice(config.NodeID(stored.Node)) }
+	isStanding := func(stored *wire.StoredRollbackNotice) bool { return !h.canOverruleNotice(config.NodeID(stored.Node)) }
 	if len(record.RollbackNotices) > 0 && !slices.ContainsFunc(record.RollbackNotices, isStanding) && h.findExposedMajority(h.hasStoredNotice) == nil {
 		record.RollbackNotices = nil
 	}

@@ -44,6 +44,7 @@ func (h *Host) adoptCluster() error {
 	assignment := witness.NewAssignment(cluster, h.Placement)
 	h.startup.witnesses, h.startup.sendTime = assignment.ListWitnesses(h.Node), 0
 	h.startup.counterparts = assignment.ListCounterparts(h.Node)
+	h.startup.exposure.assignment, h.startup.exposure.witnessedGroups = assignment, map[config.NodeID][]int{}
 	for node := range cluster.IterateNodes() {
 		if slices.Contains(assignment.ListWitnesses(node), h.Node) {
 			h.disk.witnessTable.Register(node)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -286,6 +285,9 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 		table.Observe(from, &wire.DiskPosition{Incarnation: query.NewIncarnation})
 		answer := &wire.WitnessAnswer{Nonce: query.Nonce, Record: table.GetRecord(from)}
 		answer.IsProvisional = h.ClusterVersion >= version.V5 && !h.startup.check.CanVouch(h.Now)
+		if h.ClusterVersion >= version.V5 && from.Region() != h.Region {
+			answer.RegionRecords = table.ListRegionRecords(from.Region())
+		}
 		send := func() { h.outbox.GetEnvelope(from, false).WitnessAnswer = answer }
 		if query.NewIncarnation == 0 {
 			send()
@@ -297,8 +299,9 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 	if answer := envelope.WitnessAnswer; answer != nil {
 		answer.IsProvisional = answer.IsProvisional || h.isSecondaryWitness(from)
 		if err := h.startup.check.ReceiveAnswer(from, answer); err != nil {
-			h.Counters["stale_disks_detected"]++
-			h.RecordFailure(errors.Join(fmt.Errorf("%w: %w", ErrDiskUnusable, err), h.storeExposure(from)))
+			h.rejectStaleDisk(err, from, answer.RegionRecords)
+		} else if h.isExposingPreviousDisk(from, answer) {
+			h.RecordFailure(h.storeExposure(h.startup.exposure.evidence.DiskEnd, from, answer.RegionRecords))
 		} else if h.ClusterVersion >= version.V5 && h.startup.check.RecordWitnessedStarts(h.disk.record, from, answer) && h.startup.vouched {
 			h.disk.storeNodeRecord()
 		}

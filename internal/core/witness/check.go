@@ -35,6 +35,8 @@ type Check struct {
 
 	// starts says where each earlier start of this disk ended. An empty disk has none until it picks an incarnation.
 	starts []*wire.DiskPosition
+	// diskEnd is the last of starts when the check began.
+	diskEnd *wire.DiskPosition
 	// isNewDisk means that the disk was empty at this start.
 	isNewDisk bool
 	// highestIncarnation is the highest that any witness has reported.
@@ -55,11 +57,14 @@ type Check struct {
 func NewCheck(self config.NodeID, witnesses []config.NodeID, groups [][]config.NodeID, starts []*wire.DiskPosition,
 	sequence uint64, random *rand.Rand, now time.Duration,
 ) *Check {
-	if len(starts) > 0 && starts[len(starts)-1].Sequence == openSequence {
-		starts[len(starts)-1].Sequence = sequence
+	var diskEnd *wire.DiskPosition
+	if len(starts) > 0 {
+		if diskEnd = starts[len(starts)-1]; diskEnd.Sequence == openSequence {
+			diskEnd.Sequence = sequence
+		}
 	}
 	return &Check{
-		self: self, witnesses: witnesses, groups: groups, random: random, starts: starts, isNewDisk: len(starts) == 0,
+		self: self, witnesses: witnesses, groups: groups, random: random, starts: starts, diskEnd: diskEnd, isNewDisk: len(starts) == 0,
 		nonce: random.Uint64(), startTime: now, vouches: map[config.NodeID]bool{}, provisional: map[config.NodeID]bool{},
 	}
 }
@@ -94,25 +99,31 @@ func (c *Check) ReceiveAnswer(witness config.NodeID, answer *wire.WitnessAnswer)
 		return nil
 	}
 	record := answer.Record
-	c.vouches[witness], c.provisional[witness] = false, answer.IsProvisional
+	c.provisional[witness] = answer.IsProvisional
 	c.hasRemoteAnswer = c.hasRemoteAnswer || witness.Region() != c.self.Region()
 	c.highestIncarnation = max(c.highestIncarnation, record.GetIncarnation())
+	var err error
+	c.vouches[witness], err = c.CompareRecord(record)
+	return err
+}
+
+// CompareRecord reports whether a witness's record is a position of this disk, and returns an error if it proves the disk stale.
+func (c *Check) CompareRecord(record *wire.DiskPosition) (isMatch bool, err error) {
 	if len(c.starts) == 0 || record.GetIncarnation() < c.starts[0].Incarnation {
-		return nil
+		return false, nil
 	}
 	if record.Incarnation == c.starts[0].Incarnation {
 		isRetained := slices.ContainsFunc(c.RetainedStarts, func(start *wire.DiskPosition) bool { return start.StartNumber == record.StartNumber })
 		if record.StartNumber < c.starts[0].StartNumber && !isRetained {
-			return nil
+			return false, nil
 		}
 		for _, start := range slices.Concat(c.RetainedStarts, c.starts) {
 			if start.StartNumber == record.StartNumber && start.StartId == record.StartId && start.Sequence >= record.Sequence {
-				c.vouches[witness] = true
-				return nil
+				return true, nil
 			}
 		}
 	}
-	return fmt.Errorf("a witness has seen this node at {%v}, but its disk ends at {%v}", record, c.starts[len(c.starts)-1])
+	return false, fmt.Errorf("a witness has seen this node at {%v}, but its disk ends at {%v}", record, c.starts[len(c.starts)-1])
 }
 
 // IsAwaitingAnswer reports whether node is a witness that has not answered. It must not be told the disk's position,
@@ -124,6 +135,9 @@ func (c *Check) IsAwaitingAnswer(node config.NodeID) bool {
 
 // HasRemoteAnswer reports whether a witness in another region has answered.
 func (c *Check) HasRemoteAnswer() bool { return c.hasRemoteAnswer }
+
+// GetDiskEnd returns the position at which the disk ended when this check began, or nil if it was empty.
+func (c *Check) GetDiskEnd() *wire.DiskPosition { return c.diskEnd }
 
 // GetHighestIncarnation returns the highest incarnation that any witness has reported.
 func (c *Check) GetHighestIncarnation() uint64 { return c.highestIncarnation }

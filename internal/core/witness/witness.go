@@ -23,7 +23,8 @@ func GetFirstIncarnation(restoreCount uint64) uint64 {
 
 // Each node also has this many witnesses that share no group with it by design: its successors in the region's list,
 // and its counterpart in each of the following regions. The counterparts of its group peers and of the dedicated witnesses count
-// too, so that one reachable node exposes all replicas of a group that were rolled back together.
+// too, so that one reachable node exposes all replicas of a group that were rolled back together. A spare, which has no
+// peers, is assigned to one group, whose replicas its counterparts witness too.
 const (
 	localWitnessCount  = 3
 	remoteWitnessCount = 2
@@ -34,13 +35,15 @@ type Assignment struct {
 	// nodes lists, by region, the nodes that have not been removed, and dedicated those of them that only witness.
 	nodes, dedicated [][]config.NodeID
 	groupPeers       map[config.NodeID][]config.NodeID
+	// groupSpares lists, for each replica, the spares that are assigned to its groups.
+	groupSpares map[config.NodeID][]config.NodeID
 }
 
 // NewAssignment takes the placement of the groups of every region.
 func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Assignment {
 	a := &Assignment{
 		nodes: make([][]config.NodeID, len(cluster.Regions)), dedicated: make([][]config.NodeID, len(cluster.Regions)),
-		groupPeers: map[config.NodeID][]config.NodeID{},
+		groupPeers: map[config.NodeID][]config.NodeID{}, groupSpares: map[config.NodeID][]config.NodeID{},
 	}
 	for id, node := range cluster.IterateNodes() {
 		if region := id.Region(); node.State != config.NodeRemoved {
@@ -54,6 +57,15 @@ func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Ass
 			a.groupPeers[member] = append(a.groupPeers[member], group...)
 		}
 	}
+	for region, groups := range placements {
+		for _, node := range a.nodes[region] {
+			if len(groups) > 0 && len(a.groupPeers[node]) == 0 && !cluster.GetNode(node).Witness {
+				for _, member := range groups[node.Index()%len(groups)] {
+					a.groupSpares[member] = append(a.groupSpares[member], node)
+				}
+			}
+		}
+	}
 	return a
 }
 
@@ -62,7 +74,7 @@ func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
 	witnesses, nodes := slices.Concat(a.groupPeers[node], a.dedicated[node.Region()]), a.nodes[node.Region()]
 	slices.Sort(witnesses)
 	witnesses = append(slices.Compact(witnesses), node)
-	for _, local := range slices.Clone(witnesses) {
+	for _, local := range slices.Concat(witnesses, a.groupSpares[node]) {
 		witnesses = append(witnesses, a.ListCounterparts(local)...)
 	}
 	position, _ := slices.BinarySearch(nodes, node)
@@ -71,6 +83,16 @@ func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
 	}
 	slices.Sort(witnesses)
 	return slices.DeleteFunc(slices.Compact(witnesses), func(witness config.NodeID) bool { return witness == node })
+}
+
+// ListWitnessedGroups returns the indexes of the groups whose replicas all have witness as a witness.
+func (a *Assignment) ListWitnessedGroups(witness config.NodeID, groups [][]config.NodeID) (indexes []int) {
+	for index, group := range groups {
+		if !slices.ContainsFunc(group, func(member config.NodeID) bool { return !slices.Contains(a.ListWitnesses(member), witness) }) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // ListCounterparts returns the remote witnesses that follow node closely enough to vouch for it. Its other remote witnesses only expose it.
@@ -87,6 +109,11 @@ func comparePositions(a, b *wire.DiskPosition) int {
 		cmp.Compare(a.GetIncarnation(), b.GetIncarnation()),
 		cmp.Compare(a.GetStartNumber(), b.GetStartNumber()),
 		cmp.Compare(a.GetSequence(), b.GetSequence()))
+}
+
+// IsLaterPosition reports whether position is later than other.
+func IsLaterPosition(position, other *wire.DiskPosition) bool {
+	return comparePositions(position, other) > 0
 }
 
 // Table is a witness's records.
@@ -118,6 +145,16 @@ func (t *Table) IsDirty() bool { return t.dirty }
 // GetRecord returns the highest position seen of node, or nil.
 func (t *Table) GetRecord(node config.NodeID) *wire.DiskPosition {
 	return t.records[node].GetPosition()
+}
+
+// ListRegionRecords returns a copy of the records of the nodes of region.
+func (t *Table) ListRegionRecords(region int) (records []*wire.WitnessRecord) {
+	for _, record := range t.stored.Records {
+		if config.NodeID(record.Node).Region() == region && record.Position != nil {
+			records = append(records, &wire.WitnessRecord{Node: record.Node, Position: record.Position})
+		}
+	}
+	return records
 }
 
 // Register adds node to those whose positions Observe records.

@@ -204,7 +204,8 @@ func (n *node) quarantineDisk() {
 	names, err := n.disk.List()
 	for _, name := range names {
 		if replica.IsExposureFile(name) {
-			err = errors.Join(err, storage.WriteFile(emptied, name, nil))
+			content, _ := storage.ReadFile(n.disk, name) // The host also takes a damaged file for an empty one.
+			err = errors.Join(err, storage.WriteFile(emptied, name, content))
 		}
 	}
 	if err != nil {

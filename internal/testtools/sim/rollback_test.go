@@ -10,6 +10,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/witness"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -439,7 +440,7 @@ func TestRegionResumesOnceExposedNodesHaveTheirCurrentDisks(t *testing.T) {
 	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[5], "us.first"))
 }
 
-// The disks equal those after a power loss and a rollback of the spare us-10 alone, which ran on after the others had stopped.
+// Only the counterpart of the spare us-10 has run since before the copies.
 func TestOutdatedWitnessesDoNotOverruleExposedSpare(t *testing.T) {
 	t.Parallel()
 	r := startRollbackRun(t, 10, 2)
@@ -448,7 +449,92 @@ func TestOutdatedWitnessesDoNotOverruleExposedSpare(t *testing.T) {
 	r.withdrawAndRollBack(r.us[0], r.us...)
 	startProcesses(slices.Concat(r.eu, r.us)...)
 	r.runFor(3 * time.Second)
+	require.Zero(t, r.countConfirmedWithdrawals(r.us[3], "us.second"))
+}
+
+// listOtherNodes returns the elements of nodes that are not in excluded.
+func listOtherNodes(nodes []*node, excluded ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(target *node) bool { return slices.Contains(excluded, target) })
+}
+
+// rollBackWithOneInformedWitness rolls back us while informed is the only running node of eu.
+func (r *rollbackRun) rollBackWithOneInformedWitness(informed *node) {
+	killProcesses(listOtherNodes(r.eu, informed)...)
+	r.runFor(time.Second)
+	r.withdrawAndRollBack(r.us[0], r.us...)
+	startProcesses(r.eu...)
+}
+
+// eu-1 stops once it has answered us-1, so only the notice of us-1 can take its records to the other nodes.
+func TestNoticeExposesPeersThatTheWitnessDoesNotReach(t *testing.T) {
+	t.Parallel()
+	for _, isExposedLocallyFirst := range []bool{false, true} {
+		r := startRollbackRun(t, 6, 2)
+		olderCopy := r.us[0].disk.Clone()
+		r.rollBackWithOneInformedWitness(r.eu[0])
+		if isExposedLocallyFirst {
+			r.us[0].disk = olderCopy
+			r.changeNodeBlocks(1, r.us, r.eu)
+			startProcesses(r.us[:2]...)
+			r.runFor(500 * time.Millisecond)
+			require.EqualValues(t, 1, r.counters["sim_discarded_disks"])
+			r.us[1].killProcess()
+			r.changeNodeBlocks(-1, r.us, r.eu)
+		}
+		r.us[0].startProcess()
+		r.runFor(time.Second)
+		require.EqualValues(t, 1, r.counters["sim_discarded_disks"])
+		killProcesses(r.eu[0], r.us[0])
+		startProcesses(r.us...)
+		r.runFor(3 * time.Second)
+		require.Zero(t, r.countConfirmedWithdrawals(r.us[3], "us.second"), "isExposedLocallyFirst=%t", isExposedLocallyFirst)
+	}
+}
+
+// findWitnessOfOneGroup returns a node of us with several groups, and a node of eu that witnesses it and followed, but none of its
+// peers in a shard.
+func (r *rollbackRun) findWitnessOfOneGroup() (exposed, informed *node, followed []*node) {
+	placement := r.cluster.PlaceAllGroups()
+	assignment := witness.NewAssignment(r.cluster, placement)
+	for _, informed = range r.eu {
+		followed = slices.DeleteFunc(slices.Clone(r.us), func(target *node) bool { return !slices.Contains(assignment.ListWitnesses(target.id), informed.id) })
+		for _, group := range placement[regionUS][:r.cluster.ShardCount] {
+			members := slices.DeleteFunc(slices.Clone(followed), func(target *node) bool { return !slices.Contains(group, target.id) })
+			if len(members) == 1 {
+				return members[0], informed, listOtherNodes(followed, members[0])
+			}
+		}
+	}
+	require.FailNow(r.t, "every witness follows all groups of its nodes")
+	return nil, nil, nil
+}
+
+func TestPeersThatTheWitnessDoesNotFollowWaitForThoseThatItDoes(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 10, 4)
+	_, informed, followed := r.findWitnessOfOneGroup()
+	r.rollBackWithOneInformedWitness(informed)
+	running := listOtherNodes(r.us, followed...)
+	startProcesses(running...)
+	r.runFor(3 * time.Second)
+	require.Zero(t, r.countConfirmedWithdrawals(running[0], "us.second"))
+}
+
+func TestRegionResumesOnceThePeersThatTheWitnessFollowsRun(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t, 10, 4)
+	exposed, informed, followed := r.findWitnessOfOneGroup()
+	r.withdrawAndRollBack(followed[0], exposed)
+	killProcesses(slices.Concat(r.us, listOtherNodes(r.eu, informed))...)
+	exposed.startProcess()
+	r.runFor(time.Second)
+	informed.killProcess()
+	startProcesses(slices.Concat(listOtherNodes(r.us, followed...), listOtherNodes(r.eu, informed))...)
+	r.runFor(2 * time.Second)
+	require.Positive(t, r.sumCounter("rollback_notices"))
+	startProcesses(followed...)
+	r.runFor(5 * time.Second)
+	require.Empty(t, r.findDefect(r.regions[regionUS]))
 	require.EqualValues(t, 1, r.counters["sim_discarded_disks"])
-	count := r.countConfirmedWithdrawals(r.us[3], "us.second")
-	knownbugs.ExpectFailure(t, "uninformed-witness-cancels-rollback-notice", func(t require.TestingT) { require.Zero(t, count) })
+	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(exposed, "us.first"))
 }
