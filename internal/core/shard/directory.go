@@ -3,8 +3,11 @@ package shard
 import (
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/shard/payeetable"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -14,24 +17,39 @@ import (
 const payeeCacheGeneration = 1 << 15
 
 // payeeCache keeps the recently used payees that the payee table lacks. Its entries stay valid for the same reason as the table's.
-type payeeCache struct{ recent, older map[string]ledger.Payee }
+type payeeCache struct{ recent, older map[string]cachedPayee }
+
+// cachedPayee has a checksum, so that an entry which memory has damaged is a miss.
+type cachedPayee struct {
+	ledger.Payee
+	checksum uint64
+}
+
+func computePayeeChecksum(accountID string, payee ledger.Payee) uint64 {
+	return postings.MixHash(xxhash.Sum64String(accountID), uint64(payee.Shard)) ^ (uint64(payee.Currency)<<32 | uint64(payee.Key))
+}
 
 func (c *payeeCache) find(accountID string) (ledger.Payee, bool) {
-	payee, found := c.recent[accountID]
-	if !found {
-		if payee, found = c.older[accountID]; found {
-			c.add(accountID, payee)
-		}
+	cached, isRecent := c.recent[accountID]
+	found := isRecent
+	if !isRecent {
+		cached, found = c.older[accountID]
 	}
-	return payee, found
+	if !found || cached.checksum != computePayeeChecksum(accountID, cached.Payee) {
+		return ledger.Payee{}, false
+	}
+	if !isRecent {
+		c.add(accountID, cached.Payee)
+	}
+	return cached.Payee, true
 }
 
 func (c *payeeCache) add(accountID string, payee ledger.Payee) {
 	if c.recent == nil || len(c.recent) >= payeeCacheGeneration {
-		c.recent, c.older = map[string]ledger.Payee{}, c.recent
+		c.recent, c.older = map[string]cachedPayee{}, c.recent
 	}
 	// accountID points into a whole message, which the cache must not keep alive.
-	c.recent[strings.Clone(accountID)] = payee
+	c.recent[strings.Clone(accountID)] = cachedPayee{payee, computePayeeChecksum(accountID, payee)}
 }
 
 // Directory resolves payees for the leaders of one node.

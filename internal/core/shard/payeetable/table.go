@@ -38,6 +38,9 @@ const (
 // It stores no IDs. An entry is identified by 92 bits of the ID's SipHash-128, whose key never leaves the node: 12 select a
 // partition, and 80 are stored. A partition is an array of buckets with linear probing, and has no pointers. Partitions grow
 // one at a time and at different sizes, so that an insert moves at most a 4,096th of the entries, and the table grows evenly.
+//
+// The stored hash is XORed with the entry's key and currency. So an entry that memory has damaged is not found, instead of naming
+// another payee, which all replicas would credit.
 type Table struct {
 	hashKey [2]uint64
 	// partitions is nil while the table is empty.
@@ -128,15 +131,30 @@ func (t *Table) FindAccount(accountID string) (key postings.AccountKey, currency
 	for index := p.getHomeIndex(target.hash); ; index = p.getNextIndex(index) {
 		b := &p.buckets[index]
 		for slot, tag := range b.tags[:b.slotCount] {
-			if tag == target.tag && b.hashes[slot] == target.hash {
-				class := t.classes[b.values[slot]>>keySuffixBits]
-				return class.keyPrefix<<keySuffixBits | postings.AccountKey(b.values[slot]%(1<<keySuffixBits)), class.currency, true
+			if tag != target.tag {
+				continue
+			}
+			if key, currency, isValid := t.decodeValue(b.values[slot]); isValid && b.hashes[slot]^computeHashMask(key, currency) == target.hash {
+				return key, currency, true
 			}
 		}
 		if b.slotCount < slotsPerBucket {
 			return 0, 0, false
 		}
 	}
+}
+
+// decodeValue returns the key and currency of a slot's value, or false if that names no class.
+func (t *Table) decodeValue(value uint32) (key postings.AccountKey, currency money.Currency, isValid bool) {
+	if int(value>>keySuffixBits) >= len(t.classes) {
+		return 0, 0, false
+	}
+	class := t.classes[value>>keySuffixBits]
+	return class.keyPrefix<<keySuffixBits | postings.AccountKey(value%(1<<keySuffixBits)), class.currency, true
+}
+
+func computeHashMask(key postings.AccountKey, currency money.Currency) uint64 {
+	return uint64(currency)<<32 | uint64(key)
 }
 
 // PrefetchAccounts loads the buckets of the first accounts.PrefetchBatchSize of accountIDs, so that their cache misses overlap.
@@ -180,7 +198,7 @@ func (t *Table) insertEntries(entries []entry) {
 		if 100*int(p.entryCount+1) > maxLoadPercent*slotsPerBucket*len(p.buckets) {
 			t.growPartition(added.partitionIndex)
 		}
-		p.storeSlot(added.hash, added.tag, t.lastClassIndex<<keySuffixBits|uint32(added.key)%(1<<keySuffixBits))
+		p.storeSlot(added.hash, computeHashMask(added.key, added.currency), added.tag, t.lastClassIndex<<keySuffixBits|uint32(added.key)%(1<<keySuffixBits))
 		p.entryCount++
 		t.entryCount++
 	}
@@ -215,18 +233,20 @@ func (t *Table) growPartition(partitionIndex uint16) {
 	t.size += (len(p.buckets) - len(previous)) * bucketSize
 	for index := range previous {
 		b := &previous[index]
-		for slot, hash := range b.hashes[:b.slotCount] {
-			p.storeSlot(hash, b.tags[slot], b.values[slot])
+		for slot, maskedHash := range b.hashes[:b.slotCount] {
+			key, currency, _ := t.decodeValue(b.values[slot])
+			mask := computeHashMask(key, currency)
+			p.storeSlot(maskedHash^mask, mask, b.tags[slot], b.values[slot])
 		}
 	}
 }
 
-func (p *partition) storeSlot(hash uint64, tag uint16, value uint32) {
+func (p *partition) storeSlot(hash, mask uint64, tag uint16, value uint32) {
 	index := p.getHomeIndex(hash)
 	for p.buckets[index].slotCount == slotsPerBucket {
 		index = p.getNextIndex(index)
 	}
 	b := &p.buckets[index]
-	b.hashes[b.slotCount], b.tags[b.slotCount], b.values[b.slotCount] = hash, tag, value
+	b.hashes[b.slotCount], b.tags[b.slotCount], b.values[b.slotCount] = hash^mask, tag, value
 	b.slotCount++
 }

@@ -152,3 +152,31 @@ func measureLookups(b *testing.B, table *Table) {
 		b.ReportMetric(float64(time.Since(startTime))/float64(len(accountIDs)), unit)
 	}
 }
+
+func TestFlippedBitCausesAMissInsteadOfAWrongPayee(t *testing.T) {
+	table, expectedKey := newTestTable(1), postings.AccountKey(0x120)
+	table.insertAccounts(appendAccount(appendAccount(nil, "us.alice", 1), "us.bob", 2), expectedKey)
+	target := table.hashString("us.alice")
+	p := &table.partitions[target.partitionIndex]
+	value, class := &p.buckets[p.getHomeIndex(target.hash)].values[0], &table.classes[0]
+	for bit := range 32 {
+		for _, flipBit := range []func(){
+			func() { *value ^= 1 << bit }, func() { class.keyPrefix ^= 1 << (bit % (32 - keySuffixBits)) }, func() { class.currency ^= 1 << (bit % 16) },
+		} {
+			flipBit()
+			key, currency, found := table.FindAccount("us.alice")
+			require.False(t, found, "bit %d: got key %d and currency %d", bit, key, currency)
+			flipBit()
+		}
+	}
+	key, _, found := table.FindAccount("us.alice")
+	require.True(t, found)
+	require.Equal(t, expectedKey, key)
+
+	*value ^= 1 << 31
+	for range 10 {
+		table.growPartition(target.partitionIndex)
+	}
+	_, _, found = table.FindAccount("us.alice")
+	require.False(t, found, "a growth must not make the damaged entry valid")
+}

@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/core/ledger"
+)
+
+func TestDamagedCacheEntryIsAMiss(t *testing.T) {
+	expected := ledger.Payee{Shard: 3, Key: 16, Currency: 2}
+	for _, damaged := range []ledger.Payee{{Shard: 2, Key: 16, Currency: 2}, {Shard: 3, Key: 48, Currency: 2}, {Shard: 3, Key: 16, Currency: 3}} {
+		var cache payeeCache
+		cache.add("us.alice", expected)
+		cached := cache.recent["us.alice"]
+		cache.recent["us.alicd"] = cached
+		_, found := cache.find("us.alicd")
+		require.False(t, found)
+
+		cached.Payee = damaged
+		cache.recent["us.alice"] = cached
+		_, found = cache.find("us.alice")
+		require.False(t, found)
+
+		cache.add("us.alice", expected)
+		payee, _ := cache.find("us.alice")
+		require.Equal(t, expected, payee)
+	}
+}
