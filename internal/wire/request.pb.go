@@ -525,13 +525,14 @@ type Replay struct {
 	HoldDeadline    uint64           `protobuf:"fixed64,5,opt,name=hold_deadline,json=holdDeadline,proto3" json:"hold_deadline,omitempty"`
 	HoldRemaining   *int64           `protobuf:"varint,6,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
 	AdjustedHold    *v1.AdjustedHold `protobuf:"bytes,11,opt,name=adjusted_hold,json=adjustedHold,proto3" json:"adjusted_hold,omitempty"`
-	// These two need cluster version 5.
+	// These three need cluster version 5.
 	HoldSettlement *v1.HoldSettlement `protobuf:"bytes,12,opt,name=hold_settlement,json=holdSettlement,proto3" json:"hold_settlement,omitempty"`
 	// The write has no answer, and is only looked up.
-	IsUnanswered  bool   `protobuf:"varint,13,opt,name=is_unanswered,json=isUnanswered,proto3" json:"is_unanswered,omitempty"`
-	TokenName     string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnanswered       bool   `protobuf:"varint,13,opt,name=is_unanswered,json=isUnanswered,proto3" json:"is_unanswered,omitempty"`
+	ListsPeriodDigests bool   `protobuf:"varint,14,opt,name=lists_period_digests,json=listsPeriodDigests,proto3" json:"lists_period_digests,omitempty"`
+	TokenName          string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Replay) Reset() {
@@ -623,6 +624,13 @@ func (x *Replay) GetHoldSettlement() *v1.HoldSettlement {
 func (x *Replay) GetIsUnanswered() bool {
 	if x != nil {
 		return x.IsUnanswered
+	}
+	return false
+}
+
+func (x *Replay) GetListsPeriodDigests() bool {
+	if x != nil {
+		return x.ListsPeriodDigests
 	}
 	return false
 }
@@ -1276,7 +1284,9 @@ type Response struct {
 	// For a read with a token: the number of restores in the leader's configuration.
 	RestoreCount  uint32          `protobuf:"varint,49,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	FoundPostings []*FoundPosting `protobuf:"bytes,80,rep,name=found_postings,json=foundPostings,proto3" json:"found_postings,omitempty"`
-	Listing       *ListingPage    `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	// For Replay.lists_period_digests.
+	PeriodDigests []*v1.PeriodDigest `protobuf:"bytes,95,rep,name=period_digests,json=periodDigests,proto3" json:"period_digests,omitempty"`
+	Listing       *ListingPage       `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
@@ -1495,6 +1505,13 @@ func (x *Response) GetRestoreCount() uint32 {
 func (x *Response) GetFoundPostings() []*FoundPosting {
 	if x != nil {
 		return x.FoundPostings
+	}
+	return nil
+}
+
+func (x *Response) GetPeriodDigests() []*v1.PeriodDigest {
+	if x != nil {
+		return x.PeriodDigests
 	}
 	return nil
 }
@@ -2121,7 +2138,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x124\n" +
 	"\tkey_query\x18P \x01(\v2\x17.escrowdb.wire.KeyQueryR\bkeyQuery\x12.\n" +
 	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
-	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xd3\x03\n" +
+	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\x85\x04\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -2131,7 +2148,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ehold_remaining\x18\x06 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01\x12>\n" +
 	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHold\x12D\n" +
 	"\x0fhold_settlement\x18\f \x01(\v2\x1b.escrowdb.v1.HoldSettlementR\x0eholdSettlement\x12#\n" +
-	"\ris_unanswered\x18\r \x01(\bR\fisUnanswered\x12\x1d\n" +
+	"\ris_unanswered\x18\r \x01(\bR\fisUnanswered\x120\n" +
+	"\x14lists_period_digests\x18\x0e \x01(\bR\x12listsPeriodDigests\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenNameB\x11\n" +
 	"\x0f_hold_remaining\"\x8c\x01\n" +
@@ -2185,8 +2203,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xc9\n" +
-	"\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x8b\v\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2215,7 +2232,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\x12#\n" +
 	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x12#\n" +
 	"\rrestore_count\x181 \x01(\rR\frestoreCount\x12B\n" +
-	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x124\n" +
+	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x12@\n" +
+	"\x0eperiod_digests\x18_ \x03(\v2\x19.escrowdb.v1.PeriodDigestR\rperiodDigests\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
@@ -2378,8 +2396,9 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.RegionProgress)(nil),     // 32: escrowdb.v1.RegionProgress
 	(*v1.ReadStreamResponse)(nil), // 33: escrowdb.v1.ReadStreamResponse
 	(v1.ReplayOutcome)(0),         // 34: escrowdb.v1.ReplayOutcome
-	(*v1.Freeze)(nil),             // 35: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 36: escrowdb.v1.PlacementHint
+	(*v1.PeriodDigest)(nil),       // 35: escrowdb.v1.PeriodDigest
+	(*v1.Freeze)(nil),             // 36: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 37: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -2422,15 +2441,16 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	33, // 37: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
 	34, // 38: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
 	19, // 39: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	10, // 40: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	35, // 41: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	36, // 42: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	16, // 43: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 40: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigest
+	10, // 41: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	36, // 42: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	37, // 43: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	16, // 44: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -331,6 +331,16 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.ListsPeriodDigests {
+		i--
+		if m.ListsPeriodDigests {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsUnanswered {
 		i--
 		if m.IsUnanswered {
@@ -988,6 +998,20 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PeriodDigests) > 0 {
+		for iNdEx := len(m.PeriodDigests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PeriodDigests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if len(m.FoundPostings) > 0 {
 		for iNdEx := len(m.FoundPostings) - 1; iNdEx >= 0; iNdEx-- {
@@ -1912,6 +1936,9 @@ func (m *Replay) SizeVT() (n int) {
 	if m.IsUnanswered {
 		n += 2
 	}
+	if m.ListsPeriodDigests {
+		n += 2
+	}
 	l = len(m.TokenName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2252,6 +2279,12 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if len(m.FoundPostings) > 0 {
 		for _, e := range m.FoundPostings {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PeriodDigests) > 0 {
+		for _, e := range m.PeriodDigests {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3486,6 +3519,26 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnanswered = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsPeriodDigests", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsPeriodDigests = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenName", wireType)
@@ -5748,6 +5801,40 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FoundPostings = append(m.FoundPostings, &FoundPosting{})
 			if err := m.FoundPostings[len(m.FoundPostings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 95:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeriodDigests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PeriodDigests = append(m.PeriodDigests, &v1.PeriodDigest{})
+			if err := m.PeriodDigests[len(m.PeriodDigests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8094,6 +8181,26 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnanswered = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsPeriodDigests", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsPeriodDigests = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenName", wireType)
@@ -10374,6 +10481,40 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FoundPostings = append(m.FoundPostings, &FoundPosting{})
 			if err := m.FoundPostings[len(m.FoundPostings)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 95:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeriodDigests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PeriodDigests = append(m.PeriodDigests, &v1.PeriodDigest{})
+			if err := m.PeriodDigests[len(m.PeriodDigests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -8,8 +8,12 @@ import (
 )
 
 // encodeAmountLimit returns the Derived of a refused write: a Progress whose Remaining is what the write's amount exceeded.
-// It is nil for a refusal that no amount explains, and for a replay, whose state at the refusal is lost.
+// It is nil for a refusal that no amount explains. A replay has no limit, since its state at the refusal is lost, but may have a
+// postings.EncodeSummarizedTimestamp.
 func (l *Ledger) encodeAmountLimit(write *Write, result *Result) []byte {
+	if write.Answer != nil && len(l.Restores.FindSummarizedPeriod(write.Answer.Timestamp).GetNameDigest()) > 0 {
+		return postings.EncodeSummarizedTimestamp(write.Answer.Timestamp)
+	}
 	if l.version < version.V4 || write.Answer != nil {
 		return nil
 	}

@@ -149,6 +149,8 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 		if record.Kind >= postings.KindFreeze && l.History.Archive.CountSegments() > 0 {
 			l.History.Archive.RetainFreezeChange(record, postings.Link(l.History.GetArrivalCount()+1))
 		}
+	} else {
+		l.Restores.ObserveRefusal(record)
 	}
 	l.History.AppendArrival(&record.Arrival)
 	if l.observer != nil && !isBackfilled {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
@@ -215,13 +214,7 @@ func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
 
 // replayRefusal is replayWrite for a refusal whose ID the history lacks.
 func (l *Ledger) replayRefusal(write *Write) (pb.ReplayOutcome, error) {
-	refusal := write.Posting
-	refusal.Timestamp, refusal.Refusal = write.Answer.Timestamp, write.Answer.Refusal
-	// The replay command invents these refusals, so no summary has them.
-	if !strings.HasPrefix(write.PaymentName.String(), "restore-expiry-") {
-		l.Restores.MarkReplayed(&refusal)
-	}
-	return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: refusal.Refusal})
+	return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: write.Answer.Refusal})
 }
 
 // locateAnswer reports whether a summary has the effect of a confirmed write without a record, or whether that is unknown.

@@ -122,7 +122,7 @@ func (l *Ledger) settleHold(write *Write) (pb.ReplayOutcome, error) {
 		return l.restateReleasedHold(write, &hold)
 	}
 	// A void of an expired or exhausted hold rules out a capture with AllowExcess.
-	if !l.Index.IsEnded(&hold) && l.lacksSummarizedWrite(answer.Settlement, &hold, hold.Last.Timestamp) {
+	if !l.Index.IsEnded(&hold) && l.lacksSummarizedWrite(answer.Settlement, &hold) {
 		return pb.ReplayOutcome_ambiguous, cmp.Or(l.releaseHold(&hold), l.addResult(Result{Outcome: NotReplayed}))
 	}
 	if last.Remaining > 0 && last.Totals.DeadlineTime <= answer.HoldStart && l.isOverdue(&hold, answer) {
@@ -163,11 +163,11 @@ func (l *Ledger) isReleasedOrOutdated(hold *lookup.Hold, settlement *Settlement)
 		l.Index.IsHoldStateUnknown(hold), err
 }
 
-// lacksSummarizedWrite reports whether a summary provably has a void or adjustment of the closed hold after timestamp, of which
-// settlement knows nothing. While it may be a capture, MayHideName restricts the hold instead.
-func (l *Ledger) lacksSummarizedWrite(settlement *Settlement, hold *lookup.Hold, timestamp cut.Timestamp) bool {
+// lacksSummarizedWrite reports whether a summary provably has a later void or adjustment of the closed hold, of which settlement
+// knows nothing. While that is in doubt, or may be a capture, MayHideName restricts the hold instead.
+func (l *Ledger) lacksSummarizedWrite(settlement *Settlement, hold *lookup.Hold) bool {
 	return settlement.HasAllAnswers && !settlement.Closure.IsEnded() && hold.Last.GetProgress().Remaining == 0 &&
-		!l.Restores.MayHideName(&hold.PaymentName, timestamp) && l.Restores.HidesName(&hold.PaymentName, timestamp)
+		l.Restores.HidesName(&hold.PaymentName, hold.Last.Timestamp)
 }
 
 // restateReleasedHold is settleHold for a hold that a restore has closed.
@@ -175,7 +175,7 @@ func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.Replay
 	answer, last := write.Answer, hold.Last.GetProgress()
 	settlement := answer.Settlement
 	if l.Restores.MayHideName(&hold.PaymentName, answer.Timestamp) {
-		// An unreplayed payment may be a capture of the hold.
+		// An unreplayed write may be a follow-up of the hold.
 		if settlement.Closure.IsEnded() {
 			return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&hold.Posting))
 		}
@@ -196,9 +196,6 @@ func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.Replay
 	// with the deadline from before that.
 	if hold.Base.Role != postings.RoleRecorded && (last.Totals.Accuracy == postings.AccuracyReleased || !l.Index.IsHoldStateUnknown(hold)) {
 		addUnrecordedFollowUps(answer, hold)
-	}
-	if l.lacksSummarizedWrite(settlement, hold, max(answer.Timestamp, surviving.Last.Timestamp)) {
-		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
 	// A replayed adjustment may have followed an expiry, and a repeated hold that of its summarized predecessor.
 	hasExpiry, err := l.Index.HasExpiry(hold, func(expiry *postings.Record) bool {

@@ -75,6 +75,7 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 	} else {
 		status.CutNumber, status.AccountCount = h.shards[group].History.GetCut().Number, uint64(h.shards[group].Accounts.CountAccounts())
 		status.UnreplayedPaymentCount = h.shards[group].Restores.CountUnreplayedPayments()
+		status.HasUnreplayedWrites = h.shards[group].Restores.HasUnreplayedWrites()
 		if h.shards[group].Restores.HasUncountedSummary() {
 			status.UnreplayedPaymentCount = 1 // The summary may stand for any number.
 		}

@@ -53,7 +53,9 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	if found && (record.HasSameBody(write) || (record.IsPartial() && record.IsPartOf(write))) {
 		response = &wire.Response{Reason: record.Refusal, Origin: uint32(l.turn.Region), Timestamp: record.Timestamp, HoldDeadline: record.GetAgreedDeadline()}
 	}
-	response.ReplayOutcome = pb.ReplayOutcome_unanswered
+	if response.ReplayOutcome = pb.ReplayOutcome_unanswered; operation.Replay.ListsPeriodDigests {
+		response.PeriodDigests = l.ledger.Restores.ListPeriodDigests()
+	}
 	l.reply(operation, response)
 }
 

@@ -13,10 +13,10 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// isRestricted reports whether the shard has unreplayed payments. If an earlier release has opened the region despite them, that
+// isRestricted reports whether the shard has unreplayed writes. If an earlier release has opened the region despite them, that
 // starts with version.V5, whose upgrade asks for the operator's consent.
 func (l *Leader) isRestricted() bool {
-	if restores := &l.ledger.Restores; restores.CountUnreplayedPayments() == 0 && !restores.HasUncountedSummary() {
+	if restores := &l.ledger.Restores; !restores.HasUnreplayedWrites() && !restores.HasUncountedSummary() {
 		return false
 	}
 	return l.turn.ClusterVersion >= version.V5 || l.turn.Cluster.IsClosed(l.turn.Region)

@@ -145,7 +145,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	case target.Operation == wire.Operation_GET_ACCOUNT || target.Operation == wire.Operation_GET_PAYMENT:
 		return newFieldError("request", target.Operation, "expected a write")
 	case answer == nil && source.HoldRemaining == nil && adjusted == nil && settlement == nil:
-		target.Replay = &wire.Replay{IsUnanswered: true}
+		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.ListsPeriodDigests}
 		return nil
 	case answer.GetId() != "" && answer.Id != writeID:
 		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)
@@ -211,9 +211,9 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		} else if response.HoldDeadline != 0 {
 			answer.HoldDeadline = &response.HoldDeadline
 		}
-		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Answer: answer}
+		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
-		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Message: response.Message}
+		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests}
 	case response.Code == wire.Code_OK:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}
 	case response.Code == wire.Code_CONFLICT:

@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"strings"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// ErrUnreplayed means that a region has summarized payments that no replay has recorded.
+// ErrUnreplayed means that a region has summarized payments that no replay has recorded, or other summarized writes that no record has.
 var ErrUnreplayed = errors.New("summarized payments remain unreplayed")
 
 // UnreplayedRisk is the consequence of opening a region despite ErrUnreplayed.
@@ -17,7 +18,7 @@ const UnreplayedRisk = "Until they are replayed, their shards accept only paymen
 	"and the holds that they may have captured stay released"
 
 // OpenRegions lets the named regions accept writes after a restore. Unless acceptUnreplayed is set, it opens none if one
-// has unreplayed payments.
+// has unreplayed writes.
 func (o *Operator) OpenRegions(ctx context.Context, names []string, acceptUnreplayed bool) error {
 	next := o.Cluster
 	var regions []int
@@ -73,22 +74,24 @@ func (o *Operator) findClosedNode(ctx context.Context, region int) (unmetConditi
 func (o *Operator) checkReplayed(ctx context.Context, region int) error {
 	var unreplayed []string
 	err := o.waitUntil(ctx, func() (string, error) {
-		counts := map[string]uint64{}
+		leaders := map[string]*pb.ReplicaStatus{}
 		for _, status := range o.FetchStatuses(ctx, region) {
 			for _, replica := range status.GetReplicas() {
 				// A node with a fenced disk is not closed.
 				if status.GetClosed() && replica.GetRole() == "leader" {
-					counts[replica.GetGroup()] = replica.GetUnreplayedPaymentCount()
+					leaders[replica.GetGroup()] = replica
 				}
 			}
 		}
 		unreplayed = nil
 		for shard := range o.Cluster.ShardCount {
 			group := o.Cluster.GetGroupName(shard)
-			if count, found := counts[group]; !found {
+			if leader, found := leaders[group]; !found {
 				return fmt.Sprintf("%s of region %s has no leader", group, o.Cluster.Regions[region].Name), nil
-			} else if count > 0 {
+			} else if count := leader.GetUnreplayedPaymentCount(); count > 0 {
 				unreplayed = append(unreplayed, fmt.Sprintf("%d on %s", count, group))
+			} else if leader.GetHasUnreplayedWrites() {
+				unreplayed = append(unreplayed, fmt.Sprintf("holds, adjustments, voids or refusals on %s", group))
 			}
 		}
 		return "", nil

@@ -10,6 +10,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
 // unclosedHolds has, by account and in the order of their deadlines, the holds whose expiry a restore may have lost.
@@ -87,7 +88,7 @@ func (h unclosedHolds) expireDue(ctx context.Context, debit *Write, send SendFun
 func newExpiry(history *holdHistory) *Write {
 	hold, start := history.hold, history.deadlineWrite.timestamp
 	owner, _ := ids.Split(hold.ID)
-	void := &pb.VoidHoldRequest{AccountId: hold.Account, HoldId: hold.ID, Id: fmt.Sprintf("%s.restore-expiry-%x-%x", owner, xxhash.Sum64String(hold.ID), start)}
+	void := &pb.VoidHoldRequest{AccountId: hold.Account, HoldId: hold.ID, Id: fmt.Sprintf("%s.%s%x-%x", owner, postings.InferredExpiryPrefix, xxhash.Sum64String(hold.ID), start)}
 	return &Write{message: &pb.AnsweredWrite{
 		Request: &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: void}},
 		Answer:  &pb.WriteResponse{Status: pb.Status_refused, Reason: pb.Reason_hold_expired, Timestamp: start},

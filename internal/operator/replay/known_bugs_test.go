@@ -44,16 +44,6 @@ func TestReplayedHoldWithoutAnAnswerDeadlineExpiresOnTime(t *testing.T) {
 	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_expired, reason) })
 }
 
-// A leader answers with an unknown outcome if the digest may hide the name.
-func TestSummarizedRefusalThatTheRecordLacksIsNotDecidedAnew(t *testing.T) {
-	f, capture := newLedgerFixture(t), newCapture("refused", 400, 0)
-	f.loseSteps([]*pb.Operation{newHold(300), capture, newAdjustment("raise", 400, 0)}, holdLoss{summaryEnd: 3, lossStart: 3})
-	f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, `"us.refused"`) })
-	require.Empty(t, f.replayRecord())
-	isPaid := !f.mayHideName("refused") && f.executeOperation(capture).Status == pb.Status_confirmed
-	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.False(t, isPaid) })
-}
-
 // The record lacks a surviving capture. The summary has the later ones, of which a settlement lists at most server.MaxFollowUpIDs.
 func TestHoldWithManyFollowUpsKeepsASurvivingCaptureThatTheRecordLacks(t *testing.T) {
 	replayCaptures := func(summarizedCount int) int64 {
@@ -69,22 +59,4 @@ func TestHoldWithManyFollowUpsKeepsASurvivingCaptureThatTheRecordLacks(t *testin
 	require.EqualValues(t, 100+server.MaxFollowUpIDs, replayCaptures(server.MaxFollowUpIDs))
 	captured := replayCaptures(server.MaxFollowUpIDs + 1)
 	knownbugs.ExpectFailure(t, "restated-hold-forgets-capture", func(t require.TestingT) { require.EqualValues(t, 100+server.MaxFollowUpIDs+1, captured) })
-}
-
-// The record lacks a void and some refusals. With 500 of those, the hold's bucket in the digest has other names too.
-func TestHoldStaysClosedIfTheRecordLacksItsVoidAndOtherWrites(t *testing.T) {
-	captureAfterReplay := func(refusalCount int) pb.Reason {
-		f, steps := newLedgerFixture(t), []*pb.Operation{newHold(300)}
-		for index := range refusalCount {
-			steps = append(steps, newCapture(fmt.Sprint("missing-", index), 400, 0))
-		}
-		steps = append(steps, newVoid("missing-void", false))
-		f.loseSteps(steps, holdLoss{summaryStart: 1, summaryEnd: len(steps), lossStart: len(steps)})
-		f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, `"us.missing-`) })
-		f.replayRecord()
-		return f.executeOperation(newCapture("late", 300, 0)).Reason
-	}
-	require.Equal(t, pb.Reason_hold_closed, captureAfterReplay(1))
-	reason := captureAfterReplay(500)
-	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_closed, reason) })
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
@@ -25,6 +26,8 @@ import (
 type ledgerFixture struct {
 	*ledgertest.Cluster
 	record []string
+	// lostPeriods are those of the configuration that the command gets.
+	lostPeriods []config.LostPeriod
 }
 
 func newLedgerFixture(t *testing.T) *ledgerFixture {
@@ -107,6 +110,9 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 	request := new(wire.Request)
 	require.NoError(f.T, server.NewConverter(testCluster, 0).ConvertReplay(message, request))
 	write, replay, adjusted := buildLedgerWrite(request), request.Replay, request.Replay.AdjustedHold
+	if replay.ListsPeriodDigests {
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, PeriodDigests: f.GetReplica(ledgertest.US, request.Account).Restores.ListPeriodDigests()}
+	}
 	if replay.IsUnanswered {
 		var record postings.Record
 		found, err := f.GetReplica(ledgertest.US, request.Account).Index.FindNamedPayment(write.AccountID, ledgertest.US, &write.PaymentName, &record)
@@ -126,9 +132,11 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 
 // replayRecord runs the command on the record, and returns the outcome and the ID of each listed write.
 func (f *ledgerFixture) replayRecord() (problems []string) {
-	writes, err := Parse(testCluster, "record", strings.NewReader(strings.Join(f.record, "\n")))
+	cluster := testCluster.Clone()
+	cluster.ShardCount, cluster.Regions[ledgertest.US].Restore.LostPeriods = ledgertest.ShardCount, f.lostPeriods
+	writes, err := Parse(cluster, "record", strings.NewReader(strings.Join(f.record, "\n")))
 	require.NoError(f.T, err)
-	report, err := Run(f.T.Context(), testCluster, []int{ledgertest.US}, writes,
+	report, err := Run(f.T.Context(), cluster, []int{ledgertest.US}, writes,
 		func(_ context.Context, _ int, batch []*pb.AnsweredWrite) (results []*pb.ReplayResult, _ error) {
 			for _, message := range batch {
 				results = append(results, f.replayWrite(message))

@@ -70,6 +70,11 @@ func listHoldHistories(writes []*Write) (histories []*holdHistory) {
 // getDeadline returns the time before which the hold cannot have expired.
 func (h *holdHistory) getDeadline() uint64 { return h.deadlineWrite.holdDeadline }
 
+// getAmount returns the hold's total after its confirmed adjustments.
+func (h *holdHistory) getAmount() int64 {
+	return cmp.Or(h.adjusted.GetAmount(), h.hold.message.Request.GetCreateHold().GetAmount())
+}
+
 // mayFollowExpiry reports whether the confirmed followUp is after the deadline, and is one that an expired hold accepts.
 func (h *holdHistory) mayFollowExpiry(followUp *Write) bool {
 	request := followUp.message.Request
@@ -168,7 +173,7 @@ func listReconciliations(cluster *config.Cluster, answered, unanswered []*Write,
 			settlement.HasAllAnswers = !unreplayedNames[name] && !precedesEarlierRestore(cluster, history.hold)
 		}
 		if settlement.GetState() == pb.HoldState_open && settlement.CapturedAfterExpiry == 0 {
-			remaining = max(0, cmp.Or(history.adjusted.GetAmount(), request.GetCreateHold().Amount)-settlement.Captured)
+			remaining = max(0, history.getAmount()-settlement.Captured)
 		}
 		reconciliation.timestamp, reconciliation.mayNeedFunds = endTimestamps[reconciliation.region], remaining > 0
 		reconciliation.message = &pb.AnsweredWrite{

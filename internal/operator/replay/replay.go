@@ -80,6 +80,9 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	if err != nil {
 		return nil, err
 	}
+	if err := completePeriods(ctx, cluster, answered, unanswered, send); err != nil {
+		return nil, err
+	}
 	holdProblems, err := holds.sendWrites(ctx, cluster, listReconciliations(cluster, answered, unanswered, problems), map[string]int{}, send)
 	if err != nil {
 		return nil, err

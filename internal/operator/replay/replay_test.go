@@ -113,6 +113,10 @@ type fakeLedger struct {
 func (l *fakeLedger) send(_ context.Context, _ int, writes []*pb.AnsweredWrite) (results []*pb.ReplayResult, _ error) {
 	l.batchSizes = append(l.batchSizes, len(writes))
 	for _, write := range writes {
+		if write.ListsPeriodDigests {
+			results = append(results, &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered})
+			continue
+		}
 		deposit, withdrawal := write.GetRequest().GetDeposit(), write.GetRequest().GetWithdraw()
 		result := &pb.ReplayResult{Outcome: pb.ReplayOutcome_unfunded}
 		if balance := l.balance + deposit.GetAmount() - withdrawal.GetAmount(); balance >= 0 {

@@ -188,7 +188,7 @@ func (l *regionLoss) replayRecord() {
 	})
 	for _, target := range l.s.regions[l.region].servers {
 		for _, replica := range l.s.callNode(target, &wire.Request{Operation: wire.Operation_STATUS}).GetStatus().GetReplicas() {
-			if replica.Role == "leader" && replica.UnreplayedPaymentCount > 0 {
+			if replica.Role == "leader" && (replica.UnreplayedPaymentCount > 0 || replica.HasUnreplayedWrites) {
 				failRun("after a restore and a replay of all writes, %s has {%v}", target.name, replica)
 			}
 		}

@@ -60,14 +60,14 @@ func (d *NameDigest) Clone() *NameDigest {
 // that keep their record in a net change.
 func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 	switch {
-	case !posting.Kind.IsSummable() || posting.IsTombstone():
+	case !posting.Kind.IsSummable() || posting.IsTombstone() || posting.isReplayCommandRefusal():
 		return
 	case posting.IsRefused():
 		d.addName(&posting.PaymentName, posting.Timestamp, sign)
 		return
 	case posting.IsPayment():
 		d.PaymentCount += sign
-	case posting.Kind != KindHold && posting.Kind != KindVoid && posting.Kind != KindAdjustment:
+	case posting.Kind != KindHold && posting.Kind != KindVoid && posting.Kind != KindAdjustment, posting.IsRestoreVoid(), posting.IsRestatement():
 		return
 	}
 	d.addName(&posting.PaymentName, posting.Timestamp, sign)

@@ -180,7 +180,7 @@ func (p *Progress) GetNext(captured int64, keepOpen bool) Progress {
 
 // GetAmountLimit returns what the amount of a refused posting exceeded, or nil if p does not store that.
 func (p *Posting) GetAmountLimit() *int64 {
-	if !p.IsRefused() || len(p.Derived) == 0 {
+	if !p.IsRefused() || len(p.Derived) == 0 || p.GetSummarizedTimestamp() != 0 {
 		return nil
 	}
 	return new(p.GetProgress().Remaining)

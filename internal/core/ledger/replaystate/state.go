@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -40,6 +41,19 @@ func (s *State) ObservePosting(record *postings.Record) {
 		s.addReconstructedDebit(&record.Posting)
 	}
 	s.advances.observePosting(&record.Posting, record.Origin == s.region)
+}
+
+// ObserveRefusal is ObservePosting for a refused record.
+func (s *State) ObserveRefusal(record *postings.Record) {
+	if s.replay == nil || record.Origin != s.region {
+		return
+	}
+	refusal := record.Posting
+	refusal.Timestamp = record.GetSummarizedTimestamp()
+	if period := s.FindSummarizedPeriod(refusal.Timestamp); period != nil && period.UnreplayedCount == 0 && refusal.CompletesPeriod() {
+		period.NameDigest = nil
+	}
+	s.MarkReplayed(&refusal)
 }
 
 // EnableReplay makes a shard of a Rebuilder accept replays, which needs cluster version 4.
@@ -130,6 +144,28 @@ func (s *State) CountUnreplayedPayments() (count uint64) {
 	return count
 }
 
+// HasUnreplayedWrites reports whether a summarized period has an unreplayed payment, or a write of which no replay has had a line.
+func (s *State) HasUnreplayedWrites() bool {
+	return slices.ContainsFunc(s.replay.GetPeriods(), func(period *wire.SummarizedPeriod) bool {
+		return period.UnreplayedCount > 0 || hasOnlyOtherWrites(period)
+	})
+}
+
+// hasOnlyOtherWrites reports whether period has unreplayed writes, of which none is a payment.
+func hasOnlyOtherWrites(period *wire.SummarizedPeriod) bool {
+	return period.UnreplayedCount == 0 && len(period.NameDigest) > 0 && readNameDigest(period).HasAddedNames()
+}
+
+// ListPeriodDigests returns the periods that have unreplayed writes, but no unreplayed payment.
+func (s *State) ListPeriodDigests() (digests []*pb.PeriodDigest) {
+	for _, period := range s.replay.GetPeriods() {
+		if hasOnlyOtherWrites(period) {
+			digests = append(digests, &pb.PeriodDigest{After: period.After, Until: period.Until, Names: slices.Clone(period.NameDigest)})
+		}
+	}
+	return digests
+}
+
 // MayHidePaymentsAfter reports whether a summary includes an unreplayed payment of this region that may follow timestamp.
 func (s *State) MayHidePaymentsAfter(timestamp cut.Timestamp) bool {
 	return slices.ContainsFunc(s.replay.GetPeriods(), func(period *wire.SummarizedPeriod) bool {
@@ -167,23 +203,24 @@ func (s *State) MayBeSummarized(origin int, name *postings.Name) bool {
 }
 
 // MayHideName reports whether a summary may include an unreplayed write after timestamp that has name, or follows the hold or
-// payment of that name. That ends with the replay of the last payment of its period.
+// payment of that name. That ends once the last payment of its period is replayed, and a replay has had a line of each other write.
 func (s *State) MayHideName(name *postings.Name, timestamp cut.Timestamp) bool {
 	return slices.ContainsFunc(s.replay.GetPeriods(), func(period *wire.SummarizedPeriod) bool {
 		return period.Until > timestamp && mayHideName(period, name)
 	})
 }
 
-// HidesName reports whether a summary that ends after timestamp provably includes an unreplayed write that has or follows name.
+// HidesName reports whether a summary that ends after timestamp provably includes an unreplayed write that has or follows name, and
+// which is no payment.
 func (s *State) HidesName(name *postings.Name, timestamp cut.Timestamp) bool {
 	return slices.ContainsFunc(s.replay.GetPeriods(), func(period *wire.SummarizedPeriod) bool {
-		return period.Until > timestamp && readNameDigest(period).ContainsName(name)
+		return period.Until > timestamp && hasOnlyOtherWrites(period) && readNameDigest(period).ContainsName(name)
 	})
 }
 
 func mayHideName(period *wire.SummarizedPeriod, name *postings.Name) bool {
 	if period.UnreplayedCount == 0 {
-		return false
+		return hasOnlyOtherWrites(period) && readNameDigest(period).MayContain(name)
 	}
 	// A digest with another count lacks one of the period's replacements.
 	names := readNameDigest(period)

@@ -1,0 +1,33 @@
+package postings
+
+import (
+	"strings"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+)
+
+// The prefixes of the names of the refusals that the replay command generates.
+const (
+	// InferredExpiryPrefix marks one that expires a hold.
+	InferredExpiryPrefix = "restore-expiry-"
+	// PeriodCompletionPrefix marks one which states that the record has a line of every write in the summarized period of its timestamp.
+	PeriodCompletionPrefix = "restore-complete-"
+)
+
+func (p *Posting) isReplayCommandRefusal() bool {
+	return p.IsRefused() && (strings.HasPrefix(p.PaymentName.String(), InferredExpiryPrefix) || p.CompletesPeriod())
+}
+
+// CompletesPeriod reports whether the name of the refusal p has PeriodCompletionPrefix.
+func (p *Posting) CompletesPeriod() bool {
+	return strings.HasPrefix(p.PaymentName.String(), PeriodCompletionPrefix)
+}
+
+// EncodeSummarizedTimestamp returns the Derived of a replayed refusal whose first timestamp is in a period with a NameDigest. A later
+// restore needs that to remove the refusal from the digest again.
+func EncodeSummarizedTimestamp(timestamp cut.Timestamp) []byte {
+	return (&Progress{Sequence: timestamp}).AppendTo(nil)
+}
+
+// GetSummarizedTimestamp is the inverse of EncodeSummarizedTimestamp. It returns 0 for any other refusal.
+func (p *Posting) GetSummarizedTimestamp() cut.Timestamp { return p.GetProgress().Sequence }

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/operator/replay"
+)
+
+// replayLines runs the command on a record of writes, and returns the outcome and the ID of each listed write.
+func (f replayFixture) replayLines(writes ...*replayedWrite) (problems []string) {
+	var record bytes.Buffer
+	for _, write := range writes {
+		line, err := protojson.Marshal(write.getAnsweredWrite())
+		require.NoError(f.t, err)
+		record.Write(append(line, '\n'))
+	}
+	parsed, err := replay.Parse(f.cluster, "record", &record)
+	require.NoError(f.t, err)
+	report, err := replay.Run(f.t.Context(), f.cluster, []int{regionUS}, parsed,
+		func(_ context.Context, _ int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
+			return f.loss.replayBatch(batch), nil
+		})
+	require.NoError(f.t, err)
+	for _, problem := range report.Problems {
+		problems = append(problems, problem.Outcome+" "+problem.ID)
+	}
+	return problems
+}
+
+func TestSummarizedVoidAndRefusalWithoutALineAreNotDecidedAnew(t *testing.T) {
+	t.Parallel()
+	const (
+		overdraft = `withdraw {account_id: "us.a" id: "us.overdraft" amount: 20000 local_only: true}`
+		voidHold  = `void_hold {account_id: "us.a" hold_id: "us.h" id: "us.cancel"}`
+		capture   = `capture_hold {account_id: "us.a" hold_id: "us.h" id: "us.charge" amount: 60}`
+	)
+	f := startReplayFixture(t)
+	hold, void := f.confirmWrite(`create_hold {account_id: "us.a" id: "us.h" to: "us.b" amount: 60 timeout {seconds: 900}}`), f.confirmWrite(voidHold)
+	refusal, _ := f.executeWrite(overdraft)
+	salary := f.confirmWrite(`deposit {account_id: "us.a" id: "us.salary" amount: 100000}`)
+	f.summarizeAndRestore()
+	require.Equal(t, []string{"ambiguous us.h"}, f.replayLines(hold, salary))
+	f.openRegion(regionUS)
+	for _, text := range []string{overdraft, voidHold, capture} {
+		f.requireUnknownOutcome(text)
+	}
+	f.confirmWrite(formatUnitDeposit("us.new"))
+
+	void.answer = nil
+	require.Equal(t, []string{"unanswered us.cancel"}, f.replayLines(hold, void, refusal, salary))
+	f.confirmWrite(voidHold)
+	for text, reason := range map[string]pb.Reason{overdraft: refusal.answer.Reason, capture: pb.Reason_hold_closed} {
+		write, _ := f.executeWrite(text)
+		require.Equal(t, reason, write.answer.GetReason(), text)
+	}
+}
