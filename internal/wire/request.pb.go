@@ -1286,7 +1286,9 @@ type Response struct {
 	FoundPostings []*FoundPosting `protobuf:"bytes,80,rep,name=found_postings,json=foundPostings,proto3" json:"found_postings,omitempty"`
 	// For Replay.lists_period_digests.
 	PeriodDigests []*v1.PeriodDigest `protobuf:"bytes,95,rep,name=period_digests,json=periodDigests,proto3" json:"period_digests,omitempty"`
-	Listing       *ListingPage       `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	// As in escrowdb.v1.ReplayResult.
+	SurvivingTimestamp uint64       `protobuf:"fixed64,96,opt,name=surviving_timestamp,json=survivingTimestamp,proto3" json:"surviving_timestamp,omitempty"`
+	Listing            *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
@@ -1514,6 +1516,13 @@ func (x *Response) GetPeriodDigests() []*v1.PeriodDigest {
 		return x.PeriodDigests
 	}
 	return nil
+}
+
+func (x *Response) GetSurvivingTimestamp() uint64 {
+	if x != nil {
+		return x.SurvivingTimestamp
+	}
+	return 0
 }
 
 func (x *Response) GetListing() *ListingPage {
@@ -2203,7 +2212,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x8b\v\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xbc\v\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2233,7 +2242,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x12#\n" +
 	"\rrestore_count\x181 \x01(\rR\frestoreCount\x12B\n" +
 	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x12@\n" +
-	"\x0eperiod_digests\x18_ \x03(\v2\x19.escrowdb.v1.PeriodDigestR\rperiodDigests\x124\n" +
+	"\x0eperiod_digests\x18_ \x03(\v2\x19.escrowdb.v1.PeriodDigestR\rperiodDigests\x12/\n" +
+	"\x13surviving_timestamp\x18` \x01(\x06R\x12survivingTimestamp\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +

@@ -999,6 +999,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SurvivingTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SurvivingTimestamp))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x81
+	}
 	if len(m.PeriodDigests) > 0 {
 		for iNdEx := len(m.PeriodDigests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PeriodDigests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2288,6 +2296,9 @@ func (m *Response) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SurvivingTimestamp != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5838,6 +5849,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 96:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivingTimestamp", wireType)
+			}
+			m.SurvivingTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SurvivingTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10518,6 +10539,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 96:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivingTimestamp", wireType)
+			}
+			m.SurvivingTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SurvivingTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,5 +5,5 @@
 - **Cause.** The restore's void has the totals of the last surviving capture, and so the time of the extension, but the deadline from before it. The first replay took that pair, and then ignored the capture's right one as no newer.
   A closed hold was restated again only for a larger captured total.
 - **Fix.** The surviving follow-up comes first. A later adjustment also restates a closed hold.
-- **Not changed.** If the unanswered raise is sent again after `open` instead, a hold that its captures have exhausted at the old amount refuses it with `hold_closed`. That was seen once.
+- **Related.** The retry of an unanswered raise [was refused](summarized-raise-refused-on-retry.md).
 - **Tests.** `TestHoldKeepsASummarizedExtensionThatTheFirstReplayLacks` and `TestClosedHoldGetsASummarizedAmountThatTheFirstReplayLacks`.

@@ -1,17 +1,19 @@
-# A summarized void or refusal that no record has is forgotten (open in part)
+# A summarized void or refusal that no record has is forgotten (open without a digest)
 
 - **Found by** a model that did not write the code, testing the [name digest](k01-accept-unreplayed-pays-twice.md).
 - **Symptom.** The record lacked a void and a refusal of a summarized period, and had all payments of their shard. The replay reopened the voided hold, and the retry of the refused transfer paid.
-- **Cause.** A summary keeps only the effect of payments, and a shard is restricted only while one of those is unreplayed. Other writes are then lost [like unreplicated ones](k04-unreplicated-writes-need-replay.md).
-- **Failed attempt.** Consulting the digest after the last payment fixes the void. But it breaks complete records: in `TestHoldTable`, an unanswered extension or void then keeps its hold released, so a
-  merchant is not paid, and no retry ends that. The digest cannot tell a write without a line from one without an answer.
-- **Fix, for holds.** The command can tell them apart, and sets `has_all_answers` in a hold's settlement if no unanswered or listed line names it. If the digest then proves a further write of that hold,
-  the hold stays released, or is released if it was expired or exhausted, and `replay` lists it as `ambiguous`. Any line of that write, also one without an answer, ends that in the next run.
-  The digest is now kept for a period without payments, and after the last one.
-- **Cost.** If the missing write is an adjustment, the hold's captures get `hold_closed` until its line is replayed.
-- **Open.** Only a proof keeps a hold released, since a doubt would do so for complete records too. There is none if another unreplayed name shares the hold's bucket (one of 128), if the period has no digest,
-  or if an earlier restore follows the hold, whose own postings no record has. The void's ID stays unknown, and a refusal is decided anew: a leader has no record, so rejecting the names in the digest
-  would also reject every retry of an unanswered write, which the procedure prescribes. A further command that removes the unanswered writes from the digest would allow that
-  for the names that it can prove. It was not built.
-- **Tests.** `TestHoldStaysClosedIfTheRecordLacksItsSummarizedVoid` and `TestUnansweredHoldOfAnotherAccountLeavesNoHoldReleased`.
-  `TestSummarizedRefusalThatTheRecordLacksIsNotDecidedAnew` and `TestHoldStaysClosedIfTheRecordLacksItsVoidAndOtherWrites` are expected to fail.
+- **Cause.** A summary keeps only the effect of payments, and a shard was restricted only while one of those was unreplayed.
+- **Failed attempt.** Consulting the digest after the last payment fixes the void. But it breaks complete records: an unanswered extension or void then keeps its hold released, and no retry ends that.
+  The digest alone cannot tell a write without a line from one without an answer.
+- **First fix.** A hold stayed released if the digest proved a further write of it, and no unanswered line named it. That failed once another name shared the hold's bucket, and did nothing for refusals.
+  It still releases an expired or exhausted hold, which would otherwise show that state.
+- **Fix.** Any name that remains in the digest now restricts its shard, as an unreplayed payment does, and `open` refuses. After the answered writes, the command reads the digests, and searches each bucket for a subset of the
+  unanswered lines with its count and sum. If all buckets have one, it replays a refusal named `restore-complete-…`, which discards the digest. That refusal is in the stream, so a later restore discards the digest too.
+  For the same reason, a replayed refusal now stores its first timestamp. The digest omits the voids and restatements of restores. After several restores, the search also tries the writes from before the last but one, whose replay may be summarized.
+- **Rejected.** Removing each unanswered write from the digest removes it twice if a later run has its answer, and the ledger can prove only a name that is alone in its bucket.
+- **Cost.** A record that lacks such a line needs `open --accept-unreplayed`, and holds in the same buckets stay released until the line is replayed. So does a complete one if the search gives up, which takes
+  four or more remaining names in one of the 128 buckets, and hundreds of other unanswered lines there. Each refusal in a restored region is decoded once more.
+- **Open.** A period has no buckets if it was summed below cluster version 5, includes an earlier summary, or is too short. Nothing then tells that a line is missing, as for [a lost write](k04-unreplicated-writes-need-replay.md).
+  The digest has no accounts, so an unanswered line also stands for a missing refusal with the same ID on another account of the shard. It omits refused freezes, unfreezes and rights changes.
+- **Tests.** `TestShardIsRestrictedExactlyWhileTheRecordLacksASummarizedWrite` draws histories, missing lines and a second restore; 1,500 seeds passed. The other tests in `period_completion_test.go`,
+  and `TestSummarizedVoidAndRefusalWithoutALineAreNotDecidedAnew` in the simulator. `TestHoldStaysClosedIfASummaryWithoutADigestHasItsVoid` is expected to fail.

@@ -4540,8 +4540,14 @@ type HoldSettlement struct {
 	// Every known write that has or names the hold's ID has been replayed with its timestamp, and no earlier restore follows the hold.
 	// If a summary provably has a further one, the hold then stays released, and the outcome is ambiguous.
 	HasAllAnswers bool `protobuf:"varint,5,opt,name=has_all_answers,json=hasAllAnswers,proto3" json:"has_all_answers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of confirmed captures and adjustments before those of follow_up_ids, at most 1,048,576. Unless it is 0, a released hold is
+	// ambiguous until unlisted_after is the surviving_timestamp of that result.
+	UnlistedCount uint32 `protobuf:"varint,6,opt,name=unlisted_count,json=unlistedCount,proto3" json:"unlisted_count,omitempty"`
+	UnlistedAfter uint64 `protobuf:"fixed64,7,opt,name=unlisted_after,json=unlistedAfter,proto3" json:"unlisted_after,omitempty"`
+	// The sum of those of the unlisted captures whose lookup returns a timestamp above unlisted_after.
+	UnlistedCaptured int64 `protobuf:"varint,8,opt,name=unlisted_captured,json=unlistedCaptured,proto3" json:"unlisted_captured,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HoldSettlement) Reset() {
@@ -4607,6 +4613,27 @@ func (x *HoldSettlement) GetHasAllAnswers() bool {
 		return x.HasAllAnswers
 	}
 	return false
+}
+
+func (x *HoldSettlement) GetUnlistedCount() uint32 {
+	if x != nil {
+		return x.UnlistedCount
+	}
+	return 0
+}
+
+func (x *HoldSettlement) GetUnlistedAfter() uint64 {
+	if x != nil {
+		return x.UnlistedAfter
+	}
+	return 0
+}
+
+func (x *HoldSettlement) GetUnlistedCaptured() int64 {
+	if x != nil {
+		return x.UnlistedCaptured
+	}
+	return 0
 }
 
 // What the adjustments of a hold have changed. The hold_deadline of its answer is that of the last one with a timeout.
@@ -4736,8 +4763,10 @@ type ReplayResult struct {
 	Answer *WriteResponse `protobuf:"bytes,3,opt,name=answer,proto3,oneof" json:"answer,omitempty"`
 	// With lists_period_digests.
 	PeriodDigests []*PeriodDigest `protobuf:"bytes,4,rep,name=period_digests,json=periodDigests,proto3" json:"period_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With ambiguous, if a hold_settlement needs another unlisted_after: the timestamp of the hold's newest surviving change.
+	SurvivingTimestamp uint64 `protobuf:"fixed64,5,opt,name=surviving_timestamp,json=survivingTimestamp,proto3" json:"surviving_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
@@ -4796,6 +4825,13 @@ func (x *ReplayResult) GetPeriodDigests() []*PeriodDigest {
 		return x.PeriodDigests
 	}
 	return nil
+}
+
+func (x *ReplayResult) GetSurvivingTimestamp() uint64 {
+	if x != nil {
+		return x.SurvivingTimestamp
+	}
+	return 0
 }
 
 // A summarized period whose payments have all been replayed, but not all other writes.
@@ -6426,25 +6462,29 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x14lists_period_digests\x18\x06 \x01(\bR\x12listsPeriodDigestsB\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
-	"\x10_hold_settlement\"\xda\x01\n" +
+	"\x10_hold_settlement\"\xd5\x02\n" +
 	"\x0eHoldSettlement\x12\x1a\n" +
 	"\bcaptured\x18\x01 \x01(\x03R\bcaptured\x122\n" +
 	"\x15captured_after_expiry\x18\x02 \x01(\x03R\x13capturedAfterExpiry\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.escrowdb.v1.HoldStateR\x05state\x12\"\n" +
 	"\rfollow_up_ids\x18\x04 \x03(\tR\vfollowUpIds\x12&\n" +
-	"\x0fhas_all_answers\x18\x05 \x01(\bR\rhasAllAnswers\"\xa4\x01\n" +
+	"\x0fhas_all_answers\x18\x05 \x01(\bR\rhasAllAnswers\x12%\n" +
+	"\x0eunlisted_count\x18\x06 \x01(\rR\runlistedCount\x12%\n" +
+	"\x0eunlisted_after\x18\a \x01(\x06R\runlistedAfter\x12+\n" +
+	"\x11unlisted_captured\x18\b \x01(\x03R\x10unlistedCaptured\"\xa4\x01\n" +
 	"\fAdjustedHold\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xe4\x01\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\x95\x02\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
 	"\x06answer\x18\x03 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x06answer\x88\x01\x01\x12@\n" +
-	"\x0eperiod_digests\x18\x04 \x03(\v2\x19.escrowdb.v1.PeriodDigestR\rperiodDigestsB\t\n" +
+	"\x0eperiod_digests\x18\x04 \x03(\v2\x19.escrowdb.v1.PeriodDigestR\rperiodDigests\x12/\n" +
+	"\x13surviving_timestamp\x18\x05 \x01(\x06R\x12survivingTimestampB\t\n" +
 	"\a_answer\"P\n" +
 	"\fPeriodDigest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +

@@ -3963,6 +3963,22 @@ func (m *HoldSettlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlistedCaptured != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedCaptured))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.UnlistedAfter != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnlistedAfter))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.UnlistedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasAllAnswers {
 		i--
 		if m.HasAllAnswers {
@@ -4134,6 +4150,12 @@ func (m *ReplayResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SurvivingTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SurvivingTimestamp))
+		i--
+		dAtA[i] = 0x29
 	}
 	if len(m.PeriodDigests) > 0 {
 		for iNdEx := len(m.PeriodDigests) - 1; iNdEx >= 0; iNdEx-- {
@@ -7020,6 +7042,15 @@ func (m *HoldSettlement) SizeVT() (n int) {
 	if m.HasAllAnswers {
 		n += 2
 	}
+	if m.UnlistedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedCount))
+	}
+	if m.UnlistedAfter != 0 {
+		n += 9
+	}
+	if m.UnlistedCaptured != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedCaptured))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7085,6 +7116,9 @@ func (m *ReplayResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SurvivingTimestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19569,6 +19603,54 @@ func (m *HoldSettlement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasAllAnswers = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedCount", wireType)
+			}
+			m.UnlistedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedAfter", wireType)
+			}
+			m.UnlistedAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnlistedAfter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedCaptured", wireType)
+			}
+			m.UnlistedCaptured = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedCaptured |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19952,6 +20034,16 @@ func (m *ReplayResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivingTimestamp", wireType)
+			}
+			m.SurvivingTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SurvivingTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35299,6 +35391,54 @@ func (m *HoldSettlement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasAllAnswers = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedCount", wireType)
+			}
+			m.UnlistedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedAfter", wireType)
+			}
+			m.UnlistedAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnlistedAfter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedCaptured", wireType)
+			}
+			m.UnlistedCaptured = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedCaptured |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35686,6 +35826,16 @@ func (m *ReplayResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivingTimestamp", wireType)
+			}
+			m.SurvivingTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SurvivingTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -324,7 +324,8 @@ type Result struct {
 	Outcome Outcome
 	// Replay is set for a replay that is not deferred, and no Conflict.
 	Replay pb.ReplayOutcome
-	// Refusal and Timestamp are set for Decided, and Refusal for RemainderRefused and NotReplayed.
+	// Refusal and Timestamp are set for Decided, and Refusal for RemainderRefused and NotReplayed. With NotReplayed, Timestamp is 0
+	// or the expected Settlement.UnlistedAfter.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
 	// HoldDeadline is the GetAgreedDeadline of a decided write.

@@ -56,7 +56,7 @@ func (l *Ledger) lookUpHold(write *Write, holdName []byte) error {
 	if settlement := write.Answer.Settlement; found && err == nil && settlement != nil {
 		var isReleased bool
 		if isReleased, err = l.isReleasedOrOutdated(&hold, settlement); isReleased && err == nil {
-			_, _, err = l.Index.FindSurvivingState(write.AccountID, &hold, settlement.FollowUpNames)
+			_, _, err = l.Index.FindSurvivingState(write.AccountID, &hold, settlement.FollowUpNames, settlement.UnlistedCount)
 		}
 	}
 	key, _ := l.Accounts.FindAccount(write.AccountID)

@@ -9,6 +9,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -26,6 +27,10 @@ type Settlement struct {
 	FollowUpNames []string
 	// HasAllAnswers means that no write which the record knows of can have left the hold's name in a summary's NameDigest.
 	HasAllAnswers bool
+	// UnlistedCount follow-ups precede those of FollowUpNames. UnlistedCaptured sums their captures that were posted after UnlistedAfter.
+	UnlistedCount    int
+	UnlistedAfter    cut.Timestamp
+	UnlistedCaptured int64
 }
 
 // NewSettlement converts the validated fields of an AnsweredWrite. It returns nil if settlement is nil.
@@ -36,6 +41,7 @@ func NewSettlement(settlement *pb.HoldSettlement, adjusted *pb.AdjustedHold) *Se
 	converted := &Settlement{
 		Captured: settlement.Captured, CapturedAfterExpiry: settlement.CapturedAfterExpiry, HasAllAnswers: settlement.HasAllAnswers,
 		AmountTime: max(adjusted.GetAmountTimestamp(), adjusted.GetTimestamp()), DeadlineTime: adjusted.GetTimestamp(),
+		UnlistedCount: int(settlement.UnlistedCount), UnlistedAfter: settlement.UnlistedAfter, UnlistedCaptured: settlement.UnlistedCaptured,
 	}
 	for _, id := range settlement.FollowUpIds {
 		_, name := ids.Split(id)
@@ -56,7 +62,10 @@ func NewSettlement(settlement *pb.HoldSettlement, adjusted *pb.AdjustedHold) *Se
 }
 
 func (s *Settlement) appendTo(entry []byte) []byte {
-	for _, value := range [...]uint64{uint64(s.Captured), uint64(s.CapturedAfterExpiry), uint64(s.Closure), s.AmountTime, s.DeadlineTime} {
+	for _, value := range [...]uint64{
+		uint64(s.Captured), uint64(s.CapturedAfterExpiry), uint64(s.Closure), s.AmountTime, s.DeadlineTime,
+		uint64(s.UnlistedCount), s.UnlistedAfter, uint64(s.UnlistedCaptured),
+	} {
 		entry = binary.AppendUvarint(entry, value)
 	}
 	entry = binary.AppendUvarint(entry, uint64(len(s.FollowUpNames)))
@@ -73,6 +82,7 @@ func readSettlement(reader *codec.Reader) *Settlement {
 	settlement := &Settlement{
 		int64(reader.ReadUvarint(math.MaxInt64)), int64(reader.ReadUvarint(math.MaxInt64)),
 		postings.Closure(reader.ReadUvarint(uint64(postings.ClosureVoided))), reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64), nil, false,
+		int(reader.ReadUvarint(math.MaxInt32)), reader.ReadUvarint(math.MaxUint64), int64(reader.ReadUvarint(math.MaxInt64)),
 	}
 	for count := reader.ReadUvarint(math.MaxUint32); count > 0 && reader.Err() == nil; count-- {
 		settlement.FollowUpNames = append(settlement.FollowUpNames, string(reader.ReadBytes()))
@@ -182,9 +192,16 @@ func (l *Ledger) restateReleasedHold(write *Write, hold *lookup.Hold) (pb.Replay
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	}
 	// The released hold's totals and the record's may each lack captures that the other has.
-	surviving, captured, err := l.Index.FindSurvivingState(write.AccountID, hold, settlement.FollowUpNames)
+	surviving, captured, err := l.Index.FindSurvivingState(write.AccountID, hold, settlement.FollowUpNames, settlement.UnlistedCount)
 	if err != nil {
 		return 0, err
+	}
+	if settlement.UnlistedCount > 0 {
+		if settlement.UnlistedAfter != surviving.Last.Timestamp {
+			// The command repeats the settlement with the sum of the captures after this Timestamp.
+			return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed, Timestamp: surviving.Last.Timestamp})
+		}
+		captured = money.AddSaturating(captured, settlement.UnlistedCaptured)
 	}
 	if settlement.Captured = max(settlement.Captured, captured); surviving.HasTotals() {
 		addUnrecordedFollowUps(answer, &surviving)

@@ -94,12 +94,14 @@ func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Re
 		cause = "its region does not have it, and has had no restore at cluster version 4 or later"
 	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Operation == wire.Operation_UNFREEZE:
 		cause = "its answer has no timestamp, and so does not list the freezes that it lifted; send a new unfreeze"
+	case result.Outcome == ledger.NotReplayed && result.Timestamp != 0:
+		cause = fmt.Sprintf("hold_settlement.unlisted_after is %d, expected %d", operation.Replay.HoldSettlement.GetUnlistedAfter(), result.Timestamp)
 	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Replay.HoldRemaining != nil:
 		cause = "the hold stays released, since an unreplayed write of a summarized period may be a capture, adjustment or void of it"
 	case result.Replay == pb.ReplayOutcome_ambiguous:
 		cause = "its answer does not tell whether a summary includes it; check the account's entries"
 	}
 	response := wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q was not replayed: %s", operation.GetWriteID(), cause))
-	response.ReplayOutcome = result.Replay
+	response.ReplayOutcome, response.SurvivingTimestamp = result.Replay, result.Timestamp
 	return response
 }

@@ -129,6 +129,9 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 // MaxFollowUpIDs limits HoldSettlement.follow_up_ids, and so the lookups of one replayed hold.
 const MaxFollowUpIDs = 256
 
+// MaxUnlistedCount limits HoldSettlement.unlisted_count, and so the search for a follow-up that survives after a summary.
+const MaxUnlistedCount = 1 << 20
+
 // ConvertReplay converts to the request of the write, with its answer.
 func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request) error {
 	if err := c.ConvertOperation(source.GetRequest(), target); err != nil {
@@ -168,6 +171,10 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 			settlement.GetCaptured())
 	case len(settlement.GetFollowUpIds()) > MaxFollowUpIDs:
 		return newFieldError("hold_settlement.follow_up_ids length", len(settlement.FollowUpIds), "expected at most %d", MaxFollowUpIDs)
+	case settlement.GetUnlistedCount() > MaxUnlistedCount:
+		return newFieldError("hold_settlement.unlisted_count", settlement.UnlistedCount, "expected at most %d", MaxUnlistedCount)
+	case settlement.GetUnlistedCaptured() < 0 || settlement.GetUnlistedCaptured() > settlement.GetCaptured():
+		return newFieldError("hold_settlement.unlisted_captured", settlement.UnlistedCaptured, "expected 0 to the captured amount of %d", settlement.Captured)
 	}
 	for _, followUpID := range settlement.GetFollowUpIds() {
 		if err := c.validateID("hold_settlement.follow_up_ids", followUpID); err != nil {
@@ -213,7 +220,9 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		}
 		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
-		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests}
+		return &pb.ReplayResult{
+			Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests, SurvivingTimestamp: response.SurvivingTimestamp,
+		}
 	case response.Code == wire.Code_OK:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}
 	case response.Code == wire.Code_CONFLICT:

@@ -1,16 +1,13 @@
 package replay
 
 import (
-	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
-	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
@@ -44,19 +41,11 @@ func TestReplayedHoldWithoutAnAnswerDeadlineExpiresOnTime(t *testing.T) {
 	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_expired, reason) })
 }
 
-// The record lacks a surviving capture. The summary has the later ones, of which a settlement lists at most server.MaxFollowUpIDs.
-func TestHoldWithManyFollowUpsKeepsASurvivingCaptureThatTheRecordLacks(t *testing.T) {
-	replayCaptures := func(summarizedCount int) int64 {
-		f, steps := newLedgerFixture(t), []*pb.Operation{newHold(900), newCapture("surviving", 100, keepOpen)}
-		for index := range summarizedCount {
-			steps = append(steps, newCapture(fmt.Sprint("step-", index), 1, keepOpen))
-		}
-		f.loseSteps(steps, holdLoss{summaryStart: 2, summaryEnd: len(steps), lossStart: len(steps)})
-		f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, `"us.surviving"`) })
-		require.Empty(t, f.replayRecord())
-		return new(f.findHold(ledgertest.US)).GetCaptured()
-	}
-	require.EqualValues(t, 100+server.MaxFollowUpIDs, replayCaptures(server.MaxFollowUpIDs))
-	captured := replayCaptures(server.MaxFollowUpIDs + 1)
-	knownbugs.ExpectFailure(t, "restated-hold-forgets-capture", func(t require.TestingT) { require.EqualValues(t, 100+server.MaxFollowUpIDs+1, captured) })
+func TestHoldStaysClosedIfASummaryWithoutADigestHasItsVoid(t *testing.T) {
+	f := &ledgerFixture{Cluster: ledgertest.NewClusterAtVersion(t, version.V4)}
+	f.loseSteps([]*pb.Operation{newHold(300), newVoid("cancel", false)}, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
+	f.dropLines("cancel")
+	f.replayRecord()
+	reason := f.executeOperation(newCapture("late", 300, 0)).Reason
+	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_closed, reason) })
 }

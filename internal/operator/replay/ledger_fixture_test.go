@@ -127,6 +127,11 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 		HoldAmount: cmp.Or(adjusted.GetAmount(), request.Amount), HoldStart: cmp.Or(adjusted.GetTimestamp(), replay.Timestamp),
 		HoldTimeout: uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout())),
 	}
+	if write.Answer.Settlement != nil && write.Answer.Settlement.UnlistedCount > 0 {
+		if result := f.ApplyWrites(ledgertest.US, write)[0]; result.Outcome == ledger.NotReplayed {
+			return &pb.ReplayResult{Outcome: result.Replay, SurvivingTimestamp: result.Timestamp}
+		}
+	}
 	return &pb.ReplayResult{Outcome: f.ReplayWrite(write)}
 }
 

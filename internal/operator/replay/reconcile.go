@@ -102,18 +102,28 @@ func (h *holdHistory) computeSettlement(endTimestamp uint64) *pb.HoldSettlement 
 		if answer.Status == pb.Status_confirmed {
 			settlement.Captured = money.AddSaturating(settlement.Captured, write.capturedAmount)
 		}
-		// Without its exact timestamp, a summarized capture has no order among the surviving ones.
-		if answer.Status == pb.Status_confirmed && answer.Timestamp != 0 && write.message.Request.GetVoidHold() == nil {
-			settlement.FollowUpIds = append(settlement.FollowUpIds, write.ID)
-		}
 		if write.closesHold() && write.capturedAmount == 0 {
 			settlement.State = pb.HoldState_voided
 		} else if write.closesHold() {
 			settlement.State = pb.HoldState_captured
 		}
 	}
-	settlement.FollowUpIds = settlement.FollowUpIds[max(0, len(settlement.FollowUpIds)-server.MaxFollowUpIDs):]
+	unlisted, listed := h.splitFollowUps()
+	for _, write := range listed {
+		settlement.FollowUpIds = append(settlement.FollowUpIds, write.ID)
+	}
+	settlement.UnlistedCount = uint32(min(len(unlisted), server.MaxUnlistedCount))
 	return settlement
+}
+
+// splitFollowUps returns the confirmed captures and adjustments, of which a settlement has the IDs of the last server.MaxFollowUpIDs.
+func (h *holdHistory) splitFollowUps() (unlisted, listed []*Write) {
+	// Without its exact timestamp, a summarized capture has no order among the surviving ones.
+	writes := slices.DeleteFunc(slices.Clone(h.followUps), func(write *Write) bool {
+		return write.message.Answer.Status != pb.Status_confirmed || write.message.Answer.Timestamp == 0 || write.message.Request.GetVoidHold() != nil
+	})
+	start := max(0, len(writes)-server.MaxFollowUpIDs)
+	return writes[:start], writes[start:]
 }
 
 // collectUnreplayedNames returns the names that the record's own writes may leave in a summary's digest. That has no accounts or regions.
@@ -179,6 +189,7 @@ func listReconciliations(cluster *config.Cluster, answered, unanswered []*Write,
 		reconciliation.message = &pb.AnsweredWrite{
 			Request: request, Answer: answer, HoldRemaining: &remaining, AdjustedHold: history.adjusted, HoldSettlement: settlement,
 		}
+		reconciliation.unlistedFollowUps, _ = history.splitFollowUps()
 		reconciliations = append(reconciliations, &reconciliation)
 	}
 	return reconciliations

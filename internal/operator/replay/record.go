@@ -64,6 +64,9 @@ type Write struct {
 	message *pb.AnsweredWrite
 	// attempt is set if the line has a null answer or a rejection.
 	attempt *attempt
+	// unlistedFollowUps are those that the settlement of a reconciliation only counts, and survivingTimestamp is from its last result.
+	unlistedFollowUps  []*Write
+	survivingTimestamp uint64
 }
 
 // attempt describes a line that starts an attempt, or ends it with a rejection. Its Write has no message if the request is malformed.

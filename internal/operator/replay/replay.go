@@ -83,7 +83,7 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	if err := completePeriods(ctx, cluster, answered, unanswered, send); err != nil {
 		return nil, err
 	}
-	holdProblems, err := holds.sendWrites(ctx, cluster, listReconciliations(cluster, answered, unanswered, problems), map[string]int{}, send)
+	holdProblems, err := holds.sendReconciliations(ctx, cluster, listReconciliations(cluster, answered, unanswered, problems), send)
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +155,7 @@ func (h unclosedHolds) sendWrites(
 				return nil, newRegionError(cluster, region, err)
 			}
 			for index, result := range results {
+				queue[index].survivingTimestamp = result.GetSurvivingTimestamp()
 				switch problem := (Problem{queue[index], result.GetOutcome().String(), result.GetMessage()}); result.GetOutcome() {
 				case pb.ReplayOutcome_skipped, pb.ReplayOutcome_recorded, pb.ReplayOutcome_applied:
 					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.

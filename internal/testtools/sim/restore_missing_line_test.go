@@ -3,12 +3,14 @@ package sim
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/operator/replay"
 )
 
@@ -59,4 +61,18 @@ func TestSummarizedVoidAndRefusalWithoutALineAreNotDecidedAnew(t *testing.T) {
 		write, _ := f.executeWrite(text)
 		require.Equal(t, reason, write.answer.GetReason(), text)
 	}
+}
+
+func TestLongHoldKeepsASurvivingCaptureWithoutALine(t *testing.T) {
+	t.Parallel()
+	const captureFormat, captureCount = `capture_hold {account_id: "us.a" hold_id: "us.h" id: "us.c%d" amount: %d keep_open: true}`, server.MaxFollowUpIDs + 2
+	const createHold = `create_hold {account_id: "us.a" id: "us.h" to: "us.b" amount: 900 timeout {seconds: 900}}`
+	f := startReplayFixture(t, createHold, fmt.Sprintf(captureFormat, 0, 100))
+	writes := []*replayedWrite{f.confirmWrite(createHold)}
+	for index := range captureCount {
+		writes = append(writes, f.confirmWrite(fmt.Sprintf(captureFormat, 1+index, 1)))
+	}
+	f.summarizeAndRestore()
+	require.Empty(t, f.replayLines(writes...))
+	require.Equal(t, fmt.Sprint(900-100-captureCount), f.readAccount("us.a").Held)
 }

@@ -10,9 +10,9 @@ import (
 const unnamedFollowUpCount = 2
 
 // FindSurvivingState returns hold as of its newest posting whose totals no restore has affected, even if a summary separates that from
-// hold.Base. names are those of some of its confirmed follow-ups. captured adds the named captures after that posting to its
-// total, so it counts no capture twice.
-func (x *Index) FindSurvivingState(accountID []byte, hold *Hold, names []string) (state Hold, captured int64, err error) {
+// hold.Base. names are those of some of its confirmed follow-ups, and unlistedCount is the number of the other known ones.
+// captured adds the named captures after that posting to its total, so it counts no capture twice.
+func (x *Index) FindSurvivingState(accountID []byte, hold *Hold, names []string, unlistedCount int) (state Hold, captured int64, err error) {
 	state = Hold{Record: hold.Record, Base: hold.Base, Last: hold.Base}
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: hold.Account, Detail: postings.AppendVoidDetail(nil, hold.PaymentName.String(), 0)}
 	var captures []postings.Record
@@ -32,7 +32,7 @@ func (x *Index) FindSurvivingState(accountID []byte, hold *Hold, names []string)
 	}
 	// A summary leaves a gap in the sequence numbers, which is as long as its number of follow-ups.
 	sequence := state.Last.GetSequence()
-	for gapLength := 0; gapLength <= len(names)+unnamedFollowUpCount; gapLength, sequence = gapLength+1, sequence+1 {
+	for gapLength := 0; gapLength <= len(names)+unlistedCount+unnamedFollowUpCount; gapLength, sequence = gapLength+1, sequence+1 {
 		var last postings.Record
 		found, err := x.FindLastFollowUp(&sibling, hold.Origin, sequence, &last)
 		if found {
