@@ -12,4 +12,6 @@ shows its bug at `d572b19`, in one run of each.
 | `unreadable-wal-block-reopen-loop` | The precondition accepts the filler byte 0xF7 beside zeros in the unused block. |
 | `upgraded-node-old-leader-freezes` | It accepts a lasting 503 for the read through the upgraded node, except in the control. It then reads through `us-1`, and requires that the account is still frozen. |
 
+The later script `unreplayed-void-reopens-hold` expects that `open` accepts an incomplete record. Its copy passes `--accept-unreplayed`, and takes a lasting 503 with an unknown outcome as an answer.
+
 `expiry-entry-deposes-leader` passes unchanged, but its setup needs `SETUP_SECONDS=90` on a loaded machine.
