@@ -1285,9 +1285,9 @@ type Response struct {
 	RestoreCount  uint32          `protobuf:"varint,49,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	FoundPostings []*FoundPosting `protobuf:"bytes,80,rep,name=found_postings,json=foundPostings,proto3" json:"found_postings,omitempty"`
 	// For Replay.lists_period_digests.
-	PeriodDigests []*v1.PeriodDigest `protobuf:"bytes,95,rep,name=period_digests,json=periodDigests,proto3" json:"period_digests,omitempty"`
+	PeriodDigests *v1.PeriodDigestList `protobuf:"bytes,95,opt,name=period_digests,json=periodDigests,proto3" json:"period_digests,omitempty"`
 	// As in escrowdb.v1.ReplayResult.
-	SurvivingTimestamp uint64       `protobuf:"fixed64,96,opt,name=surviving_timestamp,json=survivingTimestamp,proto3" json:"surviving_timestamp,omitempty"`
+	SurvivingTimestamp *uint64      `protobuf:"fixed64,96,opt,name=surviving_timestamp,json=survivingTimestamp,proto3,oneof" json:"surviving_timestamp,omitempty"`
 	Listing            *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
@@ -1511,7 +1511,7 @@ func (x *Response) GetFoundPostings() []*FoundPosting {
 	return nil
 }
 
-func (x *Response) GetPeriodDigests() []*v1.PeriodDigest {
+func (x *Response) GetPeriodDigests() *v1.PeriodDigestList {
 	if x != nil {
 		return x.PeriodDigests
 	}
@@ -1519,8 +1519,8 @@ func (x *Response) GetPeriodDigests() []*v1.PeriodDigest {
 }
 
 func (x *Response) GetSurvivingTimestamp() uint64 {
-	if x != nil {
-		return x.SurvivingTimestamp
+	if x != nil && x.SurvivingTimestamp != nil {
+		return *x.SurvivingTimestamp
 	}
 	return 0
 }
@@ -2212,7 +2212,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xbc\v\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xdd\v\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2241,15 +2241,16 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fwrite_timestamp\x18/ \x01(\x06R\x0ewriteTimestamp\x12#\n" +
 	"\rhold_deadline\x180 \x01(\x06R\fholdDeadline\x12#\n" +
 	"\rrestore_count\x181 \x01(\rR\frestoreCount\x12B\n" +
-	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x12@\n" +
-	"\x0eperiod_digests\x18_ \x03(\v2\x19.escrowdb.v1.PeriodDigestR\rperiodDigests\x12/\n" +
-	"\x13surviving_timestamp\x18` \x01(\x06R\x12survivingTimestamp\x124\n" +
+	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x12D\n" +
+	"\x0eperiod_digests\x18_ \x01(\v2\x1d.escrowdb.v1.PeriodDigestListR\rperiodDigests\x124\n" +
+	"\x13surviving_timestamp\x18` \x01(\x06H\x00R\x12survivingTimestamp\x88\x01\x01\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
 	"\n" +
 	"hint_fence\x18G \x01(\x06R\thintFence\x12\x1b\n" +
-	"\tloss_mark\x18M \x01(\x04R\blossMark\"\xf1\x02\n" +
+	"\tloss_mark\x18M \x01(\x04R\blossMarkB\x16\n" +
+	"\x14_surviving_timestamp\"\xf1\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -2406,7 +2407,7 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.RegionProgress)(nil),     // 32: escrowdb.v1.RegionProgress
 	(*v1.ReadStreamResponse)(nil), // 33: escrowdb.v1.ReadStreamResponse
 	(v1.ReplayOutcome)(0),         // 34: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigest)(nil),       // 35: escrowdb.v1.PeriodDigest
+	(*v1.PeriodDigestList)(nil),   // 35: escrowdb.v1.PeriodDigestList
 	(*v1.Freeze)(nil),             // 36: escrowdb.v1.Freeze
 	(*v1.PlacementHint)(nil),      // 37: escrowdb.v1.PlacementHint
 }
@@ -2451,7 +2452,7 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	33, // 37: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
 	34, // 38: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
 	19, // 39: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	35, // 40: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigest
+	35, // 40: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
 	10, // 41: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
 	36, // 42: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
 	37, // 43: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
@@ -2470,6 +2471,7 @@ func file_internal_wire_request_proto_init() {
 	}
 	file_internal_wire_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[10].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

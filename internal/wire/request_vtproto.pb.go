@@ -999,27 +999,25 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SurvivingTimestamp != 0 {
+	if m.SurvivingTimestamp != nil {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SurvivingTimestamp))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.SurvivingTimestamp))
 		i--
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0x81
 	}
-	if len(m.PeriodDigests) > 0 {
-		for iNdEx := len(m.PeriodDigests) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.PeriodDigests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x5
-			i--
-			dAtA[i] = 0xfa
+	if m.PeriodDigests != nil {
+		size, err := m.PeriodDigests.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
 	}
 	if len(m.FoundPostings) > 0 {
 		for iNdEx := len(m.FoundPostings) - 1; iNdEx >= 0; iNdEx-- {
@@ -2291,13 +2289,11 @@ func (m *Response) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.PeriodDigests) > 0 {
-		for _, e := range m.PeriodDigests {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.PeriodDigests != nil {
+		l = m.PeriodDigests.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SurvivingTimestamp != 0 {
+	if m.SurvivingTimestamp != nil {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -5844,8 +5840,10 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.PeriodDigests = append(m.PeriodDigests, &v1.PeriodDigest{})
-			if err := m.PeriodDigests[len(m.PeriodDigests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.PeriodDigests == nil {
+				m.PeriodDigests = &v1.PeriodDigestList{}
+			}
+			if err := m.PeriodDigests.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5853,12 +5851,13 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SurvivingTimestamp", wireType)
 			}
-			m.SurvivingTimestamp = 0
+			var v uint64
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SurvivingTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+			m.SurvivingTimestamp = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10534,8 +10533,10 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.PeriodDigests = append(m.PeriodDigests, &v1.PeriodDigest{})
-			if err := m.PeriodDigests[len(m.PeriodDigests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if m.PeriodDigests == nil {
+				m.PeriodDigests = &v1.PeriodDigestList{}
+			}
+			if err := m.PeriodDigests.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10543,12 +10544,13 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SurvivingTimestamp", wireType)
 			}
-			m.SurvivingTimestamp = 0
+			var v uint64
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SurvivingTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+			m.SurvivingTimestamp = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

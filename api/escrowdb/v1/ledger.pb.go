@@ -4762,9 +4762,9 @@ type ReplayResult struct {
 	// With unanswered, if all or a part of the write survived: the answer to replay it with.
 	Answer *WriteResponse `protobuf:"bytes,3,opt,name=answer,proto3,oneof" json:"answer,omitempty"`
 	// With lists_period_digests.
-	PeriodDigests []*PeriodDigest `protobuf:"bytes,4,rep,name=period_digests,json=periodDigests,proto3" json:"period_digests,omitempty"`
+	PeriodDigests *PeriodDigestList `protobuf:"bytes,4,opt,name=period_digests,json=periodDigests,proto3,oneof" json:"period_digests,omitempty"`
 	// With ambiguous, if a hold_settlement needs another unlisted_after: the timestamp of the hold's newest surviving change.
-	SurvivingTimestamp uint64 `protobuf:"fixed64,5,opt,name=surviving_timestamp,json=survivingTimestamp,proto3" json:"surviving_timestamp,omitempty"`
+	SurvivingTimestamp *uint64 `protobuf:"fixed64,5,opt,name=surviving_timestamp,json=survivingTimestamp,proto3,oneof" json:"surviving_timestamp,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -4820,7 +4820,7 @@ func (x *ReplayResult) GetAnswer() *WriteResponse {
 	return nil
 }
 
-func (x *ReplayResult) GetPeriodDigests() []*PeriodDigest {
+func (x *ReplayResult) GetPeriodDigests() *PeriodDigestList {
 	if x != nil {
 		return x.PeriodDigests
 	}
@@ -4828,10 +4828,54 @@ func (x *ReplayResult) GetPeriodDigests() []*PeriodDigest {
 }
 
 func (x *ReplayResult) GetSurvivingTimestamp() uint64 {
-	if x != nil {
-		return x.SurvivingTimestamp
+	if x != nil && x.SurvivingTimestamp != nil {
+		return *x.SurvivingTimestamp
 	}
 	return 0
+}
+
+type PeriodDigestList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []*PeriodDigest        `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeriodDigestList) Reset() {
+	*x = PeriodDigestList{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeriodDigestList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeriodDigestList) ProtoMessage() {}
+
+func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
+func (*PeriodDigestList) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
 }
 
 // A summarized period whose payments have all been replayed, but not all other writes.
@@ -4848,7 +4892,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +4904,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +4917,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -4907,7 +4951,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4919,7 +4963,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +4976,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -4956,7 +5000,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4968,7 +5012,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5025,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -5030,7 +5074,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5086,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5099,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -5103,7 +5147,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5159,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5172,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -5162,7 +5206,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5218,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5231,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -5260,7 +5304,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5272,7 +5316,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5285,7 +5329,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5434,7 +5478,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5490,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5503,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -5703,7 +5747,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5715,7 +5759,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5728,7 +5772,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -5765,7 +5809,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5777,7 +5821,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5790,7 +5834,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -5830,7 +5874,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5842,7 +5886,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5855,7 +5899,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -5951,7 +5995,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5963,7 +6007,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5976,7 +6020,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -6478,14 +6522,18 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\x95\x02\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xce\x02\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
-	"\x06answer\x18\x03 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x06answer\x88\x01\x01\x12@\n" +
-	"\x0eperiod_digests\x18\x04 \x03(\v2\x19.escrowdb.v1.PeriodDigestR\rperiodDigests\x12/\n" +
-	"\x13surviving_timestamp\x18\x05 \x01(\x06R\x12survivingTimestampB\t\n" +
-	"\a_answer\"P\n" +
+	"\x06answer\x18\x03 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x06answer\x88\x01\x01\x12I\n" +
+	"\x0eperiod_digests\x18\x04 \x01(\v2\x1d.escrowdb.v1.PeriodDigestListH\x01R\rperiodDigests\x88\x01\x01\x124\n" +
+	"\x13surviving_timestamp\x18\x05 \x01(\x06H\x02R\x12survivingTimestamp\x88\x01\x01B\t\n" +
+	"\a_answerB\x11\n" +
+	"\x0f_period_digestsB\x16\n" +
+	"\x14_surviving_timestamp\"G\n" +
+	"\x10PeriodDigestList\x123\n" +
+	"\adigests\x18\x01 \x03(\v2\x19.escrowdb.v1.PeriodDigestR\adigests\"P\n" +
 	"\fPeriodDigest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x14\n" +
@@ -6705,7 +6753,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -6768,203 +6816,205 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*AdjustedHold)(nil),                     // 58: escrowdb.v1.AdjustedHold
 	(*ReplayWritesRequest)(nil),              // 59: escrowdb.v1.ReplayWritesRequest
 	(*ReplayResult)(nil),                     // 60: escrowdb.v1.ReplayResult
-	(*PeriodDigest)(nil),                     // 61: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 62: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 63: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 64: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 65: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 66: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 67: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 68: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 69: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),                   // 70: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 71: escrowdb.v1.Result
-	(*ResultBatch)(nil),                      // 72: escrowdb.v1.ResultBatch
-	nil,                                      // 73: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 74: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 75: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 76: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 77: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 78: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 79: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 80: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 81: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 82: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 84: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 85: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 86: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 87: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 88: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 89: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 90: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 91: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 92: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 93: google.protobuf.Timestamp
+	(*PeriodDigestList)(nil),                 // 61: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 62: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 63: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 64: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 65: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 66: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 67: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 68: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 69: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 70: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),                   // 71: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 72: escrowdb.v1.Result
+	(*ResultBatch)(nil),                      // 73: escrowdb.v1.ResultBatch
+	nil,                                      // 74: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 75: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 76: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 77: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 78: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 79: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 80: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 81: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 82: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 84: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 85: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 86: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 87: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 89: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 90: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 91: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 92: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 93: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 94: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	73,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	74,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	75,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	74,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	75,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	76,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	76,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	92,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	77,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	92,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	78,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	79,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	77,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	93,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	78,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	93,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	79,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	80,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	8,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	80,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	81,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	82,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	83,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	84,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	81,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	82,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	83,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	84,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	85,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	18,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	85,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	86,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	86,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	87,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	22,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	42,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	93,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	94,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	21,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 25: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 26: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 27: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	93,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	87,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	93,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	94,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	88,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	94,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	26,  // 32: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	32,  // 33: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	3,   // 34: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	93,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	93,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	88,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	93,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	93,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	93,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	93,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	94,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	94,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	89,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	94,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	94,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	94,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	94,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	40,  // 42: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	93,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	93,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	93,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	94,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	94,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	94,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	26,  // 46: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	93,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	94,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 48: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 49: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	89,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	90,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	40,  // 51: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	93,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	94,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	44,  // 53: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	93,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	93,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	94,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	94,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
 	54,  // 56: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	68,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	69,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
 	19,  // 58: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
 	58,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
 	57,  // 60: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
 	3,   // 61: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	92,  // 62: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	93,  // 62: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
 	56,  // 63: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
 	4,   // 64: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
 	19,  // 65: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	61,  // 66: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigest
-	60,  // 67: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	90,  // 68: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	48,  // 69: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	49,  // 70: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	91,  // 71: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	65,  // 72: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	47,  // 73: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	66,  // 74: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	5,   // 75: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	6,   // 76: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	7,   // 77: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	9,   // 78: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	20,  // 79: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	25,  // 80: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	10,  // 81: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	12,  // 82: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	13,  // 83: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	14,  // 84: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	15,  // 85: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	16,  // 86: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	11,  // 87: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	17,  // 88: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	68,  // 89: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	19,  // 90: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	21,  // 91: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	26,  // 92: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	70,  // 93: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	71,  // 94: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,   // 95: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	20,  // 96: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	23,  // 97: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,   // 98: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,   // 99: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,   // 100: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10,  // 101: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11,  // 102: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	12,  // 103: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	13,  // 104: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	31,  // 105: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	29,  // 106: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	14,  // 107: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	15,  // 108: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	16,  // 109: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	33,  // 110: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	35,  // 111: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	37,  // 112: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	25,  // 113: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	27,  // 114: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	39,  // 115: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	17,  // 116: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	42,  // 117: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	43,  // 118: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	46,  // 119: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	50,  // 120: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	51,  // 121: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	53,  // 122: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	59,  // 123: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	63,  // 124: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	69,  // 125: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	19,  // 126: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	21,  // 127: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	24,  // 128: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	19,  // 129: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	19,  // 130: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	19,  // 131: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	19,  // 132: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 133: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 134: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 135: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	32,  // 136: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	30,  // 137: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	19,  // 138: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	19,  // 139: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	19,  // 140: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	34,  // 141: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	36,  // 142: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	38,  // 143: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	26,  // 144: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	28,  // 145: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	41,  // 146: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	19,  // 147: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	42,  // 148: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	45,  // 149: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	67,  // 150: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	51,  // 151: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	52,  // 152: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	55,  // 153: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	62,  // 154: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	64,  // 155: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	72,  // 156: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	126, // [126:157] is the sub-list for method output_type
-	95,  // [95:126] is the sub-list for method input_type
-	95,  // [95:95] is the sub-list for extension type_name
-	95,  // [95:95] is the sub-list for extension extendee
-	0,   // [0:95] is the sub-list for field type_name
+	61,  // 66: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	62,  // 67: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	60,  // 68: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	91,  // 69: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	48,  // 70: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	49,  // 71: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	92,  // 72: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	66,  // 73: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	47,  // 74: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	67,  // 75: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	5,   // 76: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	6,   // 77: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	7,   // 78: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	9,   // 79: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	20,  // 80: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	25,  // 81: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	10,  // 82: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	12,  // 83: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	13,  // 84: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	14,  // 85: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	15,  // 86: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	16,  // 87: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	11,  // 88: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	17,  // 89: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	69,  // 90: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	19,  // 91: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	21,  // 92: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	26,  // 93: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	71,  // 94: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	72,  // 95: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,   // 96: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	20,  // 97: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	23,  // 98: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,   // 99: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,   // 100: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,   // 101: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10,  // 102: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11,  // 103: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	12,  // 104: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	13,  // 105: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	31,  // 106: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	29,  // 107: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	14,  // 108: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	15,  // 109: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	16,  // 110: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	33,  // 111: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	35,  // 112: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	37,  // 113: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	25,  // 114: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	27,  // 115: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	39,  // 116: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	17,  // 117: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	42,  // 118: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	43,  // 119: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	46,  // 120: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	50,  // 121: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	51,  // 122: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	53,  // 123: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	59,  // 124: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	64,  // 125: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	70,  // 126: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	19,  // 127: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	21,  // 128: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	24,  // 129: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	19,  // 130: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	19,  // 131: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	19,  // 132: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	19,  // 133: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 134: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 135: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 136: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	32,  // 137: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	30,  // 138: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	19,  // 139: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	19,  // 140: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	19,  // 141: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	34,  // 142: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	36,  // 143: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	38,  // 144: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	26,  // 145: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	28,  // 146: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	41,  // 147: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	19,  // 148: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	42,  // 149: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	45,  // 150: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	68,  // 151: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	51,  // 152: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	52,  // 153: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	55,  // 154: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	63,  // 155: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	65,  // 156: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	73,  // 157: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	127, // [127:158] is the sub-list for method output_type
+	96,  // [96:127] is the sub-list for method input_type
+	96,  // [96:96] is the sub-list for extension type_name
+	96,  // [96:96] is the sub-list for extension extendee
+	0,   // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -6981,8 +7031,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -6998,8 +7048,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_AdjustHold)(nil),
 		(*Operation_SetRightsRegions)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -7011,7 +7061,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

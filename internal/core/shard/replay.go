@@ -102,6 +102,8 @@ func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Re
 		cause = "its answer does not tell whether a summary includes it; check the account's entries"
 	}
 	response := wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q was not replayed: %s", operation.GetWriteID(), cause))
-	response.ReplayOutcome, response.SurvivingTimestamp = result.Replay, result.Timestamp
+	if response.ReplayOutcome = result.Replay; result.Outcome == ledger.NotReplayed && result.Timestamp != 0 {
+		response.SurvivingTimestamp = new(result.Timestamp)
+	}
 	return response
 }

@@ -129,7 +129,7 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 	}
 	if write.Answer.Settlement != nil && write.Answer.Settlement.UnlistedCount > 0 {
 		if result := f.ApplyWrites(ledgertest.US, write)[0]; result.Outcome == ledger.NotReplayed {
-			return &pb.ReplayResult{Outcome: result.Replay, SurvivingTimestamp: result.Timestamp}
+			return &pb.ReplayResult{Outcome: result.Replay, SurvivingTimestamp: &result.Timestamp}
 		}
 	}
 	return &pb.ReplayResult{Outcome: f.ReplayWrite(write)}

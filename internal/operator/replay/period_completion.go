@@ -28,7 +28,7 @@ func completePeriods(ctx context.Context, cluster *config.Cluster, answered, una
 		if err != nil {
 			return newRegionError(cluster, region, err)
 		}
-		for _, period := range results[0].GetPeriodDigests() {
+		for _, period := range results[0].GetPeriodDigests().GetDigests() {
 			reader := codec.NewReader(period.Names)
 			digest := postings.ReadNameDigest(&reader)
 			if err = reader.Err(); err == nil && digest.IsSubsetOf(listCandidateNames(cluster, writes, histories, period, digest)) {

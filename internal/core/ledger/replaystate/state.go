@@ -157,13 +157,14 @@ func hasOnlyOtherWrites(period *wire.SummarizedPeriod) bool {
 }
 
 // ListPeriodDigests returns the periods that have unreplayed writes, but no unreplayed payment.
-func (s *State) ListPeriodDigests() (digests []*pb.PeriodDigest) {
+func (s *State) ListPeriodDigests() *pb.PeriodDigestList {
+	list := new(pb.PeriodDigestList)
 	for _, period := range s.replay.GetPeriods() {
 		if hasOnlyOtherWrites(period) {
-			digests = append(digests, &pb.PeriodDigest{After: period.After, Until: period.Until, Names: slices.Clone(period.NameDigest)})
+			list.Digests = append(list.Digests, &pb.PeriodDigest{After: period.After, Until: period.Until, Names: slices.Clone(period.NameDigest)})
 		}
 	}
-	return digests
+	return list
 }
 
 // MayHidePaymentsAfter reports whether a summary includes an unreplayed payment of this region that may follow timestamp.
