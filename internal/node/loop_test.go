@@ -82,6 +82,7 @@ func startLoop(t *testing.T, path string, open, work func() error) (*eventLoop, 
 			return recoverByReopening
 		},
 		flushNetwork: func() {},
+		observeTurn:  func() {},
 		setAdmission: func(int, time.Duration) {},
 		tickInterval: time.Millisecond,
 		reopenDelay:  time.Millisecond,

@@ -152,8 +152,6 @@ func (h *Host) receiveRegionMessage(from config.NodeID, message *wire.RegionMess
 func (h *Host) sendFollowerAck(from config.NodeID, message *wire.RegionMessage) {
 	if message.Status != nil && from.Region() != h.Region {
 		envelope := h.outbox.GetEnvelope(from, false)
-		envelope.RegionMessages = append(envelope.RegionMessages, &wire.RegionMessage{
-			Shard: message.Shard, FromRegion: uint32(h.Region), ToRegion: uint32(from.Region()), IsFollowerAck: true,
-		})
+		envelope.RegionMessages = append(envelope.RegionMessages, newFollowerAck(h.Region, from, message.Shard))
 	}
 }
