@@ -26,7 +26,9 @@ type statusResponder struct {
 }
 
 // observeTurn is called after each turn of a running host.
-func (r *statusResponder) observeTurn() { r.answerDelay.Store(int64(time.Since(r.startTime) + maxTurnGap)) }
+func (r *statusResponder) observeTurn() {
+	r.answerDelay.Store(int64(time.Since(r.startTime) + maxTurnGap))
+}
 
 // answerFrame does not retain payload.
 func (r *statusResponder) answerFrame(from config.NodeID, payload []byte) {
