@@ -27,9 +27,12 @@ func (f *Files) isImaged(segmentCount int) bool {
 	return f.history.CountArchivedArrivals(segmentCount) <= f.countImagedArrivals()
 }
 
-// isImageNeededForDeletion reports whether a new image would free more history than it writes.
+// isImageNeededForDeletion reports whether a new image would free more history than it writes, or store newly retained holds.
 func (f *Files) isImageNeededForDeletion() bool {
-	return f.history.Archive.Horizon > 0 && !f.isImaged(f.history.Archive.Horizon) && f.replayed > f.images.current.GetStart() &&
+	if f.history.Archive.Horizon == 0 || f.replayed <= f.images.current.GetStart() || !f.index.RetainedHolds.IsScanned() {
+		return false
+	}
+	return !f.index.RetainedHolds.IsImaged() || !f.isImaged(f.history.Archive.Horizon) &&
 		(!f.isImaged(f.history.Archive.DeletedCount) ||
 			f.getSizeToHorizon(f.countImagedSegments()) >= f.estimateImageSize())
 }
@@ -60,8 +63,12 @@ func (f *Files) CountUnpacedSteps(minSize uint64) int {
 }
 
 // FindDeletionLimit returns the number of the first segment that is not below the horizon, or that the image or the filter does not cover.
+// No segment is deleted before the image has the open holds, whose expiry would otherwise need the store.
 func (f *Files) FindDeletionLimit() int {
 	count := f.history.Archive.DeletedCount
+	if !f.index.RetainedHolds.IsScanned() || !f.index.RetainedHolds.IsImaged() {
+		return count
+	}
 	for !f.isBasePinned && count < f.history.Archive.Horizon && f.index.IsFiltered(count+1) && f.isImaged(count+1) &&
 		f.history.CountArchivedArrivals(count+1) <= f.replayed {
 		count++

@@ -87,6 +87,7 @@ func (f *Files) continueImage() error {
 		}
 		images.file, images.start, images.iterator, images.nextHold = file, f.replayed, accounts.Iterator{}, postings.OpenHold{}
 		images.digest.Reset()
+		f.index.RetainedHolds.ObserveImageStart()
 		images.netChangeCounts = f.history.ListFoldCounts()
 	}
 
@@ -105,7 +106,10 @@ func (f *Files) continueImage() error {
 	_, _ = images.digest.Write(block)
 	images.blockBuffer = block
 	if images.syncing {
-		images.file.Sync(images.finishImage)
+		images.file.Sync(func(state storage.LogState) {
+			images.finishImage(state)
+			f.index.RetainedHolds.ObserveImageEnd()
+		})
 	}
 	return nil
 }

@@ -116,13 +116,21 @@ func (c *ArchivingCluster) ArchiveHistory(region int) {
 	c.Now += cut.Timestamp(time.Second)
 }
 
-// FinishBackgroundWork replays, fills the filter, writes an image and deletes.
+// FinishBackgroundWork replays, fills the filter, retains the open holds, writes an image and deletes.
 func (c *ArchivingCluster) FinishBackgroundWork(region int) {
 	target := c.GetShard(region)
-	for target.Files.HasBackgroundWork() || target.Index.HasFilterStep() {
+	needsScan := func() bool {
+		return target.Files.IsCurrent() && target.Index.HasRetentionStep() && !target.Index.RetainedHolds.IsScanned()
+	}
+	for target.Files.HasBackgroundWork() || target.Index.HasFilterStep() || needsScan() {
 		step := target.Files.RunBackgroundWork
 		if target.Index.HasFilterStep() {
 			step = target.Index.RunFilterStep
+		} else if needsScan() {
+			step = func() error {
+				_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds)
+				return err
+			}
 		}
 		require.NoError(c.T, c.RepeatAfterMisses(step))
 		require.NoError(c.T, target.Scheduler.RunAll())

@@ -19,8 +19,9 @@ type RetainedHolds struct {
 	byHash       map[uint64][]byte
 	hashByOffset map[uint64]uint64
 	// current replaces the deleted segments during the lookup of one hold.
-	current []evidenceItem
-	scan    retentionScan
+	current  []evidenceItem
+	scan     retentionScan
+	coverage retentionCoverage
 }
 
 // maxRetainedHoldSize is the size at which a hold is pruned, after about 500 partial captures.
@@ -83,8 +84,20 @@ func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row,
 	}
 }
 
-// pruneHold keeps the follow-ups that FindLastFollowUp reads, now or after further ones: those whose distance from its base is a power
-// of two, or a prefix of the bits of the last one's. The base of a write is the hold, and that of an expiry the posting with the deadline.
+// listProbedSequences returns, in ascending order, bases and the sequence numbers up to last that FindLastFollowUp reads from one of them,
+// now or after further follow-ups: those whose distance from the base is a power of two, or a prefix of the bits of that of last.
+func listProbedSequences(last uint64, bases ...uint64) (sequences []uint64) {
+	for _, base := range bases {
+		sequences = append(sequences, base)
+		for bit := uint64(1); bit != 0 && base <= last && bit <= last-base; bit <<= 1 {
+			sequences = append(sequences, base+bit, base+(last-base)&^(bit-1))
+		}
+	}
+	slices.Sort(sequences)
+	return slices.Compact(sequences)
+}
+
+// pruneHold keeps the follow-ups of listProbedSequences. The base of a write is the hold, and that of an expiry the posting with the deadline.
 func (r *RetainedHolds) pruneHold(hash uint64) {
 	items := decodeRetainedHold(r.byHash[hash])
 	sequences := make([]uint64, len(items))
@@ -98,15 +111,11 @@ func (r *RetainedHolds) pruneHold(hash uint64) {
 			last = record
 		}
 	}
-	isProbed := func(base, sequence uint64) bool {
-		distance := sequence - base
-		lowestBit := distance & -distance
-		return sequence >= base && (distance == lowestBit || last.GetSequence()-sequence < lowestBit)
-	}
 	expiryIndex := max(0, slices.IndexFunc(items, func(item evidenceItem) bool { return item.Offset == last.GetProgress().Hold.Offset }))
+	probed := listProbedSequences(last.GetSequence(), sequences[0], sequences[expiryIndex])
 	var pruned []byte
 	for index, item := range items {
-		if isProbed(sequences[0], sequences[index]) || isProbed(sequences[expiryIndex], sequences[index]) {
+		if slices.Contains(probed, sequences[index]) {
 			pruned = item.appendTo(pruned)
 		} else {
 			delete(r.hashByOffset, item.Offset)

@@ -11,8 +11,6 @@ const (
 	// A step of the scan visits holdsPerScanStep open holds, or reads holdReadsPerScanStep of them.
 	holdsPerScanStep     = 4096
 	holdReadsPerScanStep = 32
-	// maxScannedFollowUps bounds the reads for one hold. One with more is not retained.
-	maxScannedFollowUps = 1024
 )
 
 // retentionScan finds the open holds that RetainedHolds lacks, since they were posted before the first seal.
@@ -21,6 +19,27 @@ type retentionScan struct {
 	// isIncomplete means that the current pass has skipped a hold because the store fails.
 	isIncomplete, isFinished bool
 }
+
+// retentionCoverage tells whether the holds that the scan has added survive a restart.
+type retentionCoverage struct {
+	// hasPassed means that the scan has visited every open hold.
+	hasPassed bool
+	// addedCount counts the holds that the scan has added. startedCount is its value at the start of the last image, and imagedCount
+	// at the start of the last complete one.
+	addedCount, startedCount, imagedCount uint64
+}
+
+// IsScanned reports whether the scan has visited every open hold.
+func (r *RetainedHolds) IsScanned() bool { return r.coverage.hasPassed }
+
+// IsImaged reports whether the newest image has every hold that the scan has added.
+func (r *RetainedHolds) IsImaged() bool { return r.coverage.imagedCount == r.coverage.addedCount }
+
+// ObserveImageStart is called before an image copies the first hold.
+func (r *RetainedHolds) ObserveImageStart() { r.coverage.startedCount = r.coverage.addedCount }
+
+// ObserveImageEnd is called once that image is complete.
+func (r *RetainedHolds) ObserveImageEnd() { r.coverage.imagedCount = r.coverage.startedCount }
 
 // HasRetentionStep reports whether RunRetentionStep has work.
 func (x *Index) HasRetentionStep() bool {
@@ -46,19 +65,19 @@ func (x *Index) RunRetentionStep(openHolds *btree.BTreeG[postings.OpenHold]) (is
 		return isPassOver
 	})
 	if isPassOver {
-		*scan = retentionScan{isFinished: !scan.isIncomplete}
+		*scan, x.RetainedHolds.coverage.hasPassed = retentionScan{isFinished: !scan.isIncomplete}, true
 	}
 	return isPassOver, err
 }
 
-// retainOpenHold retains the hold at offset with all its follow-ups, or nothing. Of the holds that a restore has changed, it retains only
-// those with a restatement.
+// retainOpenHold retains the hold at offset with the follow-ups that pruneHold would leave, or nothing. Of the holds that a restore has
+// changed, it retains only those with a restatement.
 func (x *Index) retainOpenHold(offset uint64) error {
 	var record postings.Record
 	if err := x.readOwnPosting(offset, &record); err != nil {
 		return err
 	}
-	name := record.PaymentName.String()
+	name, expiryBase := record.PaymentName.String(), record.GetSequence()
 	if record.Kind == postings.KindAdjustment {
 		name = string(record.GetRelatedName())
 	}
@@ -87,14 +106,20 @@ func (x *Index) retainOpenHold(offset uint64) error {
 		collected.RetainHoldPosting(&record, x.accounts.GetRow(key), 0)
 	}
 	sibling := postings.Posting{Kind: postings.KindVoid, Account: key, Detail: postings.AppendVoidDetail(nil, name, 0)}
-	for sequence, limit := record.GetSequence()+1, record.GetSequence()+maxScannedFollowUps; sequence <= limit; sequence++ {
-		switch found, err := x.FindFollowUp(&sibling, x.region, sequence, &record); {
-		case err != nil || found && !collectRecord():
-			return err
-		case !found:
-			x.RetainedHolds.AddHold(collected.RetainedHolds.FindByOffset(offset))
-			return nil
+	base, last := record.GetSequence(), record
+	if _, err := x.FindLastFollowUp(&sibling, x.region, base, &last); err != nil {
+		return err
+	}
+	for _, sequence := range listProbedSequences(last.GetSequence(), base, expiryBase) {
+		if sequence <= base {
+			continue
 		}
+		if found, err := x.FindFollowUp(&sibling, x.region, sequence, &record); !found || !collectRecord() {
+			return err
+		}
+	}
+	if x.RetainedHolds.AddHold(collected.RetainedHolds.FindByOffset(offset)); x.RetainedHolds.FindByOffset(offset) != nil {
+		x.RetainedHolds.coverage.addedCount++
 	}
 	return nil
 }

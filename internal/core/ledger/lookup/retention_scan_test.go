@@ -9,6 +9,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/archive/archivetest"
@@ -35,6 +36,11 @@ func archiveEarlyHolds(t *testing.T) *ArchivingCluster {
 	return c
 }
 
+// dropRetainedHolds leaves the replica as the last release would, which deleted the holds from before the first seal without retaining them.
+func dropRetainedHolds(c *ArchivingCluster) {
+	c.GetShard(US).Index.RetainedHolds = lookup.RetainedHolds{}
+}
+
 func expireHolds(t *testing.T, c *ArchivingCluster) {
 	c.Now += uint64(HoldTimeout)
 	target := c.GetShard(US)
@@ -55,6 +61,7 @@ func runRetentionScan(t *testing.T, c *ArchivingCluster) {
 func TestHoldsFromBeforeTheFirstSealAreRetained(t *testing.T) {
 	c := archiveEarlyHolds(t)
 	target := c.GetShard(US)
+	dropRetainedHolds(c)
 	runRetentionScan(t, c)
 	c.ClearCache(US)
 	c.Stores[US].IsDown = true
@@ -67,6 +74,7 @@ func TestHoldsFromBeforeTheFirstSealAreRetained(t *testing.T) {
 
 func TestHoldsThatWaitForTheStoreDelayNoOtherExpiry(t *testing.T) {
 	c := archiveEarlyHolds(t)
+	dropRetainedHolds(c)
 	c.Stores[US].IsDown = true
 	c.RequireResult(NewHold(Alice, "late", Bob, 10))
 	require.Equal(t, earlyHoldCount+1, c.GetShard(US).Holds.CountOpenHolds())
@@ -74,8 +82,39 @@ func TestHoldsThatWaitForTheStoreDelayNoOtherExpiry(t *testing.T) {
 	require.Equal(t, earlyHoldCount, c.GetShard(US).Holds.CountOpenHolds())
 }
 
-func TestHoldsThatTheScanHasNotReachedExpireWhileTheStoreIsDown(t *testing.T) {
+func TestHoldsAreInTheImageBeforeTheirSegmentIsDeleted(t *testing.T) {
 	c := archiveEarlyHolds(t)
+	c.Stores[US].IsDown = true
+	c.RestartReplica(US, c.GetShard(US).GetShard())
+	expireHolds(t, c)
+	require.Zero(t, c.GetAccount(US, Alice).Held)
+}
+
+func TestEarlyHoldWithManyFollowUpsIsRetained(t *testing.T) {
+	const captureCount = 1100
+	c := &ArchivingCluster{Cluster: NewFundedCluster(t), T: t}
+	c.Stores[US] = archivetest.NewStore()
+	c.ClearCache(US)
+	c.RequireConfirmed(US, NewDeposit("funds", 100_000), NewHold(Alice, "hold", Bob, 5000))
+	addCaptures := func(prefix string, count int) {
+		for index := range count {
+			require.Zero(t, c.RequireResult(NewCapture(Alice, fmt.Sprint(prefix, index), "hold", 1, true)).Refusal)
+		}
+	}
+	addCaptures("first-", 37)
+	c.RequireConfirmed(US, NewWrite(postings.KindAdjustment, Alice, "extend", 5000, postings.AppendAdjustmentDetail(nil, "hold", HoldTimeout)))
+	addCaptures("second-", captureCount)
+	c.ArchiveHistory(US)
+	c.ClearCache(US)
+	c.Stores[US].IsDown = true
+	require.Equal(t, pb.Reason_amount_exceeds_hold, c.RequireResult(NewCapture(Alice, "too-much", "hold", 5000-37-captureCount+1, true)).Refusal)
+	expireHolds(t, c)
+	require.Zero(t, c.GetAccount(US, Alice).Held)
+}
+
+func TestHoldsThatTheLastReleaseDeletedExpireWhileTheStoreIsDown(t *testing.T) {
+	c := archiveEarlyHolds(t)
+	dropRetainedHolds(c)
 	c.Stores[US].IsDown = true
 	expireHolds(t, c)
 	knownbugs.ExpectFailure(t, "store-outage-stops-expiry", func(t require.TestingT) { require.Zero(t, c.GetShard(US).Holds.CountOpenHolds()) })
@@ -124,4 +163,27 @@ func TestRestatedHoldExpiresWhileTheStoreIsDown(t *testing.T) {
 			require.Zero(t, target.Index.CountRetainedEntries())
 		})
 	}
+}
+
+// A reconciliation without a Settlement, as below cluster version 5, posts no restatement.
+func TestHoldReopenedWithoutARestatementExpiresWhileTheStoreIsDown(t *testing.T) {
+	c := &ArchivingCluster{Cluster: NewFundedCluster(t), T: t}
+	hold := c.ExecuteWrites(NewHold(Alice, "hold", Bob, 40))[0]
+	c.Replicate()
+	summarized := c.ExecuteWrites(NewDeposit("summarized", 1))[0]
+	c.RestoreFromNetChanges(c.SendAsNetChanges(), 0)
+	c.ReplayWrite(summarized)
+	c.Stores[US] = archivetest.NewStore()
+	c.ClearCache(US)
+	answer := hold.Answer
+	answer.ReconcilesHold, answer.HoldRemaining = true, hold.Amount
+	answer.HoldAmount, answer.HoldTimeout, answer.HoldStart = hold.Amount, hold.GetHoldTimeout(), answer.Timestamp
+	require.Equal(t, pb.ReplayOutcome_applied, c.RequireResult(hold).Replay)
+	AddDeposits(c, 100)
+	c.ArchiveHistory(US)
+	require.Equal(t, 1, c.GetShard(US).Holds.CountOpenHolds())
+	c.ClearCache(US)
+	c.Stores[US].IsDown = true
+	expireHolds(t, c)
+	knownbugs.ExpectFailure(t, "store-outage-stops-expiry", func(t require.TestingT) { require.Zero(t, c.GetShard(US).Holds.CountOpenHolds()) })
 }

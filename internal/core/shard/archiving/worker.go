@@ -198,6 +198,9 @@ func (w *Worker) runUnpacedSteps() {
 		if w.ledger.Index.HasFilterStep() {
 			w.runFilterStep()
 		}
+		if !w.ledger.Index.RetainedHolds.IsScanned() {
+			w.runRetentionStep()
+		}
 		w.turn.RecordFailure(w.ledger.Files.RunFileStep())
 	}
 }
