@@ -66,6 +66,7 @@ type Leader struct {
 	expiry        holdExpiry
 	freezes       freezeTracker
 	clockLag      clockLag
+	hintFences    hintFences
 
 	// proposed lists the writes that are not applied yet.
 	proposed   []*call.Operation
@@ -91,7 +92,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 		turn: context, outbox: services.Outbox, router: services.Router, directory: services.Directory,
 		shard: state.GetShard(), ledger: state, group: group, deferred: deferred,
 	}
-	l.reply = l.replyToCaller
+	l.reply, l.hintFences = l.replyToCaller, newHintFences(state.GetClock())
 	l.proposer = proposal.New(proposal.NewEnvironment(context), state, group, clock)
 	l.credits = credit.NewExchange(credit.NewEnvironment(context), l.outbox, state, l.proposer, group, l.reply)
 	l.creditBarrier = credit.NewBarrier(credit.NewEnvironment(context), l.outbox, state, group)
@@ -130,6 +131,7 @@ func (l *Leader) observeApplied() {
 	}
 	l.proposed = slices.Delete(l.proposed, 0, len(writeResults))
 	l.lender.FinishGrants(grantResults)
+	l.resumeHintWaiters()
 	l.expiry.observeApplied()
 	l.credits.ObserveApplied()
 	l.creditBarrier.ObserveApplied()

@@ -175,7 +175,9 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		return
 	}
 	if result.IsConfirmed() {
-		l.borrower.ObserveDecision(operation, result.Timestamp)
+		if l.borrower.ObserveDecision(operation, result.Timestamp); operation.Operation == wire.Operation_SET_HINT {
+			l.observePostedHint(operation, result.Timestamp)
+		}
 	}
 	l.borrower.DequeueDebit(operation)
 	if result.Outcome != ledger.Decided && result.Replay != pb.ReplayOutcome_outcome_unspecified {

@@ -89,26 +89,52 @@ func TestEqualConcurrentHintsNeedFewAttempts(t *testing.T) {
 }
 
 func TestDifferentConcurrentHintsNeedFewAttempts(t *testing.T) {
-	attemptCount := countConcurrentHintAttempts(t, 1)
-	knownbugs.ExpectFailure(t, "concurrent-hints-time-out", func(t require.TestingT) { require.Less(t, attemptCount, 20) })
+	require.Equal(t, 2, countConcurrentHintAttempts(t, 1))
 }
 
+// sendFencedHint makes one attempt of a hint for eu in us, and returns the next fence, or 0 for success.
+func (r *clockRun) sendFencedHint(amount int64, durationSeconds uint32, fence uint64) uint64 {
+	request := &wire.Request{Operation: wire.Operation_SET_HINT, Account: "us.payer", Hint: &wire.Hint{
+		Region: regionEU, Amount: amount, DurationSeconds: durationSeconds, Fence: &fence,
+	}}
+	response := r.callNode(r.drawServer(regionUS), request)
+	require.NoError(r.t, server.ConvertError(response))
+	return response.HintFence
+}
+
+// The later hint holds, whichever attempt arrives first, and also if the leader changes before one of the four steps.
 func TestAbandonedHintThatCommitsDuringALaterOneIsReplaced(t *testing.T) {
 	r := startClockRun(t, 2)
-	sendHint := func(amount int64, durationSeconds uint32, fence uint64) (nextFence uint64) {
-		request := &wire.Request{Operation: wire.Operation_SET_HINT, Account: "us.payer", Hint: &wire.Hint{
-			Region: regionEU, Amount: amount, DurationSeconds: durationSeconds, Fence: &fence,
-		}}
-		response := r.callNode(r.drawServer(regionUS), request)
-		require.NoError(t, server.ConvertError(response))
-		return response.HintFence
-	}
 	for _, later := range []*wire.Hint{{Amount: 1, DurationSeconds: 600}, {Amount: 900, DurationSeconds: 300}} {
-		abandonedFence, laterFence := sendHint(900, 600, 0), sendHint(later.Amount, later.DurationSeconds, 0)
-		require.Zero(t, sendHint(900, 600, abandonedFence))
-		laterFence = sendHint(later.Amount, later.DurationSeconds, laterFence)
-		require.NotZero(t, laterFence, "%v is confirmed, but not posted", later)
-		require.Zero(t, sendHint(later.Amount, later.DurationSeconds, laterFence))
-		require.Equal(t, later.Amount, readHintAmount(t, r))
+		for _, isAbandonedFirst := range []bool{true, false} {
+			for restartIndex := range 4 {
+				var abandonedFence, laterFence uint64
+				sendAbandoned := func() { abandonedFence = r.sendFencedHint(900, 600, abandonedFence) }
+				sendLater := func() { laterFence = r.sendFencedHint(later.Amount, later.DurationSeconds, laterFence) }
+				steps := []func(){sendAbandoned, sendLater, sendLater, sendAbandoned}
+				if isAbandonedFirst {
+					steps[2], steps[3] = sendAbandoned, sendLater
+				}
+				for index, step := range steps {
+					if index == restartIndex && index > 0 {
+						r.restartRegion(regionUS, time.Millisecond)
+					}
+					step()
+				}
+				if laterFence != 0 {
+					sendLater()
+				}
+				require.Zero(t, laterFence)
+				hints := r.executeOperation(regionUS, `{"get_account": {"id": "us.payer"}}`).GetAccount().GetPlacementHints()
+				require.Len(t, hints, 1)
+				require.Equal(t, later.Amount, hints[0].GetAmount())
+				require.InDelta(t, later.DurationSeconds, hints[0].GetDurationSeconds(), 30)
+			}
+		}
 	}
+}
+
+func TestHintWithAFenceThatWasNotIssuedIsNotPosted(t *testing.T) {
+	r := startClockRun(t, 2)
+	require.NotZero(t, r.sendFencedHint(1, 600, r.sendFencedHint(1, 600, 0)+uint64(time.Second)))
 }

@@ -57,6 +57,7 @@ func TestLateAttemptOfAHintReplacesNoLaterHint(t *testing.T) {
 			amounts = append(amounts, hint.GetAmount())
 		}
 		require.Equal(t, step.expectedAmounts, amounts, "after %v", step.delay)
-		require.Greater(t, nextFence, delayedFence)
+		// While its fence is valid, the attempt counts as replaced by the last hint.
+		require.Equal(t, step.delay > time.Minute, nextFence > delayedFence)
 	}
 }

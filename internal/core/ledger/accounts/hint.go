@@ -131,13 +131,13 @@ func (t *Table) ExpireHints(now, cutFloor cut.Timestamp, onExpiry func(key posti
 // IsHintFenceCurrent reports whether the account is known to have had no hint for region since the shard's clock was fence.
 func (t *Table) IsHintFenceCurrent(key postings.AccountKey, region int, fence, now cut.Timestamp) bool {
 	hint, _ := t.findHint(key, region)
-	return fence > 0 && hint.timestamp <= fence && now-fence < hintFenceLifetime
+	return fence > 0 && hint.timestamp <= fence && now < fence+hintFenceLifetime
 }
 
 // FindHintAfterFence returns the account's hint for region and its timestamp, if origin posted it after a fence that has not expired.
 func (t *Table) FindHintAfterFence(key postings.AccountKey, region, origin int, fence, now cut.Timestamp) (Hint, cut.Timestamp, bool) {
 	hint, _ := t.findHint(key, region)
-	return hint, hint.timestamp, fence > 0 && hint.timestamp > fence && hint.origin == origin && now-fence < hintFenceLifetime
+	return hint, hint.timestamp, fence > 0 && hint.timestamp > fence && hint.origin == origin && now < fence+hintFenceLifetime
 }
 
 // HasRoomForHint reports whether a hint for an account keeps the shard within MaxHintedAccounts.
