@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
@@ -64,15 +65,59 @@ func TestDebitReservesNoLocalRightsAtTheStartOfAShardOutage(t *testing.T) {
 		r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": %q, "id": "eu.deposit", "amount": 10000}}`, accountIDs[0])
 		r.runFor(15 * time.Second)
 	})
-	measureWithdrawal := func() time.Duration {
-		startTime := r.now
-		r.getOutcome(regionEU, fmt.Sprintf(`{"withdraw": {"account_id": %q, "id": %q, "amount": 10}}`, accountIDs[0], r.newID(regionEU)))
-		return r.now - startTime
-	}
 	r.runFor(time.Second)
-	require.Less(t, measureWithdrawal(), 30*time.Millisecond)
-	r.startOperation(regionEU, fmt.Sprintf(`{"withdraw": {"account_id": %q, "id": "eu.large", "amount": 19000}}`, accountIDs[0]), func(string) {})
-	r.runFor(100 * time.Millisecond)
-	latency := measureWithdrawal()
+	require.Less(t, r.measureSmallDebit(regionEU, accountIDs[0], 0), 30*time.Millisecond)
+	require.Less(t, r.measureSmallDebit(regionEU, accountIDs[0], 19000), 30*time.Millisecond)
+}
+
+// measureSmallDebit starts a withdrawal of largeAmount, if that is not 0, and returns the latency of a later one of 10.
+func (r *clockRun) measureSmallDebit(region int, accountID string, largeAmount int64) time.Duration {
+	const format = `{"withdraw": {"account_id": %q, "id": %q, "amount": %d}}`
+	if largeAmount != 0 {
+		r.startOperation(region, fmt.Sprintf(format, accountID, r.newID(region), largeAmount), func(string) {})
+		r.runFor(100 * time.Millisecond)
+	}
+	startTime := r.now
+	r.getOutcome(region, fmt.Sprintf(format, accountID, r.newID(region), 10))
+	return r.now - startTime
+}
+
+// A new leader counts no peer as stalled for 15 s.
+func TestDebitReservesNoLocalRightsAfterALeaderChangeInAShardOutage(t *testing.T) {
+	r, accountIDs := startShardOutage(t, func(r *clockRun, accountIDs []string) {
+		r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": %q, "id": "eu.deposit", "amount": 10000}}`, accountIDs[0])
+		r.runFor(15 * time.Second)
+	})
+	r.runFor(6 * time.Second)
+	r.killPreferredLeader(0)
+	require.Less(t, r.measureSmallDebit(regionUS, accountIDs[0], 19000), 30*time.Millisecond)
+}
+
+// The last cuts of eu arrive after the large debit, whose request does not reach eu.
+func TestDebitFromBeforeAPartitionReservesNoLocalRights(t *testing.T) {
+	r := startClockRun(t, 2)
+	r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": "us.payer", "id": "eu.deposit", "amount": 1000}}`)
+	r.startPaymentCycle(regionEU, regionEU, 1)
+	r.runFor(2 * time.Second)
+	r.startOperation(regionUS, r.formatPayment("withdraw", regionUS, 1990), func(string) {})
+	r.runFor(50 * time.Millisecond)
+	r.setBlockedCount(regionEU, 1)
+	r.runFor(200 * time.Millisecond)
+	latency := r.measureSmallDebit(regionUS, "us.payer", 0)
 	knownbugs.ExpectFailure(t, "stalled-borrow-blocks-local-debits", func(t require.TestingT) { require.Less(t, latency, 30*time.Millisecond) })
+}
+
+// The policy lends no more than is asked, so only the reserve lets the large debit collect its rights.
+func TestLargeDebitIsPaidDuringAStreamOfSmallOnes(t *testing.T) {
+	r := newClockRun(t, 2)
+	r.cluster.RightsPolicy = config.RightsShortfall
+	r.openAccounts()
+	r.requireWrite(regionEU, pb.Reason_none, `{"deposit": {"account_id": "us.payer", "id": "eu.deposit", "amount": 100000}}`)
+	r.runFor(2 * time.Second)
+	for delay := time.Duration(0); delay < 3*time.Second; delay += 5 * time.Millisecond {
+		r.scheduleAfter(delay, func() { r.startOperation(regionUS, r.formatPayment("withdraw", regionUS, 50), func(string) {}) })
+	}
+	startTime := r.now
+	require.Equal(t, "none", r.getOutcome(regionUS, r.formatPayment("withdraw", regionUS, 80000)))
+	require.Less(t, r.now-startTime, 600*time.Millisecond)
 }

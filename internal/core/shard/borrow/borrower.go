@@ -109,7 +109,7 @@ type debitQueue struct {
 	key       postings.AccountKey
 	// debits is in ascending order of priority, so the oldest is first.
 	debits []*waitingDebit
-	// reserve is the sum of the debits that wait for rights, and largestBorrow the largest of them.
+	// reserve is the sum of the debits that wait for rights, and largestBorrow the largest of those that have responsive lenders.
 	reserve, largestBorrow int64
 	isDue                  bool
 	requestTime            time.Duration
@@ -151,6 +151,8 @@ type waitingDebit struct {
 	// priority is the shard's clock when the debit first had to wait.
 	priority cut.Timestamp
 	ticket   barrier.Ticket
+	// arrivalCut is the applied cut at the debit's arrival.
+	arrivalCut cut.Vector
 	// firstTicket is ticket before any renewal.
 	firstTicket barrier.Ticket
 	// drawdown belongs to ticket. It is nil once the shares have covered the debit after its barrier.
@@ -255,6 +257,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	debit := &waitingDebit{
 		operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket(),
 		number: b.debitCount, earlierPeerDebits: queue.peerDebits, bound: balanceBound{amount: math.MaxInt64},
+		arrivalCut: b.ledger.History.GetCut().Vector,
 	}
 	b.debitCount++
 	queue.arrivalTime = b.turn.Now
@@ -380,7 +383,9 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 		debit.state = debitUncovered
 		if debit.amount <= obtainable-queue.reserve {
 			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.amount
-			oldestBorrower, queue.largestBorrow = cmp.Or(oldestBorrower, debit), max(queue.largestBorrow, debit.amount)
+			if oldestBorrower = cmp.Or(oldestBorrower, debit); queue.reserve <= obtainable-b.sumUnresponsiveShares(debit, &view) {
+				queue.largestBorrow = max(queue.largestBorrow, debit.amount)
+			}
 		} else if peer, isStalled := b.barrier.FindStalledPeer(debit.ticket); isStalled {
 			b.DequeueDebit(debit.operation)
 			b.reply.SendFailure(debit.operation, wire.Code_UNAVAILABLE, "the debit needs the postings of region %s, which answers, but those do not "+
@@ -405,6 +410,17 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 // canLend reports whether a grant of a reachable peer can arrive. A debit that needs any other peer must reserve no rights.
 func (b *Borrower) canLend(peer int) bool {
 	return !b.links.IsStalled(peer, 0) && (!b.turn.Cluster.IsClosed(peer) || b.turn.Cluster.IsClosed(b.turn.Region))
+}
+
+// sumUnresponsiveShares sums the shares in view of the peers from which no cut has arrived since debit. Their cuts may have stopped, so a
+// debit that needs them must not yet delay those within the local share.
+func (b *Borrower) sumUnresponsiveShares(debit *waitingDebit, view *rights.View) (sum int64) {
+	for region, share := range view.Shares[:b.turn.RegionCount] {
+		if region != b.turn.Region && b.ledger.History.GetCut().Vector[region] <= debit.arrivalCut[region] {
+			sum = money.AddSaturating(sum, share)
+		}
+	}
+	return sum
 }
 
 // requireWatch reports whether the account has every credit that this region has confirmed, and will until debit ends.
