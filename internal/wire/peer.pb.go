@@ -3319,9 +3319,11 @@ type BarrierAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The highest timestamp of the answering region's own postings on the shard.
-	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// A hold of the answering region is due, but its expiry waits for the archive. Cluster version 5.
+	IsExpiryDelayed bool `protobuf:"varint,3,opt,name=is_expiry_delayed,json=isExpiryDelayed,proto3" json:"is_expiry_delayed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BarrierAnswer) Reset() {
@@ -3366,6 +3368,13 @@ func (x *BarrierAnswer) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *BarrierAnswer) GetIsExpiryDelayed() bool {
+	if x != nil {
+		return x.IsExpiryDelayed
+	}
+	return false
 }
 
 type BorrowRequest struct {
@@ -3954,10 +3963,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rnet_change_id\x18\x05 \x01(\x06R\vnetChangeId\x12\x12\n" +
 	"\x04pass\x18\x06 \x01(\rR\x04pass\x12 \n" +
 	"\fsend_time_ms\x18\a \x01(\x04R\n" +
-	"sendTimeMs\"C\n" +
+	"sendTimeMs\"o\n" +
 	"\rBarrierAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x7f\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12*\n" +
+	"\x11is_expiry_delayed\x18\x03 \x01(\bR\x0fisExpiryDelayed\"\x7f\n" +
 	"\rBorrowRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1a\n" +

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -26,19 +27,33 @@ type holdExpiry struct {
 	pendingEntries int
 	// isBlocked means that a due hold waits for the archive. The leader's next sweep clears it.
 	isBlocked bool
+	// missTime is the expiry time of the last batch that lacked archived history, until the holds that were due then have expired. Otherwise
+	// it is 0. isFailing means that the store has failed that batch.
+	missTime  cut.Timestamp
+	isFailing bool
 }
 
 func (e *holdExpiry) handleTick(horizon int) {
-	if e.pendingEntries > 0 || e.isBlocked || e.ledger.Holds.CountOpenHolds() == 0 {
+	if e.pendingEntries > 0 || e.isBlocked {
+		return
+	}
+	if e.ledger.Holds.CountOpenHolds() == 0 {
+		e.missTime = 0
 		return
 	}
 	now := e.ledger.PredictExpiryTime(e.proposer.ReadClock(false))
-	if !e.ledger.HasDueHold(now) {
+	if e.missTime != 0 && !e.ledger.HasDueHold(min(e.missTime, now)) {
+		e.missTime = 0
+	}
+	if e.missTime = min(e.missTime, now); !e.ledger.HasDueHold(now) {
 		return
 	}
 	commands, err := e.ledger.AppendDueExpiries(nil, now, maxExpiriesPerEntry, horizon)
 	e.diagnostics.RecordFailure(archive.IgnoreMiss(err))
-	e.isBlocked = err != nil
+	miss := archive.FindMiss(err)
+	if e.isBlocked, e.isFailing = err != nil, miss != nil && miss.IsFailing; e.isBlocked {
+		e.missTime = now
+	}
 	if len(commands) > 0 {
 		open := e.proposer.OpenCommand()
 		open.Entry, e.pendingEntries = append(open.Entry, commands...), e.proposer.CountEntries()

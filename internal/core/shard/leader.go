@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -69,10 +70,12 @@ type Leader struct {
 	hintFences    hintFences
 
 	// proposed lists the writes that are not applied yet.
-	proposed   []*call.Operation
-	noticeTime time.Duration
-	sweepTimer timing.Timer
-	hasEnded   bool
+	proposed []*call.Operation
+	// expiryWaiters lists the operations of deferUntilExpiry.
+	expiryWaiters []*call.Operation
+	noticeTime    time.Duration
+	sweepTimer    timing.Timer
+	hasEnded      bool
 	// isHistoryFull is set by checkHistoryCapacity.
 	isHistoryFull bool
 	// isDisputed is Replica.isDisputed.
@@ -107,6 +110,10 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.reader = query.NewReader(query.NewEnvironment(context), state, l.replyToRead)
 	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
 	l.expiry = holdExpiry{diagnostics: &context.Diagnostics, ledger: state, proposer: l.proposer}
+	if state.History.GetArchiveProgress().DeletedCount > 0 && state.Holds.CountOpenHolds() > 0 {
+		// The previous leader's expiry may have been delayed, which the first tick shows.
+		l.expiry.missTime, l.barrier.IsExpiryDelayed = math.MaxUint64, true
+	}
 	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
@@ -170,6 +177,7 @@ func (l *Leader) handleTick() {
 	l.updateClockLag()
 	l.checkHistoryCapacity()
 	l.expiry.handleTick(l.archiving.GetHorizon())
+	l.updateExpiryDelay()
 	l.freezes.handleTick()
 	l.reader.Tick()
 }

@@ -32,6 +32,9 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the leader of shard %d differs from another replica, and no third replica has confirmed it", l.shard)
 		return
 	}
+	if showsHeldAmounts(operation.Operation) && l.deferUntilExpiry(operation) {
+		return
+	}
 	switch operation.Operation {
 	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER,
 		wire.Operation_HOLD, wire.Operation_ADJUST_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND,

@@ -30,7 +30,7 @@ type clockRun struct {
 }
 
 // newClockRun returns a cluster whose nodes have not started yet.
-func newClockRun(t *testing.T, regionCount int) *clockRun {
+func newClockRun(t *testing.T, regionCount int, modifiers ...func(*scenario)) *clockRun {
 	t.Parallel()
 	s, links := newSimulation(Options{Seed: 1}), topology.NewDefault()
 	links.Regions = links.Regions[:regionCount]
@@ -43,6 +43,9 @@ func newClockRun(t *testing.T, regionCount int) *clockRun {
 	}
 	s.scenario.cluster.ID = config.FormatClusterID(epoch, "clocks")
 	s.scenario.tuning.SegmentSize = smallSegmentSize
+	for _, modify := range modifiers {
+		modify(&s.scenario)
+	}
 	s.startCluster()
 	return &clockRun{simulation: s, t: t}
 }

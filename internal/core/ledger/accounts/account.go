@@ -71,6 +71,12 @@ func (t *Table) GetShare(key postings.AccountKey, region int) int64 {
 	return t.GetStoredShare(key, t.GetRow(key), region).Clamp()
 }
 
+// HasHeldAmount reports whether an account has an open hold of region.
+func (t *Table) HasHeldAmount(key postings.AccountKey, region int) bool {
+	t.foldAccount(key)
+	return t.GetRow(key).getHeldMask()&(1<<region) != 0
+}
+
 // GetLocalShare returns this region's share of an account.
 func (t *Table) GetLocalShare(key postings.AccountKey, account Row) money.Sum {
 	t.foldAccount(key)

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -39,6 +41,9 @@ const PrefetchPriority = math.MaxUint64
 // message. That delays an answer very little, because it is useless before the peer's next marker. Borrow
 // requests on a busy link travel in the same way.
 type Barrier struct {
+	// IsExpiryDelayed means that a hold of this region is due, but its expiry waits for the archive.
+	IsExpiryDelayed bool
+
 	turn   Environment
 	ledger *ledger.Ledger
 	links  *link.Table
@@ -55,6 +60,8 @@ type Barrier struct {
 
 type barrierPeer struct {
 	coveredNonce uint64
+	// delayedNonce is that of the last answer with IsExpiryDelayed.
+	delayedNonce uint64
 	// answers are not covered yet.
 	answers []*wire.BarrierAnswer
 	// unsentNonce and unsentAnswer wait for a message to the peer. They get their own from messageTime on, once batches have stopped.
@@ -208,7 +215,25 @@ func (b *Barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 
 // AnswerPeer must be called once the ledger has every posting that this region confirmed before nonce arrived.
 func (b *Barrier) AnswerPeer(peer int, nonce uint64) {
-	b.peers[peer].unsentAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.History.GetLatest(b.turn.Region)}
+	if b.IsExpiryDelayed && b.turn.ClusterVersion < version.V5 {
+		return // The peer would refuse debits that the expiry funds. It repeats the barrier.
+	}
+	b.peers[peer].unsentAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.History.GetLatest(b.turn.Region), IsExpiryDelayed: b.IsExpiryDelayed}
+}
+
+// MayHaveOverdueHold reports whether an account's held amount in this region may include a hold that should have expired.
+func (b *Barrier) MayHaveOverdueHold(key postings.AccountKey) bool {
+	return b.IsExpiryDelayed && b.ledger.Accounts.HasHeldAmount(key, b.turn.Region)
+}
+
+// MayHaveOverduePeerHold is MayHaveOverdueHold for the other regions, by their answers to the barrier of ticket.
+func (b *Barrier) MayHaveOverduePeerHold(ticket Ticket, key postings.AccountKey) bool {
+	for peer := range b.peers {
+		if b.peers[peer].delayedNonce >= ticket.nonce && b.ledger.Accounts.HasHeldAmount(key, peer) {
+			return true
+		}
+	}
+	return false
 }
 
 // maxUncoveredAnswers bounds the answers kept for a peer whose cuts do not arrive.
@@ -220,7 +245,9 @@ func (b *Barrier) ReceiveAnswer(peer int, answer *wire.BarrierAnswer) bool {
 	if answer.Nonce < b.firstNonce || answer.Nonce > b.lastNonce || len(state.answers) >= maxUncoveredAnswers {
 		return false
 	}
-	state.answers = append(state.answers, answer)
+	if state.answers = append(state.answers, answer); answer.IsExpiryDelayed {
+		state.delayedNonce = max(state.delayedNonce, answer.Nonce)
+	}
 	return true
 }
 

@@ -476,6 +476,9 @@ func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal 
 		refusal, shortfall := b.findRefusal(debit)
 		if refusal == pb.Reason_none {
 			debit.drawdown = nil
+		} else if b.barrier.MayHaveOverdueHold(debit.queue.key) || b.barrier.MayHaveOverduePeerHold(debit.ticket, debit.queue.key) {
+			b.renewTicket(debit) // The expiry may fund the debit.
+			break
 		}
 		if refusal == pb.Reason_none || b.getDrawdown(debit) < shortfall {
 			return refusal, false

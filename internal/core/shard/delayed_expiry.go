@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// deferUntilExpiry reports whether it has taken over an operation whose answer may depend on a hold that is due, but whose expiry waits
+// for the archive. Only that has the hold's account, so this applies to every account with a held amount in this region.
+func (l *Leader) deferUntilExpiry(operation *call.Operation) bool {
+	mayHaveOverdueHold := func(accountID string) bool {
+		key, found := l.ledger.Accounts.FindAccount([]byte(accountID))
+		return found && l.barrier.MayHaveOverdueHold(key)
+	}
+	if !l.barrier.IsExpiryDelayed || !mayHaveOverdueHold(operation.Account) && !slices.ContainsFunc(operation.Accounts, mayHaveOverdueHold) {
+		return false
+	}
+	l.expiryWaiters = append(l.expiryWaiters, operation)
+	return true
+}
+
+// updateExpiryDelay follows each tick of the expiry, and resumes or fails the operations of deferUntilExpiry.
+func (l *Leader) updateExpiryDelay() {
+	l.barrier.IsExpiryDelayed = l.expiry.missTime != 0
+	waiters := l.expiryWaiters
+	l.expiryWaiters = nil
+	for _, operation := range waiters {
+		switch {
+		case operation.IsExpired(l.turn.Now):
+		case !l.barrier.IsExpiryDelayed:
+			l.serveOperation(operation)
+		case l.expiry.isFailing:
+			l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the account may have a hold that is past its expire_time, and the expiry needs "+
+				"archived history of shard %d, which cannot be read now", l.shard)
+		default:
+			l.expiryWaiters = append(l.expiryWaiters, operation)
+		}
+	}
+}
+
+// showsHeldAmounts reports whether the answer to operation has the state of a hold, or an account's held amount.
+func showsHeldAmounts(operation wire.Operation) bool {
+	return operation == wire.Operation_GET_ACCOUNT || operation == wire.Operation_READ_AT_CUT ||
+		operation == wire.Operation_GET_HOLD || operation == wire.Operation_LIST_HOLDS
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
+	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// startOverdueHold returns a run in which us.hold, for 900 of 1,000, is due, and the store of us is down. The replicas lack the hold, like
+// those that have just been upgraded from the last release.
+func startOverdueHold(t *testing.T, clusterVersion version.Number) *clockRun {
+	r := newClockRun(t, 2, func(modified *scenario) { modified.cluster.ClusterVersion = clusterVersion })
+	r.openAccounts()
+	r.requireWrite(regionUS, pb.Reason_none,
+		`{"create_hold": {"account_id": "us.payer", "id": "us.hold", "to": "us.shop", "amount": 900, "timeout": "40s"}}`)
+	expiryTime := r.now + 40*time.Second
+	r.enableArchive(32<<10, r.random)
+	for region := range r.regions {
+		r.restartRegion(region, time.Second)
+	}
+	f := &archiveFixture{apiFixture: apiFixture{r.simulation, t}}
+	f.confirmWrites(regionUS, `create_account: {id: "us.filler" currency: "USD"}`)
+	f.archiveHistory()
+	f.failStores(storeDown, regionUS)
+	f.restartReplicas() // That empties the caches.
+	for _, target := range f.listReplicas(regionUS) {
+		target.process.host.GetLedger(0).Index.RetainedHolds = lookup.RetainedHolds{}
+	}
+	r.runFor(expiryTime + 2*time.Second - r.now)
+	require.Equal(t, 1, f.getLeaderLedger(regionUS).Holds.CountOpenHolds())
+	require.Equal(t, clusterVersion, f.getLeaderLedger(regionUS).GetVersion())
+	return r
+}
+
+func TestHoldThatCannotExpireCausesNoWrongAnswer(t *testing.T) {
+	for _, clusterVersion := range []version.Number{version.V4, version.V5} {
+		t.Run(fmt.Sprint(clusterVersion), func(t *testing.T) {
+			r := startOverdueHold(t, clusterVersion)
+			retryable := []string{"DeadlineExceeded", "Unavailable"}
+			for _, region := range []int{regionUS, regionEU} {
+				require.Contains(t, retryable, r.getOutcome(region, r.formatPayment("withdraw", region, 200)), "region %d", region)
+				require.Equal(t, "none", r.getOutcome(region, r.formatPayment("withdraw", region, 10)))
+			}
+			const localDebit = `{"withdraw": {"account_id": "us.payer", "id": "us.local", "amount": 200, "local_only": true}}`
+			require.Contains(t, retryable, r.getOutcome(regionUS, localDebit))
+			for _, operation := range []wire.Operation{wire.Operation_GET_ACCOUNT, wire.Operation_GET_HOLD, wire.Operation_LIST_HOLDS} {
+				request := &wire.Request{Operation: operation, Account: "us.payer", PageSize: 10, Terms: &wire.Terms{RelatedId: "us.hold"}}
+				require.ErrorContains(t, server.ConvertError(r.callNode(r.drawServer(regionUS), request)), "past its expire_time", operation)
+			}
+			if clusterVersion >= version.V5 {
+				require.Equal(t, "insufficient_funds", r.getOutcome(regionEU, `{"withdraw": {"account_id": "us.shop", "id": "eu.other", "amount": 1}}`))
+			}
+
+			r.regions[regionUS].store.fault = storeHealthy
+			r.runFor(5 * time.Second)
+			r.requireHoldState("us.hold", pb.HoldState_expired)
+			require.Equal(t, "none", r.getOutcome(regionUS, localDebit))
+			require.Equal(t, "insufficient_funds", r.getOutcome(regionEU, r.formatPayment("withdraw", regionEU, 800)))
+		})
+	}
+}
+
+// The lookup by name asks eu.
+func TestCaptureExpiresAHoldThatWaitsForTheStore(t *testing.T) {
+	r := startOverdueHold(t, version.V5)
+	r.requireWrite(regionUS, pb.Reason_hold_expired, `{"capture_hold": {"account_id": "us.payer", "id": "us.capture", "hold_id": "us.hold", "amount": 1}}`)
+	r.requireHoldState("us.hold", pb.HoldState_expired)
+}
