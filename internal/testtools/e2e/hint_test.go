@@ -43,6 +43,6 @@ func TestDelayedAttemptWithAFenceReplacesNoLaterHint(t *testing.T) {
 	require.Len(t, fences, 1)
 	_, err = cluster.clients["us"].SetPlacementHint(newContext(t), newHint(1))
 	require.NoError(t, err)
-	require.Len(t, sendHint(900, "hint-fence", fences[0]), 1)
+	require.Empty(t, sendHint(900, "hint-fence", fences[0]), "the attempt counts as replaced")
 	requireAmount(1)
 }
