@@ -160,7 +160,7 @@ the direct link is down.
 - If regions compete, the oldest waiting debit that the balance covers gets the rights.
 - If half a second of a busy account's credits in a region cover a debit, that debit yields only to one that is 1 s old, and the
   region borrows less by those credits.
-- In one region, a debit of up to a quarter of a waiting one cannot take the rights collected for it. Larger debits may overtake.
+- In one region, a debit of up to a quarter of a waiting one cannot take the rights collected for it, once a cut of its lenders has arrived. Larger debits may overtake.
 - After 350 ms the debit asks every region.
 - A lender subtracts the grants that the borrower has not applied, however old they are. A new leader lends only to a region that has
   applied its predecessors' postings. So a region whose cuts are paused takes its shortfall once.

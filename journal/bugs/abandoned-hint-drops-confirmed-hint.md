@@ -5,8 +5,6 @@ in 29 of 400 tries without a fault (`abandoned-hint-drops-confirmed-hint-json`).
 
 **Cause.** A hint succeeded without a posting if any other had committed since its fence, as if it had come just before. But the other can be the earlier, abandoned one.
 
-**Fix.** Only a hint with the same amount and duration stands for it.
-
-**Cost.** Different concurrent hints commit one at a time again.
+**Fix.** Only a hint with the same amount and duration stands for it, or [one with a higher fence](concurrent-hints-time-out.md).
 
 **Test.** `TestAbandonedHintThatCommitsDuringALaterOneIsReplaced`.

@@ -8,7 +8,7 @@ executed the first attempt, and the rights moved.
 **Cause.** A hint has no ID, so no node could tell a late attempt from a new hint.
 
 **Fix.** From cluster version 5, a hint takes two steps. The leader first answers with a fence, which is its shard's clock. It posts the hint only if it comes back
-with a fence that is under a minute old, and the account has had no hint for that region since. Otherwise the hint [shares the posting of an equal one](concurrent-hints-time-out.md), or gets a new fence, which only a sender that still waits
+with a fence that is under a minute old, and the account has had no hint for that region since. Otherwise the hint [is ordered by its fence](concurrent-hints-time-out.md), or gets a new fence, which only a sender that still waits
 will use. An expired hint is stored until it is a minute old, so that a cancellation is not forgotten.
 
 The SDK takes both steps itself, so no delay of an attempt matters. For other clients the node does, and stops if the call has been cancelled or has timed out.

@@ -8,6 +8,13 @@ was itself a [bug](k02-refusal-without-partition.md), and its fix left the reser
 
 **Fix.** The shares of a stalled peer, and of a closed one that lends nothing, are no longer obtainable. A debit that needs them reserves nothing, and gets a retryable error or times out. Refusals count them as before.
 
-**What remains.** A peer counts as stalled after 5 s without a cut, or 15 s after a heal or a change of leader. The small debits can wait until then, as at d572b19.
+**Second fix.** A peer counts as stalled only after 5 s without a cut, or 15 s after a heal or a change of leader, so frequent changes could postpone that for ever. Now a debit holds back smaller ones only once
+a cut has arrived, since its own arrival, from peers whose shares cover it. That needs no timeout, and no state of an earlier leader.
 
-**Tests.** `TestDebitThatCannotBorrowReservesNoLocalRights` and `TestDebitThatNeedsAClosedPeerReservesNoLocalRights`. `TestDebitReservesNoLocalRightsAtTheStartOfAShardOutage` is expected to fail.
+**What remains.** A debit that was already waiting when the cuts stopped keeps its reserve until its deadline, or until the peer counts as unreachable or stalled. Its retry has none. Until then, a stopped peer
+looks like a slow one, and without any reserve a stream of small debits starves a large one: it timed out in `TestLargeDebitIsPaidDuringAStreamOfSmallOnes`.
+
+**Cost.** If the lender is idle, small debits can spend the local share during a large one's first round trip, which then needs a second.
+
+**Tests.** `TestDebitThatCannotBorrowReservesNoLocalRights`, `TestDebitThatNeedsAClosedPeerReservesNoLocalRights`, `TestDebitReservesNoLocalRightsAtTheStartOfAShardOutage` and
+`TestDebitReservesNoLocalRightsAfterALeaderChangeInAShardOutage`. `TestDebitFromBeforeAPartitionReservesNoLocalRights` is expected to fail.

@@ -11,11 +11,19 @@ that is deleted already. While due holds wait for the store, a second, cyclic se
 
 A hold that a replay has reopened is retained from its restatement on. That serves only its expiry, since a lookup by name also needs the earlier parts.
 
-**What remains.** A deleted hold whose store fails before the scan has reached it is not retained. Nor is one that had 1,024 follow-ups before the scan, or that a replay has reopened without a
-restatement, as below cluster version 5: the last release would take such a part in an image for the whole hold. Each expires once the store
-is back, and delays no other. Reads show it as open until then.
+**Second fix.** A replica deletes no segment until the scan has visited every open hold, and an image has those that it added. The scan reads only the follow-ups that a lookup
+probes, so their number no longer matters.
 
-**Cost.** The earlier holds take the same memory as later ones. One map lookup per open hold after a start.
+A hold can still be missing, and then no answer may depend on it. Only the archive has its account. So from a failed expiry until the holds that were due then have expired, every account of the shard
+with a held amount in that region counts as affected (`shard/delayed_expiry.go`). Its debits are paid if they are covered, and otherwise wait. Reads of it and its holds in that region get a retryable error. The answer to a
+barrier tells the other regions, which then refuse no debit of such an account. Below cluster version 5 the shard answers no barrier instead, so they refuse none at all.
+A capture looks its hold up by name, which another region can answer, and gets `hold_expired`.
 
-**Tests.** `TestHoldFromBeforeTheArchiveExpiresWhileAllStoresAreDown`, `TestHoldsFromBeforeTheFirstSealAreRetained`, `TestHoldsThatWaitForTheStoreDelayNoOtherExpiry` and
-`TestRestatedHoldExpiresWhileTheStoreIsDown`. `TestHoldsThatTheScanHasNotReachedExpireWhileTheStoreIsDown` is expected to fail.
+**What remains.** Two kinds of hold expire only once the store is back. One was deleted by d572b19, and its store failed before the first scan: no replica has it then. The other was reopened by a replay without a
+restatement, as below cluster version 5: the last release would take such a part in an image for the whole hold. Another region's copy shows such a hold as open until the expiry arrives, as in a partition.
+
+**Cost.** The earlier holds take the same memory as later ones. One map lookup per open hold after a start, and one more image after the first seal. While an expiry waits for the store, accounts whose own holds are not due cannot be read in that region either.
+
+**Tests.** `TestHoldFromBeforeTheArchiveExpiresWhileAllStoresAreDown`, `TestHoldsFromBeforeTheFirstSealAreRetained`, `TestHoldsThatWaitForTheStoreDelayNoOtherExpiry`, `TestRestatedHoldExpiresWhileTheStoreIsDown`,
+`TestHoldsAreInTheImageBeforeTheirSegmentIsDeleted`, `TestEarlyHoldWithManyFollowUpsIsRetained`, `TestHoldThatCannotExpireCausesNoWrongAnswer` and `TestCaptureExpiresAHoldThatWaitsForTheStore`.
+`TestHoldsThatTheLastReleaseDeletedExpireWhileTheStoreIsDown` and `TestHoldReopenedWithoutARestatementExpiresWhileTheStoreIsDown` are expected to fail.
