@@ -32,6 +32,10 @@ type Rebuilder struct {
 	Floor cut.Cut
 	// PeerFloors has, for each other region that has been lost, its own component of its last floor.
 	PeerFloors cut.Vector
+	// Coverage has, for each region of this restore whose lost postings another one has applied, the highest timestamp in such a cut.
+	Coverage cut.Vector
+	// LostGrants are those between all regions of this restore.
+	LostGrants []LostGrant
 	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
 	RegionName string
@@ -41,7 +45,7 @@ type Rebuilder struct {
 
 	// cuts holds the cuts after Floor, oldest first.
 	cuts []cut.Cut
-	// credits and holds are the region's postings above Floor. expectedCredits are those that its debits there imply.
+	// credits are the region's postings above Floor, and holds those above getHoldFloor. expectedCredits are those that its debits imply.
 	credits, expectedCredits, holds []TailPosting
 	// unmatched has the payments whose half on this shard is still missing.
 	unmatched []TailPosting
@@ -50,6 +54,7 @@ type Rebuilder struct {
 	needsFeedCorrections bool
 	// isUnordered means that the postings may precede their funding; see replaystate.State.MayPrecedeFunding.
 	isUnordered bool
+	grantSearch *grantSearch
 	// nameCount is the number of repair names that are used or skipped.
 	nameCount int
 	// lastDecisionTimestamp is that of the region's last posting above Floor that is no credit. It only rises in a stream.
@@ -134,10 +139,13 @@ func (r *Rebuilder) replayOwnPosting(encoded []byte) error {
 	l.RaiseClock(record.Timestamp)
 	payload, _ := stream.SplitRecord(encoded)
 	if err := l.ApplyRecord(&record); err != nil {
+		if _, found := r.findLostOrigin(); found && !record.IsRefused() && !l.Accounts.HasAccount(record.Account) {
+			return fmt.Errorf("payment %q: %w", record.PaymentName, ErrLostCause)
+		}
 		return err
 	}
 	r.lastOpening.observePosting(&record.Posting, payload)
-	return r.addTailPosting(payload)
+	return cmp.Or(r.findLostCauses(&record.Posting), r.addTailPosting(payload))
 }
 
 func (r *Rebuilder) addCut(marker cut.Cut) {
@@ -149,14 +157,15 @@ func (r *Rebuilder) addCut(marker cut.Cut) {
 // addTailPosting is called with each posting of the region that the shard has applied.
 func (r *Rebuilder) addTailPosting(payload []byte) error {
 	l := r.Ledger
-	if postings.GetTimestamp(payload) <= r.Floor.Vector[l.GetRegion()] {
+	isAboveFloor := postings.GetTimestamp(payload) > r.Floor.Vector[l.GetRegion()]
+	if !isAboveFloor && (postings.Kind(payload[0]&postings.KindMask) != postings.KindHold || postings.GetTimestamp(payload) <= r.getHoldFloor()) {
 		return nil
 	}
 	var posting postings.Posting
 	if err := posting.Decode(bytes.Clone(payload)); err != nil {
 		return err
 	}
-	if posting.Kind != postings.KindCredit {
+	if isAboveFloor && posting.Kind != postings.KindCredit {
 		r.lastDecisionTimestamp = max(r.lastDecisionTimestamp, posting.Timestamp)
 	}
 	if posting.IsRefused() {
@@ -188,7 +197,7 @@ func (r *Rebuilder) Resume(point *restorepoint.Point) error {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, SummarizedPeriod{Shard: l.GetShard(), After: period.After, Until: period.Until})
 	}
 	// Applying a cut raises the clock to its components.
-	offset, err := point.FindOwnOffset(r.Floor.Vector[l.GetRegion()])
+	offset, err := point.FindOwnOffset(r.getHoldFloor())
 	for span := l.History.GetSpan(l.GetRegion(), offset); err == nil && offset < span.GetEnd().Offset; {
 		var records []byte
 		if records, err = stream.ReadRecords(&span, offset, netchange.ScanChunkSize); err != nil {
@@ -252,7 +261,7 @@ func (r *Rebuilder) applyCut(next *cut.Cut) error {
 
 // setUnordered starts or ends a range of postings that may precede their funding. CheckShard finds a share that stays negative.
 func (r *Rebuilder) setUnordered(isUnordered bool) {
-	if isUnordered {
+	if isUnordered || r.grantSearch != nil {
 		r.Ledger.Restores.SetUnorderedUntil(math.MaxUint64)
 	} else if r.isUnordered {
 		r.Ledger.Restores.SetUnorderedUntil(r.Ledger.GetClock())

@@ -27,7 +27,9 @@ const (
 	RepairFreeze RepairKind = "freeze"
 	// RepairHold is the part of a lost hold that a RepairDebit captures.
 	RepairHold RepairKind = "hold"
-	// RepairAdvance is a deposit that replaces the lost funding of a RepairDebit or a RepairHold.
+	// RepairGrant moves the rights to another lost region that its surviving postings have spent.
+	RepairGrant RepairKind = "grant"
+	// RepairAdvance is a deposit that replaces the lost funding of a RepairDebit, a RepairHold or a RepairGrant.
 	RepairAdvance RepairKind = "advance"
 	// RepairVoid closes a hold whose payee's opening is lost, or whose follow-ups a summary may include.
 	RepairVoid RepairKind = "void"
@@ -40,7 +42,7 @@ type Repair struct {
 	// ID is unique. An advance, a void and a release are posted under it.
 	ID   string     `json:"id"`
 	Kind RepairKind `json:"kind"`
-	// PaymentID is the payment that needed the posting. A release has none.
+	// PaymentID is the payment that needed the posting. A release has none, nor has a grant or its advance.
 	PaymentID string `json:"payment_id,omitempty"`
 	AccountID string `json:"account_id"`
 	Amount    int64  `json:"amount"`

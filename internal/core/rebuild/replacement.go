@@ -61,7 +61,8 @@ func (r *Rebuilder) needsLostCut(payload []byte) bool {
 	case !l.Accounts.HasAccount(posting.Account):
 		return true
 	case posting.Kind == postings.KindGrant:
-		return !r.isUnordered && l.Accounts.GetShare(posting.Account, l.GetRegion()) < posting.Amount
+		_, mayLackGrant := r.findLostOrigin()
+		return !r.isUnordered && !mayLackGrant && l.Accounts.GetShare(posting.Account, l.GetRegion()) < posting.Amount
 	default:
 		return slices.ContainsFunc(posting.GetLiftedFreezes(), func(lifted postings.Freeze) bool {
 			return lifted.Origin != l.GetRegion() && lifted.Timestamp > l.History.GetCut().Vector[lifted.Origin]
@@ -107,11 +108,15 @@ func (r *Rebuilder) replayDeferred(next *cut.Cut) error {
 	return err
 }
 
-// coverSplitPeriods merges the markers of PeerFloors into vector if the last cut splits a summarized period of another region. Such a cut has
-// only a part of that period's transfers, and of what has funded this region's debits. No period follows a floor, on any shard.
+// coverSplitPeriods merges the markers of PeerFloors into vector if another region has a summarized period that the last cut does not cover. A cut
+// inside one has only a part of its transfers, and of what has funded this region's debits. No period follows a floor, on any shard.
 func (r *Rebuilder) coverSplitPeriods(vector *cut.Vector) error {
 	store, last := &r.Ledger.History, r.GetLastCut()
-	if !store.SplitsSummarizedPeriod(&last.Vector) {
+	hasUncoveredPeriod := false
+	for origin := range store.CountOrigins() {
+		hasUncoveredPeriod = hasUncoveredPeriod || origin != r.Ledger.GetRegion() && store.GetSummaryTimestamp(origin) > last.Vector[origin]
+	}
+	if !hasUncoveredPeriod {
 		return nil
 	}
 	for origin, floor := range r.PeerFloors[:store.CountOrigins()] {

@@ -23,6 +23,8 @@ type Message struct {
 	// OpeningVector covers the openings in other regions that the sender needs, and that no surviving cut covers. It also covers the
 	// summarized periods that the last cut splits.
 	OpeningVector cut.Vector
+	// PeriodVector covers the sender's summarized periods, which the OpeningVector of any shard may split.
+	PeriodVector cut.Vector
 	// UnlistedCredits is the part of a result of addUnlistedCredits for the accounts of the receiver.
 	UnlistedCredits map[string]money.Sum
 }
@@ -56,6 +58,9 @@ var rounds = [...]func(r *Rebuilder, inbox []Message, output outbox) error{
 // RoundCount is the number of rounds of a repair.
 const RoundCount = len(rounds)
 
+// ClosingRound is completeRemainingPayments, after which the region's stream has a marker that reaches its Rebuilder.Coverage.
+const ClosingRound = 3
+
 // RunRound does one round of the repair, after the last ReplayRecords. inbox has the message of each shard from the previous round,
 // and the result has one for each shard.
 //
@@ -74,7 +79,10 @@ func (r *Rebuilder) sendExpectedCredits(_ []Message, output outbox) error {
 		output.addPosting(credit.PayeeID, credit)
 	}
 	r.cuts, r.expectedCredits = nil, nil
-	return r.finishLastOpening()
+	if err := r.finishLastOpening(); err != nil {
+		return err
+	}
+	return r.postLostGrants()
 }
 
 // matchCredits keeps the expected credits that the shard lacks, and sends each credit without a debit to the shard of its payer.
@@ -136,12 +144,16 @@ func (r *Rebuilder) completeCoveredPayments(inbox []Message, output outbox) erro
 	if err := r.completePayments(); err != nil {
 		return err
 	}
+	var periodVector cut.Vector
 	vector, err := r.findOpeningVector()
 	if err == nil {
-		err = r.coverSplitPeriods(&vector)
+		err = r.coverSplitPeriods(&periodVector)
+	}
+	if r.Ledger.History.SplitsSummarizedPeriod(new(r.GetLastCut().Vector)) {
+		vector.Merge(&periodVector)
 	}
 	for shard := range output {
-		output[shard].OpeningVector = vector
+		output[shard].OpeningVector, output[shard].PeriodVector = vector, periodVector
 	}
 	for _, hold := range r.holds {
 		output.addPosting(hold.PayeeID, hold)
@@ -157,6 +169,9 @@ func (r *Rebuilder) completeRemainingPayments(inbox []Message, output outbox) er
 		next.Vector.Merge(&message.OpeningVector)
 	}
 	if next.Number++; next.Vector != r.GetLastCut().Vector {
+		for _, message := range inbox {
+			next.Vector.Merge(&message.PeriodVector)
+		}
 		r.addCut(next)
 	}
 	if err := r.completePayments(); err != nil {
@@ -166,6 +181,9 @@ func (r *Rebuilder) completeRemainingPayments(inbox []Message, output outbox) er
 		return fmt.Errorf("the opening of account %q is in no source", r.unmatched[0].getRepairedAccountID())
 	}
 	if err := r.applyCutsBefore(math.MaxUint64); err != nil {
+		return err
+	}
+	if err := r.applyClosingCut(); err != nil {
 		return err
 	}
 	for _, hold := range listPostings(inbox) {

@@ -21,10 +21,11 @@ import (
 
 // RegionPlan is what the shards of a region must agree on before their replay.
 type RegionPlan struct {
-	Region int
-	// Floor and PeerFloors are those of rebuild.Rebuilder.
-	Floor      cut.Cut
-	PeerFloors cut.Vector
+	Region  int
+	Purpose ReplayPurpose
+	// Floor, PeerFloors and Coverage are those of rebuild.Rebuilder.
+	Floor                cut.Cut
+	PeerFloors, Coverage cut.Vector
 	// Later writes are dated after ResumeTimestamp. It is 0 if no peer can confirm the end of the lost period.
 	ResumeTimestamp cut.Timestamp
 	RestoreTime     time.Time
@@ -75,6 +76,8 @@ type LocalBuilder struct {
 	scratch storage.FS
 	// replays is indexed by shard.
 	replays []shardReplay
+	// extensions is indexed by shard and region, and outlasts a replay.
+	extensions [][config.MaxRegions]regionExtension
 }
 
 // shardReplay is the part of a rebuild that one goroutine can work on.
@@ -112,6 +115,9 @@ func (b *LocalBuilder) SetFence(fence *config.Cluster) error {
 // ReplayShards implements Builder.
 func (b *LocalBuilder) ReplayShards(plan RegionPlan) (err error) {
 	b.plan, b.replays = plan, make([]shardReplay, b.Cluster.ShardCount)
+	if b.extensions == nil {
+		b.extensions = make([][config.MaxRegions]regionExtension, b.Cluster.ShardCount)
+	}
 	if b.scratch, err = b.OpenScratch(); err != nil {
 		return err
 	}
@@ -140,6 +146,7 @@ func (b *LocalBuilder) replayShard(shard int) error {
 	if b.Cluster.GetClusterVersion() >= version.V4 {
 		opened.Restores.EnableReplay(b.plan.RestoreTime)
 	}
+	b.prepareExtendedReplay(shard)
 	if err = opened.Files.FinishCatchUp(&replay.scheduler); err == nil && point != nil {
 		err = replay.Resume(point)
 	}
@@ -152,6 +159,9 @@ func (b *LocalBuilder) replayShard(shard int) error {
 		err = b.Archive.visitRecordsAfter(shard, origin, prefix, func(records []byte) error {
 			return errors.Join(replay.ReplayRecords(origin, records), replay.scheduler.RunAll())
 		})
+		if err == nil {
+			err = b.finishStream(shard, origin)
+		}
 	}
 	opened.Restores.DatePeriods(&settings.Restore)
 	return err
@@ -178,6 +188,9 @@ func (b *LocalBuilder) RunRound(round int) ([]rebuild.ConflictError, error) {
 		replay.outboxes[round], err = replay.RunRound(round, inbox)
 		if conflict := (*rebuild.ConflictError)(nil); errors.As(err, &conflict) {
 			return []rebuild.ConflictError{*conflict}, nil
+		}
+		if err == nil && round == rebuild.ClosingRound {
+			err = b.recordExtension(shard)
 		}
 		return nil, err
 	})

@@ -49,6 +49,8 @@ type Planner struct {
 	Warnings []string
 
 	hasRestorePoints, hasReplacement, isTrimmed bool
+	// hasExtensions means that extendStreams has run on the gathered streams.
+	hasExtensions bool
 	// committed has the prefixes of the streams that are known to be committed.
 	committed     Summaries
 	continued     cut.Vector
@@ -93,7 +95,7 @@ func (p *Planner) GatherStreams() (unmetCondition string, err error) {
 }
 
 func (p *Planner) storeGatheredShards(shards []GatheredShard) (unmetCondition string) {
-	p.Gathered.Shards, p.Warnings = make([]ShardManifest, len(shards)), nil
+	p.Gathered.Shards, p.Warnings, p.hasExtensions = make([]ShardManifest, len(shards)), nil, false
 	p.committed, p.replacementStarts = Summaries{}, map[int][]ReplacementStart{}
 	for _, shard := range shards {
 		p.Gathered.Shards[shard.Shard].Streams, p.hasReplacement = shard.Streams, p.hasReplacement || len(shard.ReplacementStarts) > 0
@@ -199,6 +201,7 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 	for _, shard := range p.Gathered.Shards {
 		period.Until = max(period.Until, shard.Streams[region].GetLastTimestamp(region)+1)
 	}
+	period.Until = max(period.Until, p.getCoverage()[region]+1)
 	// An earlier restore point may have the records that a replacement stands for, under the same running hash.
 	if !p.hasReplacement && (p.hasRestorePoints || slices.Contains(p.DownRegions, region)) {
 		period.RestorePointLimit = math.MaxUint64
@@ -214,23 +217,33 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 }
 
 // checkDownRegions returns an error if the surviving records of a down region depend on lost ones. The peers would apply them once
-// a restored region has passed the lost timestamps. For a region that is rebuilt, its replay detects that.
+// a restored region has passed the lost timestamps. Only a rebuild can find out what those records need.
 func (p *Planner) checkDownRegions(cluster *config.Cluster) error {
 	for _, down := range p.DownRegions {
-		if err := p.checkAppliedPostings(cluster, down); err != nil {
-			return fmt.Errorf("%w; wait for %s, or salvage its disks", err, cluster.Regions[down].Name)
+		if err := p.checkAppliedPostings(cluster, down, p.ListFencedRegions()); err != nil {
+			return fmt.Errorf("%w; wait for %s, or restore it too", err, cluster.Regions[down].Name)
+		}
+		for _, region := range p.Regions {
+			if err := p.checkAppliedPostings(cluster, region, []int{down}); err != nil {
+				return fmt.Errorf("%w; wait for %s, or restore it too", err, cluster.Regions[down].Name)
+			}
 		}
 	}
 	return nil
 }
 
-// checkAppliedPostings returns an error if a surviving cut of region covers lost postings of another fenced region.
-func (p *Planner) checkAppliedPostings(cluster *config.Cluster, region int) error {
-	var applied cut.Vector
+// getAppliedVector returns that of the newest surviving cut of region.
+func (p *Planner) getAppliedVector(region int) (applied cut.Vector) {
 	for _, shard := range p.Gathered.Shards {
 		applied.Merge(&shard.Streams[region].Marker.Vector)
 	}
-	for _, origin := range p.ListFencedRegions() {
+	return applied
+}
+
+// checkAppliedPostings returns an error if a surviving cut of region covers lost postings of one of origins.
+func (p *Planner) checkAppliedPostings(cluster *config.Cluster, region int, origins []int) error {
+	applied := p.getAppliedVector(region)
+	for _, origin := range origins {
 		if origin != region && applied[origin] > p.getCompleteTimestamp(origin) {
 			return fmt.Errorf("region %s had applied the postings of %s until %v, which survive only until %v",
 				cluster.Regions[region].Name, cluster.Regions[origin].Name, convertTimestamp(applied[origin]), convertTimestamp(p.getCompleteTimestamp(origin)))
@@ -257,12 +270,8 @@ func (p *Planner) RebuildRegions(fence *config.Cluster, regions []int, startRegi
 	return reports, nil
 }
 
-// Rebuild has the builder write the disks of a region. fence is the result of NewFence, and restoreTime is the present.
-func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Time) (*RegionReport, error) {
-	if err := p.checkDownRegions(fence); err != nil {
-		return nil, err
-	}
-	settings, plan := fence.Regions[region], RegionPlan{Region: region, Floor: p.getFloor(region), RestoreTime: restoreTime}
+func (p *Planner) newRegionPlan(fence *config.Cluster, region int, restoreTime time.Time) RegionPlan {
+	plan := RegionPlan{Region: region, Purpose: PurposeBuild, Floor: p.getFloor(region), Coverage: p.getCoverage(), RestoreTime: restoreTime}
 	for origin, other := range fence.Regions {
 		if periods := other.Restore.LostPeriods; origin != region && slices.Contains(p.ListFencedRegions(), origin) {
 			plan.PeerFloors[origin] = p.getFloor(origin).Vector[origin]
@@ -270,15 +279,34 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 			plan.PeerFloors[origin] = periods[len(periods)-1].After
 		}
 	}
-	if periods := settings.Restore.LostPeriods; p.requiredTimestamp > 0 {
+	if periods := fence.Regions[region].Restore.LostPeriods; p.requiredTimestamp > 0 {
 		plan.ResumeTimestamp = periods[len(periods)-1].Until
 	}
-	shards, err := p.buildRegion(plan)
-	if cause := p.checkAppliedPostings(fence, region); cause != nil && err != nil && !errors.Is(err, errTailsLimited) {
-		err = fmt.Errorf("%w; add a disk or backup of either region, or restore all regions from a backup (%w)", cause, err)
+	return plan
+}
+
+// explainFailure adds to an error of a rebuild that a region has applied lost postings of another, if one has.
+func (p *Planner) explainFailure(fence *config.Cluster, err error) error {
+	for _, region := range p.Regions {
+		if cause := p.checkAppliedPostings(fence, region, p.Regions); cause != nil && !errors.Is(err, errTailsLimited) {
+			return fmt.Errorf("%w; add a disk or backup of either region, or restore all regions from a backup (%w)", cause, err)
+		}
 	}
+	return err
+}
+
+// Rebuild has the builder write the disks of a region. fence is the result of NewFence, and restoreTime is the present.
+func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Time) (*RegionReport, error) {
+	if err := p.checkDownRegions(fence); err != nil {
+		return nil, err
+	}
+	if err := p.extendStreams(func(other int) RegionPlan { return p.newRegionPlan(fence, other, restoreTime) }); err != nil {
+		return nil, p.explainFailure(fence, err)
+	}
+	settings, plan := fence.Regions[region], p.newRegionPlan(fence, region, restoreTime)
+	shards, err := p.buildRegion(plan)
 	if err != nil {
-		return nil, fmt.Errorf("rebuild region %s: %w", settings.Name, err)
+		return nil, fmt.Errorf("rebuild region %s: %w", settings.Name, p.explainFailure(fence, err))
 	}
 	// A nil slice would be encoded as null.
 	report := &RegionReport{
@@ -304,15 +332,19 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 	return report, nil
 }
 
-func (p *Planner) buildRegion(plan RegionPlan) ([]BuiltShard, error) {
+func (p *Planner) replayRegion(plan RegionPlan, roundCount int) error {
 	err := p.Builder.ReplayShards(plan)
-	for round := 0; err == nil && round < rebuild.RoundCount; round++ {
+	for round := 0; err == nil && round < roundCount; round++ {
 		var conflicts []rebuild.ConflictError
 		if conflicts, err = p.Builder.RunRound(round); len(conflicts) > 0 {
 			err = p.resolveConflicts(plan.Region, conflicts)
 		}
 	}
-	if err != nil {
+	return err
+}
+
+func (p *Planner) buildRegion(plan RegionPlan) ([]BuiltShard, error) {
+	if err := p.replayRegion(plan, rebuild.RoundCount); err != nil {
 		return nil, err
 	}
 	shards, err := p.Builder.FinishShards()

@@ -9,9 +9,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/node/server"
-	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 )
 
@@ -100,22 +98,4 @@ func TestRegionsWhoseSummariesFundEachOtherAreRestored(t *testing.T) {
 			requireBalances()
 		})
 	}
-}
-
-func TestRegionThatHasAppliedLostPostingsOfAnotherIsRestored(t *testing.T) {
-	t.Parallel()
-	run, f, _ := startTwoRegionLoss(t)
-	f.confirmWrites(regionUS, `deposit {account_id: "us.a" id: "us.deposit" amount: 5}`)
-	f.runFor(time.Second)
-	run.cutPowerOfRegions(regionUS)
-	// Only the stream of eu reaches sa, since eu is lost before it relays that of us.
-	source := run.newArchive()
-	_, err := restorePeers{f.simulation}.FetchStream(source, backup.StreamCopy{Region: regionEU, Origin: regionEU})
-	require.NoError(t, err)
-	run.cutPowerOfRegions(regionEU)
-	planner := f.newRestorePlanner(run.newArchive(), []*backup.Archive{source}, []int{regionUS, regionEU})
-	f.gatherAndFence(planner)
-	_, err = planner.Rebuild(f.cluster, regionEU, epoch.Add(f.now))
-	require.ErrorContains(t, err, "region eu had applied the postings of us until")
-	knownbugs.ExpectFailure(t, "lost-region-applied-lost-postings", func(t require.TestingT) { require.NoError(t, err) })
 }

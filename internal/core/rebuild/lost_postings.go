@@ -1,0 +1,158 @@
+package rebuild
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/stream"
+)
+
+// A surviving cut of one lost region can cover lost postings of another. No record after that cut can be dropped, so the other region's
+// stream must get a marker that covers the same timestamp, and before it all its repairs up to there, and the grants that were spent.
+
+// ErrLostCause means that a surviving posting depends on a lost one of another region, for which no repair exists.
+var ErrLostCause = errors.New("a surviving posting needs a lost opening or freeze of another region")
+
+// LostGrant stands for lost grants on one shard, as far as surviving postings of Recipient have spent them.
+type LostGrant struct {
+	Origin, Recipient int
+	Account           postings.AccountKey
+	Amount            int64
+	// Timestamp is the lowest that a lost posting of Origin can have.
+	Timestamp cut.Timestamp
+}
+
+func (g *LostGrant) newPosting() postings.Posting {
+	var amounts [config.MaxRegions]int64
+	amounts[g.Recipient] = g.Amount
+	return postings.Posting{
+		Kind: postings.KindGrant, Timestamp: g.Timestamp, Account: g.Account, Amount: g.Amount, Detail: postings.AppendShareList(nil, amounts[:]),
+	}
+}
+
+// grantSearch is the state of a replay that finds the LostGrants to the region.
+type grantSearch struct {
+	// lostTimestamps has LostGrant.Timestamp for each origin with a provisional marker, and otherwise 0.
+	lostTimestamps cut.Vector
+	grantedAmounts map[postings.AccountKey]int64
+}
+
+// StartGrantSearch precedes the replay of a shard that only appends to LostGrants, and ends with FinishGrantSearch.
+func (r *Rebuilder) StartGrantSearch() {
+	r.grantSearch = &grantSearch{grantedAmounts: map[postings.AccountKey]int64{}}
+	r.setUnordered(false)
+}
+
+// FinishGrantSearch follows the last ReplayRecords. It fails if the stream ends with postings on an unknown account, whose key a repair
+// of its owner may give to another.
+func (r *Rebuilder) FinishGrantSearch() error {
+	if r.isDeferring() {
+		return fmt.Errorf("shard %d: %w", r.Ledger.GetShard(), ErrLostCause)
+	}
+	return nil
+}
+
+// AppendProvisionalRecords follows the last ReplayRecords of another origin, whose repairs are not known yet. It adds the LostGrants of
+// origin, and a marker that reaches Coverage. The shard's state can then only be used up to ClosingRound.
+func (r *Rebuilder) AppendProvisionalRecords(origin int) error {
+	store := &r.Ledger.History
+	marker := store.GetMarker(origin)
+	if marker.Vector[origin] >= r.Coverage[origin] {
+		return nil
+	}
+	if r.grantSearch != nil {
+		r.grantSearch.lostTimestamps[origin] = max(store.GetLatest(origin), slices.Max(marker.Vector[:])) + 1
+	}
+	records := stream.Backlog{Batch: stream.Batch{Start: store.GetReceiveCursor(origin)}}
+	for _, grant := range r.LostGrants {
+		if grant.Origin == origin {
+			records.Append(new(postings.Posting{Kind: postings.KindDeposit, Timestamp: grant.Timestamp, Account: grant.Account, Amount: grant.Amount}).AppendTo(nil))
+			records.Append(new(grant.newPosting()).AppendTo(nil))
+		}
+	}
+	marker.Number, marker.Vector[origin] = marker.Number+1, r.Coverage[origin]
+	records.Append(postings.AppendMarker(nil, &marker, origin, store.CountOrigins()))
+	return r.ReplayRecords(origin, records.Records)
+}
+
+// findLostOrigin returns an origin whose lost postings the applied cut may cover, during a grant search.
+func (r *Rebuilder) findLostOrigin() (origin int, found bool) {
+	for origin := 0; r.grantSearch != nil && origin < r.Ledger.History.CountOrigins(); origin++ {
+		if timestamp := r.grantSearch.lostTimestamps[origin]; timestamp != 0 && timestamp <= r.Ledger.History.GetCut().Vector[origin] {
+			return origin, true
+		}
+	}
+	return 0, false
+}
+
+// findLostCauses is called with each replayed posting of the region. It adds a LostGrant if that has overdrawn the region's share.
+func (r *Rebuilder) findLostCauses(posting *postings.Posting) error {
+	l, search := r.Ledger, r.grantSearch
+	origin, found := r.findLostOrigin()
+	if !found || posting.IsRefused() {
+		return nil
+	}
+	// The replay of the freeze would follow this unfreeze, and stay in force.
+	if slices.ContainsFunc(posting.GetLiftedFreezes(), func(lifted postings.Freeze) bool {
+		return search.lostTimestamps[lifted.Origin] != 0 && lifted.Timestamp >= search.lostTimestamps[lifted.Origin]
+	}) {
+		return fmt.Errorf("unfreeze %q of account %q: %w", posting.PaymentName, l.Accounts.GetAccountID(posting.Account), ErrLostCause)
+	}
+	shortfall := -l.Accounts.GetShare(posting.Account, l.GetRegion()) - search.grantedAmounts[posting.Account]
+	if shortfall <= 0 {
+		return nil
+	}
+	if r.isUnordered {
+		return fmt.Errorf("account %q is overdrawn inside a summarized period, so the amount of its lost grants is unknown", l.Accounts.GetAccountID(posting.Account))
+	}
+	search.grantedAmounts[posting.Account] += shortfall
+	r.LostGrants = append(r.LostGrants, LostGrant{origin, l.GetRegion(), posting.Account, shortfall, search.lostTimestamps[origin]})
+	return nil
+}
+
+// postLostGrants must precede every cut that the shard's stream lacks, since that may cover a posting which has spent one.
+func (r *Rebuilder) postLostGrants() error {
+	l := r.Ledger
+	for _, grant := range r.LostGrants {
+		if grant.Origin != l.GetRegion() {
+			continue
+		}
+		if !l.Accounts.HasAccount(grant.Account) {
+			return fmt.Errorf("shard %d has lost a grant on account %d, and the cut with the opening of that", l.GetShard(), grant.Account)
+		}
+		posting, cause := grant.newPosting(), TailPosting{PayerID: string(l.Accounts.GetAccountID(grant.Account))}
+		if err := r.addAdvance(&posting, &cause); err != nil {
+			return err
+		}
+		if err := r.postRepair(RepairGrant, postings.Name{}, cause.PayerID, posting); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyClosingCut follows the repairs that keep an earlier timestamp. Every later posting of the region is then above its Coverage.
+func (r *Rebuilder) applyClosingCut() error {
+	next, region := r.GetLastCut(), r.Ledger.GetRegion()
+	if next.Vector[region] >= r.Coverage[region] {
+		return nil
+	}
+	next.Number, next.Vector[region] = next.Number+1, r.Coverage[region]
+	r.addCut(next)
+	return r.applyCut(&next)
+}
+
+// getHoldFloor returns the timestamp above which a hold of the region may have the key of a lost opening as that of its payee.
+func (r *Rebuilder) getHoldFloor() cut.Timestamp {
+	floor := r.Floor.Vector[r.Ledger.GetRegion()]
+	for origin, timestamp := range r.Coverage {
+		if timestamp != 0 && origin != r.Ledger.GetRegion() {
+			floor = min(floor, r.PeerFloors[origin])
+		}
+	}
+	return floor
+}

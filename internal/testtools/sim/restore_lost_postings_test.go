@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/core/rebuild"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+)
+
+// loseTwoRegions cuts the nodes of regions 0 and 1 off from the other regions in a random order, and then cuts their power.
+func (r restoreRun) loseTwoRegions() {
+	lostCount := len(r.regions[0].nodes) + len(r.regions[1].nodes)
+	var blocked []*link
+	for _, index := range r.random.Perm(lostCount) {
+		for _, other := range r.nodes[lostCount:] {
+			blocked = append(blocked, &r.network.links[r.nodes[index].index][other.index])
+			blocked[len(blocked)-1].blocked++
+		}
+		r.runFor(r.random.drawUniform(150 * time.Millisecond))
+	}
+	r.cutPowerOfRegions(0, 1)
+	for _, path := range blocked {
+		path.blocked--
+	}
+}
+
+// rebuildTwoRegions restores the stopped regions 0 and 1, and returns their repairs.
+func (r restoreRun) rebuildTwoRegions(sources ...*backup.Archive) (repairs []rebuild.Repair, _ error) {
+	planner := r.newRestorePlanner(r.newArchive(), sources, []int{0, 1})
+	r.gatherAndFence(planner)
+	r.clockMonitor.forgetListedExtensions()
+	reports, err := planner.RebuildRegions(r.cluster, planner.Regions, func(int) time.Time { return epoch.Add(r.now) })
+	for _, report := range reports {
+		repairs = append(repairs, report.Repairs...)
+	}
+	return repairs, err
+}
+
+func TestRestoreOfTwoRegionsConservesMoney(t *testing.T) {
+	test := func(r restoreRun) {
+		if len(r.regions) < 3 {
+			r.t.Skip("no region would survive")
+		}
+		r.loseTwoRegions()
+		repairs, err := r.rebuildTwoRegions()
+		if errors.Is(err, rebuild.ErrLostCause) {
+			r.t.Skip("see TestRegionThatHasUsedALostOpeningOrFreezeIsRestored:", err)
+		}
+		require.NoError(r.t, err)
+		r.openRegion(0)
+		r.openRegion(1)
+		r.waitUntilRecovered()
+		r.runFor(time.Second)
+		r.client.isLoading = false
+		r.client.waitForCalls()
+		// An advance adds to the sum of a closed set of accounts until a replay, which this test lacks. The audits must balance anyway.
+		strictRules := []checker.Rule{checker.RuleNegative}
+		if !slices.ContainsFunc(repairs, func(repair rebuild.Repair) bool { return repair.Kind == rebuild.RepairAdvance }) {
+			strictRules = append(strictRules, checker.RuleConservation)
+		}
+		for _, violation := range r.checker.Check().Violations {
+			require.NotContains(r.t, strictRules, violation.Rule, violation.String())
+		}
+		r.checker = checker.New(checker.Options{Regions: r.scenario.topology.Regions})
+		r.requireConsistency()
+		r.restoreAllFromBackup()
+	}
+	t.Run("without an archive", func(t *testing.T) { runRestoreSeeds(t, 0, test) })
+	t.Run("with an archive", func(t *testing.T) { runRestoreSeeds(t, 16<<10, test) })
+}
+
+// loseAppliedPostings confirms usWrites and then euWrites, and restores both regions from the stream of eu, without any of usWrites.
+func loseAppliedPostings(t *testing.T, usWrites, euWrites []string) (restoreRun, *regionLoss, []rebuild.Repair, error) {
+	run, f, loss := startTwoRegionLoss(t)
+	f.confirmWrites(regionUS, usWrites...)
+	f.runFor(time.Second)
+	f.confirmWrites(regionEU, euWrites...)
+	f.runFor(time.Second)
+	run.cutPowerOfRegions(regionUS)
+	// Only the stream of eu reaches sa, since eu is lost before it relays that of us.
+	source := run.newArchive()
+	_, err := restorePeers{f.simulation}.FetchStream(source, backup.StreamCopy{Region: regionEU, Origin: regionEU})
+	require.NoError(t, err)
+	run.cutPowerOfRegions(regionEU)
+	loss.changeIsolation(-1)
+	repairs, err := run.rebuildTwoRegions(source)
+	return run, loss, repairs, err
+}
+
+func TestRegionThatHasAppliedLostPostingsOfAnotherIsRestored(t *testing.T) {
+	t.Parallel()
+	const deposit = `deposit {account_id: "us.a" id: "us.deposit" amount: 50}`
+	for name, test := range map[string]struct {
+		usWrites, euWrites []string
+		expectedKinds      []rebuild.RepairKind
+		// expectedBalances are those before and after a repetition of usWrites.
+		expectedBalances [2]string
+	}{
+		"without using them": {[]string{deposit}, []string{`deposit {account_id: "us.a" id: "eu.deposit" amount: 7}`}, nil, [2]string{"7", "57"}},
+		"and spent a grant": {
+			[]string{deposit}, []string{`withdraw {account_id: "us.a" id: "eu.withdrawal" amount: 30}`},
+			[]rebuild.RepairKind{rebuild.RepairAdvance, rebuild.RepairGrant}, [2]string{"0", "20"},
+		},
+		// The next account of us gets the key that the hold has stored.
+		"and held an amount for a lost account": {
+			[]string{`create_account {id: "us.b" currency: "USD"}`},
+			[]string{`deposit {account_id: "us.a" id: "eu.deposit" amount: 7}`, `create_hold {account_id: "us.a" id: "eu.hold" to: "us.b" amount: 5}`},
+			[]rebuild.RepairKind{rebuild.RepairVoid}, [2]string{"7", "7"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run, loss, repairs, err := loseAppliedPostings(t, test.usWrites, test.euWrites)
+			require.NoError(t, err)
+			var kinds []rebuild.RepairKind
+			for _, repair := range repairs {
+				kinds = append(kinds, repair.Kind)
+			}
+			require.Equal(t, test.expectedKinds, kinds)
+			requireBalance := func(expected string) {
+				loss.waitForEqualAudits()
+				for region := range run.regions {
+					require.Equal(t, expected, loss.requireAccount(region, "us.a").Balance)
+				}
+			}
+			run.waitUntilRecovered()
+			requireBalance(test.expectedBalances[0])
+			run.openRegion(regionUS)
+			run.openRegion(regionEU)
+			apiFixture{simulation: run.simulation, t: t}.confirmWrites(regionUS, test.usWrites...)
+			run.runFor(3 * time.Second)
+			requireBalance(test.expectedBalances[1])
+			run.restoreAllFromBackup()
+			requireBalance(test.expectedBalances[1])
+		})
+	}
+}
+
+func TestRegionThatHasUsedALostOpeningOrFreezeIsRestored(t *testing.T) {
+	t.Parallel()
+	for usWrite, euWrite := range map[string]string{
+		`create_account {id: "us.b" currency: "USD"}`:         `deposit {account_id: "us.b" id: "eu.deposit" amount: 7}`,
+		`freeze_account {account_id: "us.a" id: "us.freeze"}`: `unfreeze_account {account_id: "us.a" id: "eu.unfreeze"}`,
+	} {
+		_, _, _, err := loseAppliedPostings(t, []string{usWrite}, []string{euWrite})
+		require.ErrorIs(t, err, rebuild.ErrLostCause)
+		require.ErrorContains(t, err, "region eu had applied the postings of us until")
+		knownbugs.ExpectFailure(t, "lost-region-applied-lost-postings", func(t require.TestingT) { require.NoError(t, err) })
+	}
+}
