@@ -1,8 +1,21 @@
-# A lost region cannot be restored if it has applied lost postings of another (open)
+# A lost region could not be restored if it had applied lost postings of another (in part open)
 
-- **Found by** the simulator, losing two regions while the others caught up (3 of 35 seeds). The manual had it as a limit.
-- **Symptom.** `restore` fails, and so does `--fence` of that region. It said `ledger invariant broken`, and now names both regions and times.
-- **Cause.** A survivor stores each region's stream as it arrives, before it can apply it. So it may have a cut of one lost region without the postings of the other that the cut covers.
-- **Open.** Those records cannot be dropped, since the survivor's log is append-only. They may have spent a lost grant, or name an account by the key of a lost opening. Keeping them needs repairs
-  across regions, which were not built.
-- **Test.** `TestRegionThatHasAppliedLostPostingsOfAnotherIsRestored`, which is expected to fail.
+- **Found by** the simulator, losing two regions while the others caught up (3 of 35 seeds). The manual had it as a limit. When the nodes of two regions lose their links one by one under load, 70 of 81 seeds have such a cut.
+- **Symptom.** `restore` failed, and so did `--fence` of that region.
+- **Cause.** A survivor stores each region's stream as it arrives, before it can apply it. So it may have a cut of one lost region without the postings of the other that the cut covers. Those records
+  cannot be dropped, since the survivor's log is append-only, and they are confirmed.
+- **Fix.** The other region's stream is extended until it covers that cut. Only a restore with such a cut, which always failed, replays its regions three times:
+  1. Each region's own stream shows by how much it overdraws a share without the lost grants.
+  2. Each region posts those grants, with the lowest timestamp that a lost posting can have and with an `advance` if its share lacks them. Then it posts its usual repairs, and a cut at the highest timestamp that another has applied.
+     Only the grants change another region's share, so provisional records can stand for the others' repairs. That also holds if each has applied lost postings of the other.
+  3. Each is built with the others' extensions and with every check. It fails unless it appends the same records as before.
+
+  A hold whose payee's opening is lost is voided, also below its own region's floor, since the next account gets that key.
+- **Rejected.** Applying such a cut only as far as the postings survive makes a region's markers fall. An advance at the end of the spending region's stream comes too late for a survivor, which applies the debit first.
+- **Open.** The restore still fails in these cases. The first two stopped 2 of the 70 seeds.
+  - A surviving posting is on an account whose opening is lost. It has only the account's key. Neither the ID nor the currency survives, and a placeholder would keep the money when the replay opens the account under another key.
+  - A surviving unfreeze lifts a lost freeze. The replay would post that freeze again, after the unfreeze.
+  - The granting shard has also lost the cut with the account's opening, or the share is overdrawn inside a third region's summarized period.
+  - With `--fence`, the fenced region is not replayed, so nothing shows what it has spent. Restoring both works.
+- **Cost.** Two more replays. Each such advance is [unfunded](k05-advance-is-unfunded.md) until the clients' records are replayed.
+- **Tests.** `TestRegionThatHasAppliedLostPostingsOfAnotherIsRestored` and `TestRestoreOfTwoRegionsConservesMoney`. `TestRegionThatHasUsedALostOpeningOrFreezeIsRestored` is expected to fail.

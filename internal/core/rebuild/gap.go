@@ -299,6 +299,24 @@ func spreadInflows(postingList []postings.Posting, openings OpeningTable) []post
 // maxSearchedSummaries is the number of summaries of one currency whose subsets markExternalSummaries tries. The rest follow the last.
 const maxSearchedSummaries = 14
 
+// moveTransfersToFront looks for one or two of summaries without which the rest sum to inflow, and makes them the first ones.
+func moveTransfersToFront(summaries []*postings.Posting, inflow money.Sum) {
+	transferred := postings.NegateSum(inflow)
+	for _, summary := range summaries {
+		transferred = transferred.AddAmount(summary.GetBalanceChange())
+	}
+	// The index 0 under the change 0 serves the case of one summary.
+	indexByChange := map[money.Sum]int{{}: 0}
+	for index, summary := range summaries {
+		if earlier, found := indexByChange[transferred.AddAmount(-summary.GetBalanceChange())]; found && index > 0 {
+			summaries[0], summaries[earlier] = summaries[earlier], summaries[0]
+			summaries[1], summaries[index] = summary, summaries[1]
+			return
+		}
+		indexByChange[money.NewSum(summary.GetBalanceChange())] = index
+	}
+}
+
 // markExternalSummaries changes the kind of the summaries whose amounts best explain the inflows in totals, and subtracts
 // them from totals. A gap with one record per account, which has no spare bytes, then has no inflow left to store.
 func markExternalSummaries(postingList []postings.Posting, openings OpeningTable, totals *postings.SummaryDetail) {
@@ -310,6 +328,7 @@ func markExternalSummaries(postingList []postings.Posting, openings OpeningTable
 		}
 	}
 	for currency, summaries := range byCurrency {
+		moveTransfersToFront(summaries, totals.Inflows[currency])
 		changes := make([]money.Sum, min(len(summaries), maxSearchedSummaries))
 		for index, summary := range summaries {
 			bit := min(index, len(changes)-1)

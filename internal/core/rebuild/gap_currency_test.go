@@ -53,8 +53,16 @@ func TestGapWithManyCurrenciesIsRestored(t *testing.T) {
 	}
 }
 
-// Each of many accounts has one record with a name of one letter, a deposit except for one credit.
 func TestGapOfShortRecordsWithoutAMarkerIsRestored(t *testing.T) {
+	for _, creditCount := range []int{0, 1, 2, 4} {
+		require.NoError(t, buildShortReplacement(t, creditCount), "%d credits", creditCount)
+	}
+	err := buildShortReplacement(t, 3)
+	knownbugs.ExpectFailure(t, "k18-restore-fails-summaries-do-not-fit", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// buildShortReplacement replaces a gap in which each of many accounts has one record with a name of one letter: a deposit, or one of creditCount credits.
+func buildShortReplacement(t *testing.T, creditCount int) error {
 	c := NewCluster(t)
 	var accountIDs []string
 	for index := range 40 {
@@ -66,8 +74,8 @@ func TestGapOfShortRecordsWithoutAMarkerIsRestored(t *testing.T) {
 	c.Replicate()
 	lastCut, markerEnd := *c.Replicas[US][0].History.GetCut(), c.GetStreamLengths()[0]
 	for index, accountID := range accountIDs {
-		if amount := int64(1)<<55 + int64(index)<<40; index == 30 {
-			c.RequireConfirmed(US, NewTransfer(payerID, "t", accountID, amount))
+		if amount := int64(1)<<55 + int64(index)<<40; index >= 30 && index < 30+creditCount {
+			c.RequireConfirmed(US, NewTransfer(payerID, string(rune('A'+index-30)), accountID, amount))
 		} else {
 			c.RequireConfirmed(US, NewWrite(postings.KindDeposit, accountID, "d", amount, nil))
 		}
@@ -80,5 +88,5 @@ func TestGapOfShortRecordsWithoutAMarkerIsRestored(t *testing.T) {
 	openings := rebuild.OpeningTable{}
 	require.NoError(t, openings.AddRecords(c.ReadStream(US, 0)))
 	_, err = gap.BuildReplacement(openings, &lastCut, c.Replicas[US][0].History.GetCut())
-	knownbugs.ExpectFailure(t, "k18-restore-fails-summaries-do-not-fit", func(t require.TestingT) { require.NoError(t, err) })
+	return err
 }
