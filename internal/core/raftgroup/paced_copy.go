@@ -16,7 +16,7 @@ const historyStepSize = 64 << 10
 // pacedCopy is the state of a snapshot transfer that runs as background work at both ends. That applies to the learner of a
 // group that still has three voters. Any other receiver may be needed for the majority, and fetches at full speed.
 type pacedCopy struct {
-	isEnabled, isActive bool
+	isEnabled, isActive, isOutrun bool
 	// previousLag is the number of entries between the last two snapshots, or 0.
 	previousLag uint64
 	// request is the unsent rest of the request that this replica serves to requester, or nil.
@@ -31,15 +31,15 @@ func (g *Group) EnablePacedCopies() { g.pacedCopy.isEnabled = true }
 func (g *Group) IsCopyPaced() bool { return g.pacedCopy.isActive && !g.isVoter(g.id) }
 
 // selectCopyPace runs for each snapshot. A long copy needs several, since the leader compacts its log meanwhile. If the
-// lag does not shrink from one to the next, the writes outrun the budget, so that snapshot is not paced.
+// lag does not shrink from one to the next, the writes outrun the budget, so no later snapshot is paced, which would let the lag grow again.
 func (g *Group) selectCopyPace(snapshot *raftpb.SnapshotMetadata) {
 	state, voters := &g.pacedCopy, snapshot.GetConfState().GetVoters()
 	var lag uint64
 	if g.snapshotIndex > 0 {
 		lag = snapshot.GetIndex() - g.snapshotIndex
 	}
-	isOutrun := state.previousLag > 0 && lag >= state.previousLag
-	state.isActive = state.isEnabled && !isOutrun && len(voters) >= config.ReplicaCount && !slices.Contains(voters, g.id)
+	state.isOutrun = state.isOutrun || state.previousLag > 0 && lag >= state.previousLag
+	state.isActive = state.isEnabled && !state.isOutrun && len(voters) >= config.ReplicaCount && !slices.Contains(voters, g.id)
 	state.previousLag = lag
 }
 

@@ -129,3 +129,19 @@ func TestTransfersThatEachOutlastTheRetentionEnd(t *testing.T) {
 	c.runUntil(func() bool { return follower.group.applied == leader.group.applied })
 	knownbugs.ExpectFailure(t, "k20-snapshot-loop", func(t require.TestingT) { require.Equal(t, 2, follower.counters["snapshots_installed"]) })
 }
+
+// The shard writes four times as fast as a paced copy, and half as fast as an unpaced one.
+func TestLagOfALearnerShrinksOnceTheWritesHaveOutrunItsPacedCopy(t *testing.T) {
+	learner, lag := &Group{id: 4}, uint64(1000)
+	learner.EnablePacedCopies()
+	for snapshotCount := 0; lag > 10; snapshotCount++ {
+		require.Less(t, snapshotCount, 20, "the lag is %d entries", lag)
+		snapshot := &raftpb.SnapshotMetadata{Index: new(learner.snapshotIndex + lag), ConfState: &raftpb.ConfState{Voters: []uint64{1, 2, 3}}}
+		learner.selectCopyPace(snapshot)
+		if learner.snapshotIndex = snapshot.GetIndex(); learner.pacedCopy.isActive {
+			lag *= 4
+		} else {
+			lag /= 2
+		}
+	}
+}
