@@ -16,6 +16,11 @@ At T' the disks, clocks and incoming messages are equal, and a node's behavior d
 confirm deposits, and debits within its rights. So it confirms them in the second.
 
 Rejecting only debits until another region answers would break that promise after every such power loss. It would still lose deposits, and would not help against copies taken during the partition,
-which no witness can expose. Only state outside all of the region's disks, such as a hardware counter, could tell the histories apart.
+which no witness can expose. Only state outside all of the region's disks, such as a hardware counter, could tell the histories apart. Two such states exist, and neither closes the gap:
+
+| State | Why not |
+| --- | --- |
+| The archive's store | It would be one more witness. A region must restart while its store is down or absent, and the two histories are then equal again. |
+| A client's consistency token | The second withdrawal can come from a client without one. |
 
 **Test.** `TestRolledBackCutOffRegionDoesNotSpendTwice` is expected to fail, for both times of the copies.

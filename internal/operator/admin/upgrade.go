@@ -48,7 +48,7 @@ func listOpenUnreplayedGroups(cluster *config.Cluster, statuses map[string]*pb.N
 func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeStatus, target version.Number) error {
 	outdated, unreachable := listUnsupportedNodes(cluster, statuses, target, nil)
 	if len(outdated)+len(unreachable) > 0 {
-		return fmt.Errorf("every node must support cluster version %d: upgrade the outdated nodes %v, and start or remove the unreachable ones %v",
+		return fmt.Errorf("every node must support cluster version %d: upgrade the outdated nodes %v, and start, remove or replace the unreachable ones %v",
 			target, outdated, unreachable)
 	}
 	return nil
