@@ -4765,8 +4765,10 @@ type ReplayResult struct {
 	PeriodDigests *PeriodDigestList `protobuf:"bytes,4,opt,name=period_digests,json=periodDigests,proto3,oneof" json:"period_digests,omitempty"`
 	// With ambiguous, if a hold_settlement needs another unlisted_after: the timestamp of the hold's newest surviving change.
 	SurvivingTimestamp *uint64 `protobuf:"fixed64,5,opt,name=surviving_timestamp,json=survivingTimestamp,proto3,oneof" json:"surviving_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With answer: the write follows a hold that a restore or a replay has released, and that needs a hold_settlement.
+	IsHoldReleased *bool `protobuf:"varint,6,opt,name=is_hold_released,json=isHoldReleased,proto3,oneof" json:"is_hold_released,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
@@ -4832,6 +4834,13 @@ func (x *ReplayResult) GetSurvivingTimestamp() uint64 {
 		return *x.SurvivingTimestamp
 	}
 	return 0
+}
+
+func (x *ReplayResult) GetIsHoldReleased() bool {
+	if x != nil && x.IsHoldReleased != nil {
+		return *x.IsHoldReleased
+	}
+	return false
 }
 
 type PeriodDigestList struct {
@@ -6522,16 +6531,18 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xce\x02\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\x92\x03\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
 	"\x06answer\x18\x03 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x06answer\x88\x01\x01\x12I\n" +
 	"\x0eperiod_digests\x18\x04 \x01(\v2\x1d.escrowdb.v1.PeriodDigestListH\x01R\rperiodDigests\x88\x01\x01\x124\n" +
-	"\x13surviving_timestamp\x18\x05 \x01(\x06H\x02R\x12survivingTimestamp\x88\x01\x01B\t\n" +
+	"\x13surviving_timestamp\x18\x05 \x01(\x06H\x02R\x12survivingTimestamp\x88\x01\x01\x12-\n" +
+	"\x10is_hold_released\x18\x06 \x01(\bH\x03R\x0eisHoldReleased\x88\x01\x01B\t\n" +
 	"\a_answerB\x11\n" +
 	"\x0f_period_digestsB\x16\n" +
-	"\x14_surviving_timestamp\"G\n" +
+	"\x14_surviving_timestampB\x13\n" +
+	"\x11_is_hold_released\"G\n" +
 	"\x10PeriodDigestList\x123\n" +
 	"\adigests\x18\x01 \x03(\v2\x19.escrowdb.v1.PeriodDigestR\adigests\"P\n" +
 	"\fPeriodDigest\x12\x14\n" +

@@ -53,6 +53,13 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	if found && (record.HasSameBody(write) || (record.IsPartial() && record.IsPartOf(write))) {
 		response = &wire.Response{Reason: record.Refusal, Origin: uint32(l.turn.Region), Timestamp: record.Timestamp, HoldDeadline: record.GetAgreedDeadline()}
 	}
+	if write.Kind.FollowsHold() && response.Code == wire.Code_OK {
+		var hold lookup.Hold
+		if found, err = l.findHold(operation, &hold); l.handleReadError(operation, err) {
+			return
+		}
+		response.IsHoldReleased = new(found && l.ledger.Index.IsReleased(&hold))
+	}
 	if response.ReplayOutcome = pb.ReplayOutcome_unanswered; operation.Replay.ListsPeriodDigests {
 		response.PeriodDigests = l.ledger.Restores.ListPeriodDigests()
 	}

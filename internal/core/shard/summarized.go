@@ -91,8 +91,7 @@ func (l *Leader) findSummarizedDependency(operation *call.Operation) (*wire.Resp
 		if l.mayBeUnreplayed(holdID) {
 			return l.newSummarizedFailure(holdID), nil
 		}
-	case hold.Last.GetProgress().Totals.Accuracy == postings.AccuracyReleased || index.IsHoldStateUnknown(&hold) ||
-		(!index.IsEnded(&hold) && l.ledger.Restores.MayHideName(&hold.PaymentName, hold.Last.Timestamp)):
+	case index.IsReleased(&hold) || (!index.IsEnded(&hold) && l.ledger.Restores.MayHideName(&hold.PaymentName, hold.Last.Timestamp)):
 		return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf(
 			"hold %q may have captures in a summarized period whose writes have not all been replayed: replay the rest", holdID)), nil
 	}

@@ -218,7 +218,7 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		} else if response.HoldDeadline != 0 {
 			answer.HoldDeadline = &response.HoldDeadline
 		}
-		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests}
+		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests, IsHoldReleased: response.IsHoldReleased}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests, SurvivingTimestamp: response.SurvivingTimestamp,

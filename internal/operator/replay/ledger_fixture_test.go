@@ -119,7 +119,11 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 		if require.NoError(f.T, err); !found || record.IsTombstone() {
 			return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered}
 		}
-		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, Answer: renderAnswer(record.Refusal, record.Timestamp, record.GetAgreedDeadline())}
+		answer, index := renderAnswer(record.Refusal, record.Timestamp, record.GetAgreedDeadline()), &f.GetReplica(ledgertest.US, request.Account).Index
+		var hold lookup.Hold
+		found, err = index.FindHold(write.AccountID, ledgertest.US, write.GetRelatedName(), &hold)
+		require.NoError(f.T, err)
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, Answer: answer, IsHoldReleased: new(found && index.IsReleased(&hold))}
 	}
 	write.Answer = &ledger.Answer{
 		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline,

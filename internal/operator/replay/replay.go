@@ -87,7 +87,11 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	if err != nil {
 		return nil, err
 	}
-	report.Problems = append(report.Problems, slices.Concat(problems, holdProblems, listUnanswered(unanswered, survivors))...)
+	missingHolds, err := listMissingHolds(ctx, cluster, answered, unanswered, send)
+	if err != nil {
+		return nil, err
+	}
+	report.Problems = append(report.Problems, slices.Concat(problems, holdProblems, missingHolds, listUnanswered(unanswered, survivors))...)
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
 	for _, problem := range report.Problems {
 		report.Counts[problem.Outcome]++

@@ -3,7 +3,6 @@ package replay
 import (
 	"context"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
 )
@@ -34,9 +33,7 @@ func (h unclosedHolds) sendReconciliations(ctx context.Context, cluster *config.
 func (w *Write) sumUnlistedCaptures(ctx context.Context, cluster *config.Cluster, send SendFunc) error {
 	var lookups []*Write
 	for _, followUp := range w.unlistedFollowUps {
-		lookup := *followUp
-		lookup.message = &pb.AnsweredWrite{Request: followUp.message.Request}
-		lookups = append(lookups, &lookup)
+		lookups = append(lookups, followUp.newLookup())
 	}
 	followUps, err := findSurvivors(ctx, cluster, lookups, send)
 	settlement := w.message.HoldSettlement

@@ -147,6 +147,11 @@ func (x *Index) IsHoldStateUnknown(hold *Hold) bool {
 		(hold.Base.Timestamp <= x.history.GetSummaryTimestamp(hold.Origin) && (last.Remaining > 0 || isClosedByRestore))
 }
 
+// IsReleased reports whether a restore or a replay has closed hold, whose state only a restatement can bring back.
+func (x *Index) IsReleased(hold *Hold) bool {
+	return hold.Last.GetProgress().Totals.Accuracy == postings.AccuracyReleased || x.IsHoldStateUnknown(hold)
+}
+
 // IsEndedForReplay is IsEnded, but also true if replayed captures have followed the void of a restore.
 func (x *Index) IsEndedForReplay(hold *Hold) (bool, error) {
 	if x.IsEnded(hold) {
