@@ -174,8 +174,10 @@ func (r *Rebuilder) addDebit(credits []TailPosting) error {
 	for _, credit := range credits {
 		payees, debit.Amount = append(payees, &pb.Payee{To: credit.PayeeID, Amount: credit.Amount}), debit.Amount+credit.Amount
 	}
+	isDetached, err := r.needsDetachedCapture(first)
 	switch {
-	case debit.Kind == postings.KindCapture && first.Derived[0]&postings.CreditDetachedBit != 0:
+	case err != nil:
+	case isDetached:
 		debit.SetDetachedCapture(first.GetRelatedName(), payees)
 		err = r.addAdvance(&debit, first)
 	case debit.Kind == postings.KindCapture:
@@ -189,6 +191,19 @@ func (r *Rebuilder) addDebit(credits []TailPosting) error {
 		return err
 	}
 	return r.postRepair(RepairDebit, first.PaymentName, first.PayerID, debit)
+}
+
+// needsDetachedCapture reports whether credit is of a capture whose reconstruction must leave its hold unchanged. If an earlier restore
+// has released that after a summary, a further sequence number could lead a lookup to a later follow-up, which shows the hold as open.
+func (r *Rebuilder) needsDetachedCapture(credit *TailPosting) (bool, error) {
+	if isCapture := credit.GetSource() == postings.KindCapture; !isCapture || credit.Derived[0]&postings.CreditDetachedBit != 0 {
+		return isCapture, nil
+	}
+	l := r.Ledger
+	var hold lookup.Hold
+	found, err := l.Index.FindHold([]byte(credit.PayerID), l.GetRegion(), credit.GetRelatedName(), &hold)
+	return found && !hold.IsPartial() && hold.Base.Role != postings.RoleRecorded && hold.Last.GetProgress().Remaining == 0 &&
+		l.Index.IsHoldStateUnknown(&hold), err
 }
 
 // addAdvance deposits what the payer's share lacks for debit.

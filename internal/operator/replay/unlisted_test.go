@@ -27,7 +27,7 @@ func TestHoldWithManyFollowUpsKeepsASurvivingCaptureThatTheRecordLacks(t *testin
 }
 
 // Each range of captures survives, is summarized or is lost, and may be longer than a settlement's list. The record lacks some of the
-// surviving ones.
+// surviving ones. A second restore loses any part of the replay.
 func TestHoldWithLongRangesOfCapturesKeepsItsTotal(t *testing.T) {
 	for seed := range uint64(*holdSeedCount / 10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -49,9 +49,19 @@ func TestHoldWithLongRangesOfCapturesKeepsItsTotal(t *testing.T) {
 					f.dropLines(fmt.Sprint("step-", index))
 				}
 			}
-			require.Empty(t, f.replayRecord())
-			require.EqualValues(t, len(steps)-1, new(f.findHold(ledgertest.US)).GetCaptured())
-			f.RequireBalance(ledgertest.US, ledgertest.Payer, int64(1001-len(steps)), int64(901-len(steps)))
+			replayAndCheck := func() {
+				require.Empty(t, f.replayRecord())
+				require.EqualValues(t, len(steps)-1, new(f.findHold(ledgertest.US)).GetCaptured())
+				f.RequireBalance(ledgertest.US, ledgertest.Payer, int64(1001-len(steps)), int64(901-len(steps)))
+			}
+			f.ApplyCut(ledgertest.US)
+			lengths := f.GetStreamLengths()
+			replayAndCheck()
+			for shard, length := range lengths {
+				lengths[shard] = f.drawStreamLength(random, shard, length)
+			}
+			f.RestoreRegion(lengths)
+			replayAndCheck()
 		})
 	}
 }
