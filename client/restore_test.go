@@ -118,6 +118,26 @@ func TestWriteWithACallTokenFromBeforeARestoreLetsANodeMergeIt(t *testing.T) {
 	require.Equal(t, writeToken, ledger.GetConsistencyToken())
 }
 
+func TestCallWithItsOwnTokenKeepsTheLossInTheClientToken(t *testing.T) {
+	lostToken, writeToken := token.Format([]uint64{testTimestamp}), token.Format([]uint64{testTimestamp + token.MinRestoreShift})
+	markedToken := token.Format([]uint64{testTimestamp + token.MinRestoreShift, 0, 3})
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
+		responseToken := map[string]string{"": writeToken, lostToken: markedToken}[b.GetConsistencyToken()]
+		if o.GetGetPayment() != nil {
+			return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: pb.Status_confirmed, ConsistencyToken: responseToken}}}
+		}
+		return clienttest.NewWriteResult(&pb.WriteResponse{Status: pb.Status_confirmed, ConsistencyToken: responseToken})
+	}})
+	require.NoError(t, ledger.MergeConsistencyToken(lostToken))
+	_, err := ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(""))
+	require.NoError(t, err)
+	require.Equal(t, lostToken, ledger.GetConsistencyToken())
+	response, err := ledger.Deposit(t.Context(), "us.a", 1, client.WithConsistencyToken(""))
+	require.NoError(t, err)
+	require.Equal(t, writeToken, response.GetConsistencyToken())
+	require.Equal(t, markedToken, ledger.GetConsistencyToken())
+}
+
 func TestReplacementOfACallTokenDoesNotEnterTheClientToken(t *testing.T) {
 	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
 		return clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", []uint64{9}))

@@ -216,8 +216,8 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 		}
 		return
 	}
-	if err := c.recordToken(pending, result); errors.Is(err, errTokenNeedsNode) {
-		c.repeatWithCallToken(pending)
+	if err := c.recordToken(pending, result); errors.Is(err, errTokenNeedsNode) || errors.Is(err, errClientTokenNeedsNode) {
+		c.repeatWithCallToken(pending, errors.Is(err, errClientTokenNeedsNode))
 		return
 	} else if err != nil {
 		// Confirming the write without its token could give a stale read later.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,7 @@ import (
 // sessionToken is the component-wise maximum of the consistency tokens that a client has seen. A restore of all regions starts a new
 // history, whose components are not ordered with the earlier ones, so it holds those of the newest history only.
 type sessionToken struct {
-	components [token.MaxComponents]atomic.Uint64
+	components [token.MaxLength]atomic.Uint64
 	historyID  atomic.Uint64
 	// mutex guards a change of historyID, and discarded, which is the maximum of the components from earlier histories.
 	mutex     sync.Mutex
@@ -54,7 +55,7 @@ func (t *sessionToken) mergeOtherHistory(components []uint64, coversOwn bool) {
 		return
 	case historyID > t.historyID.Load():
 		older = t.loadComponents()
-		for index, component := range token.Merge(make([]uint64, token.MaxComponents), components) {
+		for index, component := range token.Merge(make([]uint64, token.MaxLength), components) {
 			t.components[index].Store(component)
 		}
 		t.historyID.Store(historyID)
@@ -77,7 +78,7 @@ func (t *sessionToken) replaceLostToken(failure *attemptError, sent tokenChoice)
 }
 
 func (t *sessionToken) loadComponents() []uint64 {
-	components := make([]uint64, token.MaxComponents)
+	components := make([]uint64, token.MaxLength)
 	for index := range components {
 		components[index] = t.components[index].Load()
 	}
@@ -117,6 +118,8 @@ type tokenChoice struct {
 	text    string
 	// isCheckedByNode makes a write send text too.
 	isCheckedByNode bool
+	// sendsClientToken makes a write send the client's token instead of text.
+	sendsClientToken bool
 }
 
 func (c *Client) resolveToken(choice tokenChoice) string {
@@ -130,7 +133,7 @@ func (c *Client) resolveToken(choice tokenChoice) string {
 // which it would enter the client's.
 func (o *operation) getToken() tokenChoice {
 	if o.writeID != "" && !o.call.token.isCheckedByNode {
-		return tokenChoice{isFixed: o.call.token.isFixed}
+		return tokenChoice{isFixed: o.call.token.isFixed && !o.call.token.sendsClientToken}
 	}
 	return o.call.token
 }
@@ -146,7 +149,7 @@ func (c *Client) recordToken(pending *operation, result *pb.Result) error {
 	// A node merges the token of a lookup into the payment's.
 	hasCallToken := payment != nil && pending.call.token.text != ""
 	if text != "" && !hasCallToken && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
-		if err := c.token.merge(text, !pending.call.token.isFixed); err != nil {
+		if err := c.mergeResponseToken(text, pending.call.token, write != nil); err != nil {
 			return err
 		}
 	}
@@ -162,8 +165,29 @@ func (c *Client) recordToken(pending *operation, result *pb.Result) error {
 	return err
 }
 
+// mergeResponseToken merges text, the token of a call's response, into the client's. If the call has not sent that, and a restore lies
+// between the two, their maximum could hide a lost write. A node must then merge those of a write, and that of a lookup is omitted.
+func (c *Client) mergeResponseToken(text string, choice tokenChoice, isWrite bool) error {
+	switch {
+	case choice.sendsClientToken:
+		return cmp.Or(c.token.merge(text, true), errTokenNeedsNode)
+	case choice.isFixed:
+		components, err := parseToken(text)
+		if own := c.token.loadComponents(); err == nil && slices.Max(own) != 0 && isSeparatedByRestore(own, components) {
+			if isWrite {
+				return errClientTokenNeedsNode
+			}
+			return nil
+		}
+	}
+	return c.token.merge(text, !choice.isFixed)
+}
+
 // errTokenNeedsNode means that only a node can merge the call's token into that of its write, since it may be of a lost write.
 var errTokenNeedsNode = errors.New("a restore follows the consistency token of the call")
+
+// errClientTokenNeedsNode is errTokenNeedsNode for the client's token.
+var errClientTokenNeedsNode = errors.New("a restore follows the consistency token of the client")
 
 // isSeparatedByRestore reports whether the merge of written into sent may replace a component from before a restore.
 func isSeparatedByRestore(sent, written []uint64) bool {
@@ -179,10 +203,11 @@ func isSeparatedByRestore(sent, written []uint64) bool {
 	return false
 }
 
-// repeatWithCallToken sends the decided write pending again, now with the token of its call. A node's sender may still read pending.call.
-func (c *Client) repeatWithCallToken(pending *operation) {
+// repeatWithCallToken sends the decided write pending again, now with the token of its call, or first with the client's if
+// sendsClientToken is set. A node's sender may still read pending.call.
+func (c *Client) repeatWithCallToken(pending *operation, sendsClientToken bool) {
 	repeatedCall, repeated := *pending.call, *pending
-	repeatedCall.token.isCheckedByNode, repeated.call = true, &repeatedCall
+	repeatedCall.token.isCheckedByNode, repeatedCall.token.sendsClientToken, repeated.call = !sendsClientToken, sendsClientToken, &repeatedCall
 	repeated.failureCount++ // No later error may claim that the write was not executed.
 	repeated.lastNode, repeated.dueTime = nil, time.Now()
 	c.addToRetryQueue([]*operation{&repeated})

@@ -28,7 +28,7 @@ func (c *Cluster) GetHistoryID() uint64 {
 	return 0
 }
 
-// AppendHistoryID returns the components of a consistency token, by region, followed by the history ID if the token has room for it. It
+// AppendHistoryID returns the components of a consistency token, by region, followed by the history ID if there is one. It
 // keeps a loss mark, and may modify the array of components.
 func (c *Cluster) AppendHistoryID(components []uint64) []uint64 {
 	if c.CountTokenComponents() == len(c.Regions) || !slices.ContainsFunc(components, func(component uint64) bool { return component != 0 }) {
@@ -38,21 +38,49 @@ func (c *Cluster) AppendHistoryID(components []uint64) []uint64 {
 		components = append(components, 0)
 	}
 	components[len(c.Regions)] = c.GetHistoryID()
+	if len(c.Regions) == token.MaxComponents {
+		for region := range c.Regions {
+			components[region] = c.Regions[region].Restore.skipGapInRoundingRange(components[region])
+		}
+	}
 	return components
+}
+
+// skipGapInRoundingRange raises a valid component that the embedding of the history ID could round up to a lost one.
+func (r *Restore) skipGapInRoundingRange(component uint64) uint64 {
+	timestamp, isLost := r.DecodeToken(component)
+	if rounded := r.EncodeToken(timestamp + token.MaxRounding); component != 0 && !isLost && rounded != component+token.MaxRounding {
+		return rounded
+	}
+	return component
 }
 
 // GetLossMarkIndex returns the position of the loss mark in a consistency token; see token.IsLossPending.
 func (c *Cluster) GetLossMarkIndex() int { return len(c.Regions) + 1 }
 
+func (c *Cluster) hasRoomForLossMark() bool { return c.GetLossMarkIndex() < token.MaxComponents }
+
+// SetLossMark stores a result of ComputeLossMark for region in components.
+func (c *Cluster) SetLossMark(components []uint64, region int, mark uint64) {
+	if c.hasRoomForLossMark() {
+		components[c.GetLossMarkIndex()] = mark
+	} else {
+		components[region] = mark
+	}
+}
+
 // ComputeLossMark returns the loss mark for the token of a write, whose component of region is merged into sent. It is 0 unless
-// that replaces a lost one. A node below version.V5 would reject it.
+// that replaces a lost one. A node below version.V5 would reject it. Without room for a mark, it is a marked component.
 func (c *Cluster) ComputeLossMark(sent []uint64, region int, component uint64) uint64 {
 	index := c.GetLossMarkIndex()
-	if region >= min(len(sent), len(c.Regions)) || component <= sent[region] || index >= token.MaxComponents || c.GetClusterVersion() < version.V5 {
+	if region >= min(len(sent), len(c.Regions)) || component <= sent[region] || c.GetClusterVersion() < version.V5 {
 		return 0
 	}
 	if _, isLost := c.Regions[region].Restore.DecodeToken(sent[region]); !isLost {
 		return 0
+	}
+	if !c.hasRoomForLossMark() {
+		return c.Regions[region].Restore.markComponent(sent[region], component)
 	}
 	// The mark must exceed every one that was reported before this restore.
 	mark := 2 * uint64(c.CountRestores())
@@ -76,7 +104,7 @@ func (c *Cluster) CountTokenComponents() int {
 	if c.GetHistoryID() == 0 {
 		return len(c.Regions)
 	}
-	return min(len(c.Regions)+1, token.MaxComponents)
+	return len(c.Regions) + 1
 }
 
 // AdoptToken modifies the components of a client's token, and returns them with 0 for the history ID. It replaces each that belongs to a
@@ -89,19 +117,19 @@ func (c *Cluster) AdoptToken(components []uint64, readClock func() time.Time) []
 	var historyID uint64
 	if len(components) > len(c.Regions) {
 		components[len(c.Regions)], historyID = 0, components[len(c.Regions)]
-	} else if len(c.Regions) == token.MaxComponents {
-		historyID = currentID
 	}
 	for region, component := range components[:min(len(components), len(c.Regions))] {
 		restore := &c.Regions[region].Restore
 		timestamp, isLost := restore.DecodeToken(component)
-		if isLost || len(restore.LostPeriods) == 0 {
+		// The offset of another history's marked component has no meaning here, and every region has what survives of that history.
+		isForeignMark := historyID != currentID && restore.unmarkComponent(component) != 0
+		if isLost && !isForeignMark || len(restore.LostPeriods) == 0 {
 			continue
 		}
 		last := restore.LostPeriods[len(restore.LostPeriods)-1]
 		// A client that merges tokens gives a component of a discarded history the present ID. One with more shifts lies years ahead.
 		isAhead := timestamp > last.Until+tokenShiftMargin/2 && timestamp > uint64(max(0, readClock().UnixNano()))+tokenShiftMargin/2
-		if isAhead || historyID != currentID && timestamp > restore.getSharedTimestamp(historyID) {
+		if isAhead || isForeignMark || historyID != currentID && timestamp > restore.getSharedTimestamp(historyID) {
 			components[region] = restore.EncodeToken(last.After) + 1
 		}
 	}

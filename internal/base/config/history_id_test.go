@@ -10,7 +10,6 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 var backupTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -90,23 +89,17 @@ func newClusterWithRegions(regionCount int) *config.Cluster {
 }
 
 func TestTokenOfADiscardedHistoryIsLostWithManyRegions(t *testing.T) {
-	isDiscardedTokenLost := func(regionCount int) bool {
+	for _, regionCount := range []int{config.MaxRegions - 1, config.MaxRegions} {
 		atBackup := newClusterWithRegions(regionCount)
-		return isTokenLost(t, restoreRegions(atBackup, true, 0, 110), formatWriteToken(restoreRegions(atBackup, true, 0, 100), 105))
-	}
-	require.True(t, isDiscardedTokenLost(config.MaxRegions-1))
-	isLost := isDiscardedTokenLost(config.MaxRegions)
-	knownbugs.ExpectFailure(t, "lost-token-accepted-after-older-backup", func(t require.TestingT) { require.True(t, isLost) })
-}
-
-func TestWriteMarksTheLostComponentOfItsTokenWithManyRegions(t *testing.T) {
-	computeLossMark := func(regionCount int) uint64 {
-		restored := restoreRegions(newClusterWithRegions(regionCount), false, 1, 100)
-		return restored.ComputeLossMark([]uint64{getTimestamp(50)}, 0, restored.Regions[0].Restore.EncodeToken(getTimestamp(120)))
-	}
-	require.True(t, token.IsLossPending(computeLossMark(14)))
-	for _, regionCount := range []int{15, config.MaxRegions} {
-		mark := computeLossMark(regionCount)
-		knownbugs.ExpectFailure(t, "write-hides-lost-token", func(t require.TestingT) { require.True(t, token.IsLossPending(mark)) })
+		restored := restoreRegions(atBackup, true, 0, 110)
+		for _, discarded := range []*config.Cluster{
+			restoreRegions(atBackup, false, 1, 100), restoreRegions(atBackup, true, 0, 100), restoreRegions(atBackup, true, -1000, 100),
+		} {
+			require.True(t, isTokenLost(t, restored, formatWriteToken(discarded, 105)), "%d regions", regionCount)
+		}
+		// The write at second 0 is the last that has survived.
+		for _, text := range []string{formatWriteToken(atBackup, 0), formatWriteToken(restored, 0), formatWriteToken(restored, 120)} {
+			require.False(t, isTokenLost(t, restored, text), "%d regions", regionCount)
+		}
 	}
 }

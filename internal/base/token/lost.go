@@ -12,10 +12,13 @@ const MinRestoreShift = 1 << 56
 // MinHistoryID is below every history ID, and above every loss mark.
 const MinHistoryID = 1 << 40
 
+// maxHistoryID is above every history ID, and below every timestamp.
+const maxHistoryID = 1 << 50
+
 // FindHistoryID returns the history ID in components and its index, or 0 and -1. It follows the regions' components, and is a
 // time in milliseconds, whereas those are in nanoseconds.
 func FindHistoryID(components []uint64) (historyID uint64, index int) {
-	if index = slices.IndexFunc(components, func(component uint64) bool { return MinHistoryID <= component && component < 1<<50 }); index < 0 {
+	if index = slices.IndexFunc(components, func(component uint64) bool { return MinHistoryID <= component && component < maxHistoryID }); index < 0 {
 		return 0, -1
 	}
 	return components[index], index

@@ -13,7 +13,7 @@ import (
 	"math/bits"
 )
 
-// MaxComponents is the limit on a vector's length.
+// MaxComponents is the limit on the components in a text. See also MaxLength.
 const MaxComponents = 16
 
 const (
@@ -27,16 +27,19 @@ const (
 
 var encoding = base64.RawURLEncoding.Strict()
 
-// Format returns the text of timestamps. It panics if there are more than MaxComponents.
+// Format returns the text of timestamps. It panics if there are more than MaxLength.
 func Format(timestamps []uint64) string {
 	var buffer [maxTextLength]byte
 	return string(AppendFormat(buffer[:0], timestamps))
 }
 
-// AppendFormat appends the text of timestamps to destination. It panics if there are more than MaxComponents.
+// AppendFormat appends the text of timestamps to destination. It panics if there are more than MaxLength.
 func AppendFormat(destination []byte, timestamps []uint64) []byte {
-	if len(timestamps) > MaxComponents {
-		panic(fmt.Sprintf("token has %d components, the limit is %d", len(timestamps), MaxComponents))
+	if len(timestamps) > MaxLength {
+		panic(fmt.Sprintf("token has %d components, the limit is %d", len(timestamps), MaxLength))
+	} else if len(timestamps) == MaxLength {
+		components := embedHistoryID(timestamps)
+		timestamps = components[:]
 	}
 	var buffer [maxSize]byte
 	data := buffer[:headerSize]
@@ -88,7 +91,7 @@ func Parse(text string) ([]uint64, error) {
 		timestamps[bits.TrailingZeros16(mask)] = binary.LittleEndian.Uint64(components)
 		components = components[componentSize:]
 	}
-	return timestamps, nil
+	return extractHistoryID(timestamps), nil
 }
 
 // Merge returns the component-wise maximum of a and b in a new slice.

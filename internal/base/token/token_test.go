@@ -70,3 +70,22 @@ func BenchmarkFormat(b *testing.B) {
 	}
 	require.Len(b, text, 20)
 }
+
+// A released SDK knows no embedded history ID. It merges the components of the texts, whose rounding must cover both writes.
+func TestEmbeddedHistoryIDSurvivesAMergeOfComponents(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		historyID := rapid.Uint64Range(MinHistoryID, maxHistoryID-1).Draw(t, "historyID")
+		generator := rapid.SliceOfN(rapid.OneOf(rapid.Just[uint64](0), rapid.Uint64Range(1<<60, 1<<60+1000)), MaxComponents, MaxComponents)
+		a, b := append(generator.Draw(t, "a"), historyID), append(generator.Draw(t, "b"), historyID)
+		embeddedA, embeddedB := embedHistoryID(a), embedHistoryID(b)
+		text := Format(Merge(embeddedA[:], embeddedB[:]))
+		require.Equal(t, Format(Merge(a, b)), text)
+		parsed, err := Parse(text)
+		require.NoError(t, err)
+		require.Equal(t, text, Format(parsed))
+		require.Equal(t, historyID, parsed[MaxComponents])
+		for index, component := range Merge(a, b) {
+			require.LessOrEqual(t, parsed[index]-component, min(component, MaxRounding))
+		}
+	})
+}

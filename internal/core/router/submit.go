@@ -123,7 +123,7 @@ func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.
 			if replacement == nil {
 				replacement, regionName = slices.Clone(request.Token), region.Name
 			}
-			replacement[origin] = region.Restore.EncodeToken(timestamp)
+			replacement[origin] = cluster.ReplaceLostComponent(origin, component)
 		} else if timestamp != component {
 			if decoded == request {
 				decoded = proto.CloneOf(request)

@@ -106,11 +106,11 @@ func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Resp
 // formatResponseToken merges the write's origin and timestamp into the request's token. Unlike token.Merge, it keeps
 // the vector on the stack.
 func (c *Converter) formatResponseToken(request *wire.Request, response *wire.Response) string {
-	var timestamps [token.MaxComponents]uint64
+	var timestamps [token.MaxLength]uint64
 	copy(timestamps[:], request.Token)
 	timestamps[response.Origin] = max(timestamps[response.Origin], response.Timestamp)
 	if response.LossMark != 0 {
-		timestamps[c.cluster.GetLossMarkIndex()] = response.LossMark
+		c.cluster.SetLossMark(timestamps[:], int(response.Origin), response.LossMark)
 	}
 	return token.Format(c.cluster.AppendHistoryID(timestamps[:]))
 }
