@@ -58,11 +58,9 @@ func (r *Restore) skipGapInRoundingRange(component uint64) uint64 {
 // GetLossMarkIndex returns the position of the loss mark in a consistency token; see token.IsLossPending.
 func (c *Cluster) GetLossMarkIndex() int { return len(c.Regions) + 1 }
 
-func (c *Cluster) hasRoomForLossMark() bool { return c.GetLossMarkIndex() < token.MaxComponents }
-
 // SetLossMark stores a result of ComputeLossMark for region in components.
 func (c *Cluster) SetLossMark(components []uint64, region int, mark uint64) {
-	if c.hasRoomForLossMark() {
+	if hasRoomForLossMark(len(c.Regions)) {
 		components[c.GetLossMarkIndex()] = mark
 	} else {
 		components[region] = mark
@@ -79,7 +77,7 @@ func (c *Cluster) ComputeLossMark(sent []uint64, region int, component uint64) u
 	if _, isLost := c.Regions[region].Restore.DecodeToken(sent[region]); !isLost {
 		return 0
 	}
-	if !c.hasRoomForLossMark() {
+	if !hasRoomForLossMark(len(c.Regions)) {
 		return c.Regions[region].Restore.markComponent(sent[region], component)
 	}
 	// The mark must exceed every one that was reported before this restore.

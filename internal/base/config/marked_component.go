@@ -15,6 +15,17 @@ const (
 	markRangeDistance = token.MinRestoreShift/2 + markRangeSize
 )
 
+// GetMaxTokenRounding returns by how many nanoseconds a token, or its replacement, may exceed the timestamp of the write that it covers.
+func GetMaxTokenRounding(regionCount int) uint64 {
+	if hasRoomForLossMark(regionCount) {
+		return 0
+	}
+	return (token.MaxRounding + 2) * markResolution
+}
+
+// hasRoomForLossMark reports whether a token can have the history ID and the loss mark after the components of the regions.
+func hasRoomForLossMark(regionCount int) bool { return regionCount+2 <= token.MaxComponents }
+
 // markComponent returns the marked component that covers the components sent and written. It is 0 if the last restore left no gap.
 func (r *Restore) markComponent(sent, written uint64) uint64 {
 	if len(r.LostPeriods) == 0 || r.LostPeriods[len(r.LostPeriods)-1].TokenShift == 0 {
@@ -51,7 +62,7 @@ func (r *Restore) unmarkComponent(component uint64) uint64 {
 func (c *Cluster) ReplaceLostComponent(region int, component uint64) uint64 {
 	restore := &c.Regions[region].Restore
 	timestamp, _ := restore.DecodeToken(component)
-	if written := restore.unmarkComponent(component); written != 0 && !c.hasRoomForLossMark() {
+	if written := restore.unmarkComponent(component); written != 0 && !hasRoomForLossMark(len(c.Regions)) {
 		writtenTimestamp, _ := restore.DecodeToken(written)
 		timestamp = max(timestamp, writtenTimestamp)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -156,9 +157,17 @@ func (p *Planner) PlanCut(previous Cut, force bool) (Cut, bool) {
 	for origin := range p.candidates {
 		// The region's own postings may need two cuts: the first only raises the clocks of idle shards.
 		advances := origin == p.region || next.Vector[origin] > previous.Vector[origin]
-		force = force || (advances && p.latest[origin] > previous.Vector[origin])
+		force = force || (advances && p.getHighestTokenTimestamp(origin) > previous.Vector[origin])
 	}
 	return next, force
+}
+
+// getHighestTokenTimestamp returns the timestamp for which a read with the token of origin's last posting may wait.
+func (p *Planner) getHighestTokenTimestamp(origin int) Timestamp {
+	if p.latest[origin] < MinWallTimestamp {
+		return p.latest[origin]
+	}
+	return p.latest[origin] + config.GetMaxTokenRounding(len(p.candidates))
 }
 
 // adoptReceivedCuts returns previous merged with each origin's newest received cut whose other components are received

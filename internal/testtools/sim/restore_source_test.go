@@ -192,7 +192,11 @@ func (f sourceFixture) restoreAllRegions(cluster *config.Cluster, sources ...*ba
 	// The new history may repeat the Raft terms of a discarded one.
 	f.cluster = cluster
 	clear(f.termWinners)
-	planner := f.newRestorePlanner(restoreRun{f.simulation, f.t}.newArchive(), sources, []int{0, 1})
+	var regions []int
+	for index := range f.regions {
+		regions = append(regions, index)
+	}
+	planner := f.newRestorePlanner(restoreRun{f.simulation, f.t}.newArchive(), sources, regions)
 	f.gatherAndFence(planner)
 	for index, home := range f.regions {
 		f.rebuildRegion(planner, index)
