@@ -18,7 +18,9 @@ func (h *Host) updateWallTime() {
 	if h.WallTime.IsNodeAhead() {
 		h.Counters["clock_clamps"]++
 	}
-	for _, alarm := range h.WallTime.UpdateAlarms(h.Cluster, h.GetNewestTimestamp(), h.Now) {
+	committed := h.GetNewestTimestamp()
+	h.WallTime.ObserveCommitted(committed, h.Now)
+	for _, alarm := range h.WallTime.UpdateAlarms(h.Cluster, committed, h.Now) {
 		h.RaiseAlarm(alarm)
 	}
 }

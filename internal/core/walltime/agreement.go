@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
 )
 
 const (
@@ -60,7 +61,9 @@ type Agreement struct {
 	floor, lowest epoch
 	// isFloorCurrent means that floor continues an agreed time.
 	isFloorCurrent bool
-	alarms         alarmTable
+	// recorded is the latest time that the node's committed timestamps have shown before it had an agreed time.
+	recorded epoch
+	alarms   alarmTable
 }
 
 // NewAgreement returns the Agreement of a node that has received no peer's time.
@@ -145,12 +148,21 @@ func (a *Agreement) GetRegionTime(now time.Duration) time.Duration {
 	return cmp.Or(a.getRegionClock(), a.own) + now
 }
 
+// ObserveCommitted takes the newest timestamp of the node's shards.
+func (a *Agreement) ObserveCommitted(committed cut.Timestamp, now time.Duration) {
+	if a.agreed != 0 {
+		a.recorded = 0
+	} else if committed >= cut.MinWallTimestamp {
+		a.recorded = max(a.recorded, epoch(committed)-now)
+	}
+}
+
 // GetClockLag returns by how much this node's wall clock is behind the agreed time. Without one, it compares the clock with the last
-// agreed time and with the region's clock. isKnown is false if the node has had neither.
+// agreed time, or else the committed timestamps, and with the region's clock. isKnown is false if the node has had none of them.
 func (a *Agreement) GetClockLag() (lag time.Duration, isKnown bool) {
 	reference := a.floor
 	if !a.hasMajority {
-		reference = max(reference, a.getRegionClock())
+		reference = max(reference, a.recorded, a.getRegionClock())
 	}
 	return max(reference-a.own, 0), reference != 0
 }

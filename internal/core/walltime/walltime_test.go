@@ -182,8 +182,31 @@ func TestClockLagFollowsTheOtherClocks(t *testing.T) {
 	}
 }
 
+func TestClockLagFollowsTheCommittedTimestampsUntilTheRegionsAgree(t *testing.T) {
+	for name, errors := range map[string]clockErrors{"node": {0: -time.Hour}, "region": {0: -time.Hour, 1: -time.Hour, 2: -time.Hour}} {
+		f := newFixture()
+		committed := f.getTrueTime() - uint64(time.Minute)
+		for range 2 {
+			f.ObserveCommitted(committed, f.now)
+			f.runFor(time.Second, errors)
+		}
+		lag, isKnown := f.GetClockLag()
+		require.True(t, isKnown, name)
+		require.Equal(t, time.Hour-time.Minute, lag, name)
+	}
+	f := newFixture()
+	for _, errors := range []clockErrors{{1: 0, 2: 0, remoteNode: 0}, {1: 0, 2: 0}} {
+		f.ObserveCommitted(f.getTrueTime()+uint64(time.Hour), f.now)
+		f.runFor(2*sampleLifetime, errors)
+		lag, _ := f.GetClockLag()
+		require.Zero(t, lag, "timestamps that are ahead do not count after an agreed time")
+	}
+}
+
+// The region has been down for an hour, and its clocks have stood still meanwhile.
 func TestClockLagOfARegionThatStartsCutOff(t *testing.T) {
 	f := newFixture()
+	f.ObserveCommitted(f.getTrueTime()-uint64(time.Hour), f.now)
 	f.runFor(time.Second, clockErrors{0: -time.Hour, 1: -time.Hour, 2: -time.Hour})
 	lag, _ := f.GetClockLag()
 	knownbugs.ExpectFailure(t, "k26-slow-clock-accepts-expired-token", func(t require.TestingT) { require.Equal(t, time.Hour, lag) })
