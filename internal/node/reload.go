@@ -55,6 +55,8 @@ type reloader struct {
 	fileMutex sync.Mutex
 	// stored is the newest running configuration that the file has held.
 	stored *config.Cluster
+	// copiedCluster is the argument of the last saveStoredCopy.
+	copiedCluster *config.Cluster
 	// writtenContent is the file that this node wrote last, which holds writtenCluster and needs no parsing.
 	writtenContent []byte
 	writtenCluster *config.Cluster
@@ -115,7 +117,7 @@ func lockConfigDirectory(path string, timeout time.Duration) (*os.File, error) {
 		case !errors.Is(err, syscall.EWOULDBLOCK):
 			return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
 		case time.Now().After(deadline):
-			err = fmt.Errorf("another process holds the lock of %s; resume or stop the host's other nodes: %w", directory.Name(), context.DeadlineExceeded)
+			err = fmt.Errorf("%w of %s; resume or stop the host's other nodes: %w", config.ErrFileLocked, directory.Name(), context.DeadlineExceeded)
 			return nil, errors.Join(err, directory.Close())
 		}
 	}
@@ -155,6 +157,7 @@ func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) 
 	}
 	if file == current || file.ComputeDigest() == current.ComputeDigest() {
 		r.stored = current
+		r.saveStoredCopy(current)
 		return nil
 	}
 	// Only nodes write the history, and they extend it without a new version.
@@ -166,7 +169,7 @@ func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) 
 	}
 	var err error
 	if !isFromOtherProcess || r.stored.Merge(file) != file {
-		err = r.stored.CheckEdit(file)
+		err = cmp.Or(r.stored.CheckEdit(file), r.stored.CheckArchiveFileEdit(content))
 	}
 	if err == nil {
 		err = current.CheckSuccessor(file)
@@ -191,7 +194,19 @@ func (r *reloader) storeCluster(cluster *config.Cluster) error {
 		return r.recordWriteFailure(cluster, err)
 	}
 	r.stored, r.lastCluster, r.writtenContent, r.writtenCluster = cluster, nil, content, cluster
+	r.saveStoredCopy(cluster)
 	return nil
+}
+
+// saveStoredCopy only logs a failure, since a node may run on a read-only file.
+func (r *reloader) saveStoredCopy(cluster *config.Cluster) {
+	if cluster == r.copiedCluster {
+		return
+	}
+	r.copiedCluster = cluster
+	if err := cluster.SaveStoredCopy(r.path); err != nil {
+		r.logger.Warn("cannot store a copy of the configuration file, so an edit during a stop is not fully checked", "error", err)
+	}
 }
 
 // recordWriteFailure makes the next poll repeat the write of cluster, and returns an error whose text does not vary between attempts.

@@ -97,11 +97,21 @@ func TestNodeAtVersion4RevertsNoURL(t *testing.T) {
 	}
 }
 
-// The operator's commands refuse one of these changes, but an edit of a node's file makes it.
+// This release refuses one of these changes, but the command and the nodes of d572b19 make it.
 func TestConcurrentArchiveSettingsBothSurviveAtVersion4(t *testing.T) {
 	initial := newArchivedCluster()
 	moved, resized := initial.NewSuccessor(), initial.NewSuccessor().NewSuccessor()
 	moved.EditArchive().URLs["us"], resized.EditArchive().LocalHistory = "s3://new", 1<<20
+
+	// The same two files also result from these changes, whose right merge has the other URL.
+	otherInitial := newArchivedCluster()
+	otherInitial.ArchiveStamp = config.Stamp{}
+	otherArchive := otherInitial.EditArchive()
+	otherArchive.URLs["us"], otherArchive.LocalHistory = "s3://new", 1<<20
+	otherResized, otherMoved := otherInitial.NewSuccessor(), otherInitial.NewSuccessor().NewSuccessor()
+	otherResized.EditArchive().LocalHistory, otherMoved.EditArchive().URLs["us"] = initial.Archive.LocalHistory, initial.Archive.URLs["us"]
+	require.Equal(t, string(moved.Encode()), string(otherResized.Encode()))
+	require.Equal(t, string(resized.Encode()), string(otherMoved.Encode()))
 	knownbugs.ExpectFailure(t, "archive-settings-lost-in-merge", func(t require.TestingT) {
 		require.Equal(t, "s3://new", moved.Merge(resized).Archive.URLs["us"])
 	})

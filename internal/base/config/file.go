@@ -18,6 +18,9 @@ import (
 // then reports version.ErrUnsupported instead of an unknown field.
 const negotiatedFormatVersion, v4FormatVersion, formatVersion = 2, 3, 4
 
+// ErrFileLocked reports that a node has not stored a change, and that the call can be repeated.
+var ErrFileLocked = errors.New("another process holds the lock")
+
 type clusterFile struct {
 	FormatVersion int `json:"format_version"`
 	Cluster

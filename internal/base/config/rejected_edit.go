@@ -23,13 +23,14 @@ func getAcceptedPath(path string, rejectedContent []byte) string {
 	return filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%.8x", getAcceptedPrefix(path), sha256.Sum256(rejectedContent)))
 }
 
+func hasSameRestoreID(a, b Region) bool { return a.Restore.GetID() == b.Restore.GetID() }
+
 // RecordRejection makes LoadAccepted return c for as long as path has rejectedContent. It does nothing for a file that needs a restart to
 // take effect: one of a restore, another cluster or a later release.
 func (c *Cluster) RecordRejection(path string, rejectedContent []byte) error {
 	rejected, err := Parse(rejectedContent)
-	hasSameRestore := func(a, b Region) bool { return a.Restore.GetID() == b.Restore.GetID() }
 	if errors.Is(err, version.ErrUnsupported) || err == nil && (rejected.ID != c.ID ||
-		len(rejected.Regions) == len(c.Regions) && !slices.EqualFunc(rejected.Regions, c.Regions, hasSameRestore)) {
+		len(rejected.Regions) == len(c.Regions) && !slices.EqualFunc(rejected.Regions, c.Regions, hasSameRestoreID)) {
 		return nil
 	}
 	return c.Save(getAcceptedPath(path, rejectedContent))
@@ -57,6 +58,9 @@ func LoadAccepted(path string, now time.Time) (*Cluster, error) {
 		return accepted, err
 	}
 	unstamped, err := parseStoredFile(path, content)
+	if err == nil {
+		err = checkStoppedEdit(path, unstamped)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
+// The node has last run 72d9fb2, which stores no copy of its configuration.
 func TestTokenDeletedFromAStoppedNodeStaysRevokedAtVersion3(t *testing.T) {
 	initial := configtest.NewCluster(1, 3, 3, "us")
 	initial.ClusterVersion = version.Negotiated

@@ -21,7 +21,7 @@ import (
 // regions. A change of a region's membership is committed by that region, which rejects a concurrent one. Other regions,
 // and the nodes that do not answer, receive what they lack from their peers.
 func (o *Operator) Apply(ctx context.Context, next *config.Cluster) error {
-	return o.applyChange(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next) })
+	return o.applyChange(ctx, next, false, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next) })
 }
 
 // ApplyDurably is Apply, except that a node which already has next from a peer must also store it before it counts as confirmed,
@@ -32,7 +32,7 @@ func (o *Operator) ApplyDurably(ctx context.Context, next *config.Cluster) error
 		func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
 			return node.GetStatus(ctx, new(pb.GetStatusRequest))
 		})
-	err := o.applyChange(ctx, next, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
+	err := o.applyChange(ctx, next, true, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(next).Clone() })
 	for name, answer := range answers {
 		if answer.result.GetName() != name {
 			o.UnconfirmedNodes = append(o.UnconfirmedNodes, name)
@@ -84,7 +84,7 @@ func (o *Operator) checkArchiveMajority(ctx context.Context, next *config.Cluste
 	return nil
 }
 
-func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, buildRequest func(running *config.Cluster) *config.Cluster) error {
+func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, isDurable bool, buildRequest func(running *config.Cluster) *config.Cluster) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, buildR
 			return err
 		}
 	}
-	return o.waitUntil(ctx, func() (string, error) { return o.distributeSettings(ctx, next, changedRegions, buildRequest) })
+	return o.waitUntil(ctx, func() (string, error) { return o.distributeSettings(ctx, next, changedRegions, isDurable, buildRequest) })
 }
 
 // buildMembershipRequest returns a node's configuration with the settings of next, and with its membership of region.
@@ -152,12 +152,13 @@ func isRejection(err error) bool {
 }
 
 // distributeSettings sends the settings of next to the nodes that lack them, and returns what to wait for, or "".
-func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster, changedRegions []int,
+func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster, changedRegions []int, isDurable bool,
 	buildRequest func(running *config.Cluster) *config.Cluster,
 ) (unmetCondition string, _ error) {
 	o.adoptCluster(o.Cluster.Merge(next))
 	names := o.listNodeNames()
 	answers := o.updateConfigurations(ctx, names, buildRequest)
+	o.repeatLockedUpdates(ctx, answers, isDurable, buildRequest)
 	o.UnconfirmedNodes = nil
 	var lastError error
 	for _, name := range names {
@@ -179,6 +180,35 @@ func (o *Operator) distributeSettings(ctx context.Context, next *config.Cluster,
 		return "", lastError
 	}
 	return unmetCondition, nil
+}
+
+// repeatLockedUpdates repeats the updates that another process's lock of a node's file has failed, and replaces their answers. It returns when
+// ctx ends or none is left, or, unless isDurable is set, once any node has the change.
+func (o *Operator) repeatLockedUpdates(ctx context.Context, answers map[string]*answer[*config.Cluster], isDurable bool,
+	buildRequest func(running *config.Cluster) *config.Cluster,
+) {
+	// At the end of ctx, answers still has the cause.
+	_ = o.waitUntil(ctx, func() (string, error) {
+		var lockedNames []string
+		for name, answer := range answers {
+			if answer.err == nil && !isDurable {
+				return "", nil
+			} else if answer.err != nil && strings.Contains(answer.err.Error(), config.ErrFileLocked.Error()) {
+				lockedNames = append(lockedNames, name)
+			}
+		}
+		if len(lockedNames) == 0 {
+			return "", nil
+		}
+		slices.Sort(lockedNames)
+		condition := fmt.Sprintf("%s: %v", lockedNames[0], answers[lockedNames[0]].err)
+		for name, repeated := range o.updateConfigurations(ctx, lockedNames, buildRequest) {
+			if repeated.err == nil || ctx.Err() == nil {
+				answers[name] = repeated
+			}
+		}
+		return condition, nil
+	})
 }
 
 // updateConfigurations reads the configuration of each named node, and sends it the result of buildRequest unless that

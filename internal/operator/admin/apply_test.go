@@ -67,6 +67,40 @@ func TestAnotherNodesAnswerConfirmsNothing(t *testing.T) {
 	require.Equal(t, []string{"us-3"}, operator.UnconfirmedNodes)
 }
 
+func TestLockedFileDelaysAChangeUntilTheCommandsTimeout(t *testing.T) {
+	cluster := configtest.NewCluster(1, 3, 3, "us")
+	nodes := []*clienttest.Node{{Name: "us-1"}, {Name: "us-2"}, {Name: "us-3"}}
+	var failureCounts [3]atomic.Int64
+	for index, node := range nodes {
+		node.HandleUnary = func(_ context.Context, request any) (any, error) {
+			if _, isRead := request.(*pb.GetConfigurationRequest); isRead {
+				return &pb.Configuration{Content: string(cluster.Encode())}, nil
+			}
+			if failureCounts[index].Add(-1) >= 0 {
+				return nil, status.Error(codes.DeadlineExceeded, config.ErrFileLocked.Error())
+			}
+			return new(pb.ApplyConfigurationResponse), nil
+		}
+	}
+	operator, err := Connect(t.Context(), clienttest.StartNodes(t, "us", nodes...), log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	next := operator.Cluster.NewSuccessor()
+	failureCounts[2].Store(2)
+	require.NoError(t, operator.ApplyDurably(t.Context(), next))
+	require.Empty(t, operator.UnconfirmedNodes)
+
+	for index, count := range []int64{2, 2, 1000} {
+		failureCounts[index].Store(count)
+	}
+	require.NoError(t, operator.Apply(t.Context(), next), "Apply waits only for the first node")
+	require.Equal(t, []string{"us-3"}, operator.UnconfirmedNodes)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	require.NoError(t, operator.ApplyDurably(ctx, next))
+	require.Equal(t, []string{"us-3"}, operator.UnconfirmedNodes)
+}
+
 func TestArchiveChangeAtVersion4NeedsAMajority(t *testing.T) {
 	cluster := configtest.NewCluster(1, 3, 3, "us")
 	cluster.ClusterVersion = version.V4
