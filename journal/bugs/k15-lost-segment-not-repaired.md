@@ -29,6 +29,11 @@ The first version deleted a segment without waiting for its mirror, so an outage
 since deletion already waited for another region to have the records. The effect on payments was not measured.
 
 **Still open.** A cluster of one region has no second store. A segment that was deleted before version 5 is unprotected until the mirror has reached it: a node of `d572b19` takes no mirror, and deletes regardless of its peers.
+In both cases the lost objects were the only copy of the order of arrival, and in one region of the records too, so no repair can exist. Only keeping a copy helps. A build that deletes nothing at version 4 was tried
+in the simulator: the disks then grow without a bound until `cluster upgrade`, and the segments that `d572b19` has deleted gain nothing. With several regions no payment is lost, and reads of that history get a retryable error.
+
+**A late reply** can raise the timeout of the mirror's calls, which repairs share, to 36 s. By reading, that breaks no promise. A call ends with its reply, so only one to a silent replica waits, and the next asks another replica.
+A repair, a deletion or an alarm is then later, and none has a promised time. The lookups of archived IDs in other regions have their own timeout.
 
 **Tests.** `TestLostSegmentsAreRepairedFromAnotherRegion`, `TestLostSegmentsAreRebuiltFromTheLocalHistory`, `TestLaggingRegionGetsALostSegmentFromAnother`,
 `TestRestoreWithFullHistoryBringsBackALostSegment`, `TestNoSegmentIsDeletedBeforeASecondStoreHasIt`, `TestThirdRegionTakesTheMirrorWhileTheStoreOfTheNextIsDown`,

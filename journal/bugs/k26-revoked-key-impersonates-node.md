@@ -2,8 +2,9 @@
 
 - **Found by** reading the documents. Reproduced with a TLS server that keeps a revoked key: the client connects to it, and makes its call.
 - **Cause.** A client learns of a revocation only from its endpoints file, or from another node's status.
-- **No fix within this design.** Whoever redirects a client to the stolen key can also block the other nodes. The client then sees exactly what it saw before the revocation with those nodes down, when it had to accept that
-  certificate. Only a proof that expires can tell the two apart:
+- **No fix within this design.** Take two runs of a new client with the same endpoints file, at the same time. In the first, nothing is revoked, and the client reaches only one node, which it must use, since any node takes any request.
+  In the second, that node's key is revoked, and its thief runs the node's program on a copy of its disk and blocks the other nodes. Every byte that the client receives can be equal, so it accepts both or neither.
+  Only a proof that the thief cannot renew tells them apart, and even that only once it has expired:
 
 | Option | Obstacle |
 | --- | --- |

@@ -1,4 +1,4 @@
-# A restore of all regions reuses the identity of a restore that it discards (open with 16 regions)
+# A restore of all regions reuses the identity of a restore that it discards
 
 - **Found by** a model that did not write the code, testing restores.
 - **Symptom.** Two scripts, in which a backup is taken, a region is restored, and all regions then return to the backup.
@@ -9,6 +9,9 @@
   That fences disks and messages with no new field. Page tokens and cursors carry the ID, a consistency token has it as a last component, and `restore_count` includes it.
   - A larger token shift cannot work: one backup can be restored twice within seconds, and 64 bits hold only 128 margins. A random shift fails with a probability of the backup's age over 2.3 years.
   - The SDK merges tokens by their maximum, which gives an old component the new ID. One from a history with more restores lies years ahead, and is rejected for that. Such a client gets `ErrRestored` until it is created again.
-- **Open.** With 16 regions a token has no room for the ID, so only that last check applies. `TestTokenOfADiscardedHistoryIsLostWithManyRegions` is expected to fail there.
-- **Cost.** Cluster version 5, which a restore now raises. After such a restore a consistency token is 11 characters longer, and each one in a request is decoded once more.
+- **With 16 regions** a token has no room for the ID, and released SDKs reject a longer one. The lowest bytes of its 16 components are then the ID and its hash. Each component is rounded up to its byte, which commutes with the maximum.
+  The first attempt made reads in an idle cluster time out in the simulator: the cut ended exactly at the write, below its rounded token, and the next two came after a second each. The coordinator now plans a cut that covers the rounding.
+- **Cost.** Cluster version 5, which a restore now raises. After such a restore a consistency token is 11 characters longer, or 180 long with 16 regions, and each one in a request is decoded once more.
+  With 16 regions, a later restore can report a surviving write from the last 255 ns before its lost period.
 - **Test.** `TestReturnToABackupFromBeforeARestoreFencesItsDisksAndTokens`, `TestRestoreFromAnOlderConfigurationSupersedesTheDiscardedHistory`, `TestTokensOfSurvivingWritesStayValidAcrossHistories`, `TestTokensOfADiscardedHistoryWithTheSameRestoreCountAreRejected`.
+  For 16 regions: `TestLostTokenIsReportedWithTheMostRegions`, `TestTokenOfADiscardedHistoryIsLostWithManyRegions` and `TestEmbeddedHistoryIDSurvivesAMergeOfComponents`.

@@ -10,6 +10,8 @@
 
 The first attempt gave a call only 400 ms. That caused `brief-config-lock-fails-command`, which a model that did not write the code found: a slow write of the witness made `token revoke` fail.
 
-It cannot store them until the holder resumes or stops. A write without the lock could be overwritten by the holder's older one, which would undo a revocation in the file.
+A call has 2 s, so a longer lock still failed the command, whatever its `--timeout`. The command now repeats the call until that timeout, if it needs the node's confirmation or no node has the change.
 
-**Test.** `TestPausedHolderOfConfigurationLockIsReported`.
+The node cannot store its peers' changes until the holder resumes or stops. A write without the lock could be overwritten by the holder's older one, which would undo a revocation in the file.
+
+**Test.** `TestPausedHolderOfConfigurationLockIsReported` and `TestLockedFileDelaysAChangeUntilTheCommandsTimeout`.

@@ -1,4 +1,4 @@
-# A write replaced the lost component of its consistency token (open with over 14 regions)
+# A write replaced the lost component of its consistency token (open with over 14 regions after a restore at version 3)
 
 - **Found by** a model that did not write the code, testing the clients.
 - **Symptom.** A client whose first call after a restore was a write in the restored region got a valid token back, and was never told that its earlier write may be lost.
@@ -8,7 +8,15 @@
   number. So the released SDKs, which take the maximum of each component, need no change. The SDK merges a call's own token into a write's by itself. If a restore lies between the two, it now repeats the write with that token.
 - **Also fixed.** The replacement for a call's own token entered the SDK client's, and could hide its loss. After two restores of all regions, the SDK kept a higher component of the discarded history, and
   failed every read. It now keeps only the newest history's components, and sets the mark if no node has checked those that it drops.
+- **A call with its own token.** Its response entered the SDK client's token unchecked, and hid a loss there (found by reading). If a restore lies between the two, the SDK now repeats the write with
+  the client's token, and omits the token of a lookup.
+- **Over 14 regions,** the 16 components leave no room for the mark. A longer token is impossible: released SDKs reject it, fail the confirmed write, and send nothing that tells them from other gRPC clients.
+  The write returns a **marked component** instead. It lies in the middle of the restore's gap, so it is lost, above the lost write's, and below every valid one. Its offset has the new write's timestamp, for the replacement.
+  A flag in the low bits would not do: the writes in flight would outrank every replacement. The timestamp is rounded up, so those clusters plan one more cut after their last posting.
 - **Cost.** A client that only writes hands out the mark until it has read once, as it always did with a lost component of another region. After a restore of all regions, a read can report
   a write that has survived. An application that itself merges a lost token with a later one of that region still gets their maximum.
-- **Open.** A token has 16 components, so it has no room for the mark in a cluster of over 14 regions. `TestWriteMarksTheLostComponentOfItsTokenWithManyRegions` is expected to fail there.
-- **Tests.** `TestWriteKeepsTheLostComponentOfItsToken`, and in the SDK `TestWriteWithACallTokenFromBeforeARestoreLetsANodeMergeIt`, `TestReplacementOfACallTokenDoesNotEnterTheClientToken` and `TestTokenOfADiscardedHistoryFailsOneRead`.
+  With over 14 regions, the SDK cannot mark a token of a discarded history that the application merges into a newer one.
+- **Open.** A restore below cluster version 4 left no gap. Its lost components reach up to the first valid one, so no value lies between them, and with over 14 regions there is no further component.
+  `TestWriteMarksAComponentThatARestoreAtVersion3HasLost` is expected to fail there.
+- **Tests.** `TestWriteKeepsTheLostComponentOfItsToken`, `TestWriteMarksTheLostComponentOfItsTokenWithManyRegions`, `TestLostTokenIsReportedWithTheMostRegions`, and in the SDK
+  `TestCallWithItsOwnTokenKeepsTheLossInTheClientToken`, `TestWriteWithACallTokenFromBeforeARestoreLetsANodeMergeIt`, `TestReplacementOfACallTokenDoesNotEnterTheClientToken` and `TestTokenOfADiscardedHistoryFailsOneRead`.

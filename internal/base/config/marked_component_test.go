@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func parseTokenText(t *testing.T, text string) []uint64 {
@@ -71,4 +72,15 @@ func TestMarkedComponentOfADiscardedHistoryGetsAReplacementInThePast(t *testing.
 	markedText := formatMarkedToken(t, discarded, formatWriteToken(atBackup, 10), 120)
 	replacement := present.ReplaceLostComponent(0, adoptTokenText(t, present, markedText)[0])
 	require.Equal(t, present.Regions[0].Restore.EncodeToken(getTimestamp(220)+1), replacement)
+}
+
+func TestWriteMarksAComponentThatARestoreAtVersion3HasLost(t *testing.T) {
+	computeLossMark := func(regionCount int) uint64 {
+		restored := restoreRegions(newClusterWithRegions(regionCount), false, 1, 100)
+		restored.Regions[0].Restore.LostPeriods[0].TokenShift = 0
+		return restored.ComputeLossMark([]uint64{getTimestamp(50)}, 0, getTimestamp(120))
+	}
+	require.NotZero(t, computeLossMark(14))
+	mark := computeLossMark(15)
+	knownbugs.ExpectFailure(t, "write-hides-lost-token", func(t require.TestingT) { require.NotZero(t, mark) })
 }

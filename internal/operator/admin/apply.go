@@ -103,7 +103,9 @@ func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, isDura
 			return err
 		}
 	}
-	return o.waitUntil(ctx, func() (string, error) { return o.distributeSettings(ctx, next, changedRegions, isDurable, buildRequest) })
+	return o.waitUntil(ctx, func() (string, error) {
+		return o.distributeSettings(ctx, next, changedRegions, isDurable, buildRequest)
+	})
 }
 
 // buildMembershipRequest returns a node's configuration with the settings of next, and with its membership of region.
