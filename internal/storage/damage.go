@@ -29,6 +29,11 @@ func newTruncationError(name string, size, minSize int64) error {
 	return &DamageError{name, size - size%blockSize, minSize, fmt.Errorf("it has only %d bytes", size)}
 }
 
+// NewMemoryDamage returns the damage of structure, which is in memory and is stored in the file name.
+func NewMemoryDamage(name, structure string) error {
+	return &DamageError{Name: name, cause: fmt.Errorf("%s does not match its checksum in memory", structure)}
+}
+
 // FindDamage returns the DamageError that err wraps, or nil.
 func FindDamage(err error) *DamageError {
 	damage, _ := errors.AsType[*DamageError](err)

@@ -133,11 +133,13 @@ func (s *Replica) isDisputed() bool {
 	return len(c.differingIndexes) > 0 && slices.ContainsFunc(s.group.Placement, func(node config.NodeID) bool { return c.differingIndexes[node] > c.confirmedIndex })
 }
 
-// verifyKeys compares a part of the index of payment IDs with the history. A difference suspends the replica, which rebuilds its index.
+// verifyKeys compares a part of the index of payment IDs with the history, and a part of the schedule of holds with its checksum. A difference
+// suspends the replica, which rebuilds its index or its image.
 func (s *Replica) verifyKeys() {
 	if c := &s.comparison; s.turn.Now >= c.keyCheckTime && s.turn.Err == nil && s.Files.IsCurrent() {
 		c.keyCheckTime = s.turn.Now + keyCheckInterval
 		s.turn.RecordFailure(s.Index.VerifyKeys(postings.MixHash(uint64(s.turn.Now), s.GetClock())))
+		s.turn.RecordFailure(s.Files.VerifyHolds())
 	}
 }
 

@@ -177,3 +177,19 @@ func TestDivergedLeaderGivesNoAnswer(t *testing.T) {
 	read := r.callNode(replicas[0], &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.alice"})
 	knownbugs.ExpectFailure(t, "k08-diverged-replica-serves", func(t require.TestingT) { require.NotEqual(t, wire.Code_OK, read.Code) })
 }
+
+func TestHoldWithDamagedDeadlineInTheScheduleExpires(t *testing.T) {
+	r := startRollbackRun(t, 3, 1)
+	r.executeOperation(regionUS, `{"create_hold": {"account_id": "us.account-0", "id": "us.hold", "to": "us.account-1", "amount": 1000, "timeout": "5s"}}`)
+	r.runFor(100 * time.Millisecond)
+	// The tree is changed directly, as bad memory would. Each replica gets the same damage, since any may lead.
+	for _, target := range r.us[:3] {
+		tree := target.process.host.GetLedger(0).Holds.OpenHolds.BTreeG
+		hold, _ := tree.DeleteMin()
+		hold.Deadline ^= 1 << 62
+		tree.ReplaceOrInsert(hold)
+	}
+	r.runFor(8 * time.Second)
+	require.Equal(t, rollbackAccountCount, r.countConfirmedWithdrawals(r.us[0], "us.first"))
+	require.EqualValues(t, 3, r.sumCounter("image_rebuilds"))
+}

@@ -36,6 +36,14 @@ func NewArchiveDamage(miss *archive.Miss) *storage.DamageError {
 	return &storage.DamageError{Name: fmt.Sprintf("%s%d.archive", history.FilePrefix, miss.Shard)}
 }
 
+// VerifyHolds checks a part of the schedule of holds in memory. It reports damage as that of the image, which may have been written from it.
+func (f *Files) VerifyHolds() error {
+	if f.holds.OpenHolds.VerifyNextHolds() {
+		return nil
+	}
+	return storage.NewMemoryDamage(f.getImageName(f.images.current.GetStart()), "the schedule of holds")
+}
+
 // ParseFileName returns the shard and the kind of a file, or false if it belongs to no shard.
 func ParseFileName(name string) (shard int, kind FileKind, isShardFile bool) {
 	var suffix string

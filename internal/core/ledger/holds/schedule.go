@@ -11,14 +11,16 @@ import (
 type Schedule struct {
 	region int
 	// OpenHolds is a function of the history, like the account table.
-	OpenHolds *btree.BTreeG[postings.OpenHold]
+	OpenHolds *Tree
 	Clock     Clock
 	// nextDueHold is where VisitNextDueHolds continues. It is not replicated.
 	nextDueHold postings.OpenHold
 }
 
 // NewSchedule returns the empty schedule of a replica in region.
-func NewSchedule(region int) Schedule { return Schedule{region: region, OpenHolds: newOpenHolds()} }
+func NewSchedule(region int) Schedule {
+	return Schedule{region: region, OpenHolds: &Tree{BTreeG: newOpenHolds()}}
+}
 
 // openHoldsDegree puts 63 to 127 holds in a node, so the garbage collector sees few pointers.
 const openHoldsDegree = 64

@@ -52,7 +52,7 @@ func expireHolds(t *testing.T, c *ArchivingCluster) {
 func runRetentionScan(t *testing.T, c *ArchivingCluster) {
 	for target := c.GetShard(US); target.Index.HasRetentionStep(); {
 		require.NoError(t, c.RepeatAfterMisses(func() error {
-			_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds)
+			_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
 			return err
 		}))
 	}
