@@ -280,3 +280,8 @@ func TestOverdrawnAccountDecidesDebitsOfMixedAmounts(t *testing.T) {
 	require.Less(t, outcomeCounts["DeadlineExceeded"], 200, "of 900 debits")
 	knownbugs.ExpectFailure(t, "overdrawn-account-never-refuses", func(t require.TestingT) { require.Zero(t, outcomeCounts["DeadlineExceeded"]) })
 }
+
+// With one balance query per round trip, 181 time out.
+func TestOverdrawnAccountTestsManyInstantsForARefusal(t *testing.T) {
+	require.Less(t, runOverdraft(t, overdraftLoad{40 * time.Millisecond, 15 * time.Second, false, 1000})["DeadlineExceeded"], 120, "of 2,250 debits")
+}

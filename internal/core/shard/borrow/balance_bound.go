@@ -23,7 +23,7 @@ const (
 	// maxLoggedAccounts bounds the accounts of a shard with a log, and the queries that wait for their answer.
 	maxLoggedAccounts = 4096
 	// maxQueriesPerAccount is the number of unanswered queries that are kept, since a round trip may outlast several.
-	maxQueriesPerAccount = 6
+	maxQueriesPerAccount = int(activityLifetime / reviewInterval)
 )
 
 // balanceBounds proves refusals on an account that several regions keep crediting and debiting, where every drawdown is too large.
@@ -205,10 +205,14 @@ func (b *Borrower) needsBound(debit *waitingDebit, reachable int64) bool {
 	}
 }
 
-// queryBalance asks the reachable peers for the debits of queue, unless the last query is recent and unanswered.
-func (b *Borrower) queryBalance(queue *debitQueue) {
-	count := len(queue.queries)
-	if count > 0 && b.turn.Now-queue.queries[count-1].sendTime < timing.RemoteResendInterval || b.turn.ClusterVersion < version.V5 {
+// queryBalance asks the reachable peers for the debits of queue, unless the last query is recent and unanswered. Each query tests one instant, so
+// they overlap while a bound has been too high for a debit.
+func (b *Borrower) queryBalance(queue *debitQueue, hasFailedBound bool) {
+	count, interval := len(queue.queries), timing.RemoteResendInterval
+	if hasFailedBound {
+		interval = reviewInterval
+	}
+	if count > 0 && b.turn.Now-queue.queries[count-1].sendTime < interval || b.turn.ClusterVersion < version.V5 {
 		return
 	}
 	query := &balanceQuery{sendTime: b.turn.Now, debitCount: b.debitCount, position: b.ledger.History.GetArrivalCount()}

@@ -358,7 +358,7 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 		obtainable = money.AddSaturating(obtainable, view.Shares[region])
 	}
 	var oldestBorrower *waitingDebit
-	needsQuery := false
+	needsQuery, hasFailedBound := false, false
 	queue.reserve, queue.largestBorrow = 0, 0
 	for _, debit := range queue.debits {
 		if debit.state == debitRefusing {
@@ -394,13 +394,15 @@ func (b *Borrower) reviewQueue(queue *debitQueue) {
 		} else {
 			b.requireWatch(debit) // Its round fetches the credit that may fund the debit.
 		}
-		needsQuery = needsQuery || b.needsBound(debit, reachable)
+		if b.needsBound(debit, reachable) {
+			needsQuery, hasFailedBound = true, hasFailedBound || debit.amount <= debit.bound.amount && debit.bound.amount < math.MaxInt64
+		}
 		if isPending && (debit.state == debitUncovered || b.turn.Now-debit.ticket.GetTime() >= contentionDelay) {
 			b.barrier.RequestBarrier(debit.ticket)
 		}
 	}
 	if needsQuery {
-		b.queryBalance(queue)
+		b.queryBalance(queue, hasFailedBound)
 	}
 	if oldestBorrower != nil && b.turn.Now-queue.requestTime >= requestInterval {
 		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
