@@ -1286,9 +1286,10 @@ type Response struct {
 	FoundPostings []*FoundPosting `protobuf:"bytes,80,rep,name=found_postings,json=foundPostings,proto3" json:"found_postings,omitempty"`
 	// For Replay.lists_period_digests.
 	PeriodDigests *v1.PeriodDigestList `protobuf:"bytes,95,opt,name=period_digests,json=periodDigests,proto3" json:"period_digests,omitempty"`
-	// These two are as in escrowdb.v1.ReplayResult.
+	// These three are as in escrowdb.v1.ReplayResult.
 	SurvivingTimestamp *uint64      `protobuf:"fixed64,96,opt,name=surviving_timestamp,json=survivingTimestamp,proto3,oneof" json:"surviving_timestamp,omitempty"`
 	IsHoldReleased     *bool        `protobuf:"varint,97,opt,name=is_hold_released,json=isHoldReleased,proto3,oneof" json:"is_hold_released,omitempty"`
+	PaymentChecksum    *uint64      `protobuf:"fixed64,98,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
 	Listing            *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
@@ -1531,6 +1532,13 @@ func (x *Response) GetIsHoldReleased() bool {
 		return *x.IsHoldReleased
 	}
 	return false
+}
+
+func (x *Response) GetPaymentChecksum() uint64 {
+	if x != nil && x.PaymentChecksum != nil {
+		return *x.PaymentChecksum
+	}
+	return 0
 }
 
 func (x *Response) GetListing() *ListingPage {
@@ -2220,7 +2228,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xa1\f\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xe6\f\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2252,7 +2260,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0efound_postings\x18P \x03(\v2\x1b.escrowdb.wire.FoundPostingR\rfoundPostings\x12D\n" +
 	"\x0eperiod_digests\x18_ \x01(\v2\x1d.escrowdb.v1.PeriodDigestListR\rperiodDigests\x124\n" +
 	"\x13surviving_timestamp\x18` \x01(\x06H\x00R\x12survivingTimestamp\x88\x01\x01\x12-\n" +
-	"\x10is_hold_released\x18a \x01(\bH\x01R\x0eisHoldReleased\x88\x01\x01\x124\n" +
+	"\x10is_hold_released\x18a \x01(\bH\x01R\x0eisHoldReleased\x88\x01\x01\x12.\n" +
+	"\x10payment_checksum\x18b \x01(\x06H\x02R\x0fpaymentChecksum\x88\x01\x01\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
@@ -2260,7 +2269,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"hint_fence\x18G \x01(\x06R\thintFence\x12\x1b\n" +
 	"\tloss_mark\x18M \x01(\x04R\blossMarkB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
-	"\x11_is_hold_released\"\xf1\x02\n" +
+	"\x11_is_hold_releasedB\x13\n" +
+	"\x11_payment_checksum\"\xf1\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +

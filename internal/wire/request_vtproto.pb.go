@@ -999,6 +999,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PaymentChecksum != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.PaymentChecksum))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.IsHoldReleased != nil {
 		i--
 		if *m.IsHoldReleased {
@@ -2310,6 +2318,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IsHoldReleased != nil {
 		n += 3
+	}
+	if m.PaymentChecksum != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5894,6 +5905,17 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsHoldReleased = &b
+		case 98:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaymentChecksum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PaymentChecksum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10608,6 +10630,17 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsHoldReleased = &b
+		case 98:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaymentChecksum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PaymentChecksum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

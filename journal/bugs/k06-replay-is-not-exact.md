@@ -8,9 +8,9 @@
 | One summarized payment without an answer kept all holds of its shard released, and blocked all plain IDs and the refunds of all earlier payments. | Fixed; see below. |
 | A replay ignores freezes. | No bug: the write was confirmed, and a later freeze must not undo that. |
 | A lost write is dated at its replay, and its retry has that `timestamp`. | Inherent. The restored region's next cut passes the first timestamp before any replay can run, and statements up to a cut are final. Entries at the first timestamp would change those. |
-| A lost hint stays lost. | Inherent, as for [every write that no record has](k04-unreplicated-writes-need-replay.md). It changes no balance. |
+| A lost hint stays lost. | Open. A hint has no ID, no timestamp in its answer and no line in the record, so a replay could not tell whether it would replace a later one. That needs a new API. It changes no balance. |
 | A hold whose answer has no `hold_deadline` gets its whole timeout again. | Inherent. Its timestamp may have lagged by any amount, and only the lost region could have learnt by how much. An earlier expiry could refuse a capture that is in time. |
-| A replay that a second restore has summarized is `ambiguous`. | Open. The name digest can prove that a write is absent, but not that it is present. The command lists the write, and changes nothing. |
+| A replay that a second restore has summarized is `ambiguous`. | Fixed, unless the digest cannot prove it; see below. |
 
 **The unanswered payment.** Nothing proved that it was not a capture of a given hold, and reopening could have paid a merchant twice. The
 [name digest](k01-accept-unreplayed-pays-twice.md) of the period now does, since it has the name of the hold of every summarized follow-up. A hold stays released only if the digest may contain its name. That is so
@@ -18,5 +18,11 @@ if one of its own follow-ups is unreplayed, if an unreplayed write of another ac
 
 An earlier design compared the remainders in the record with the amount that the restore had released on the account. It is unsafe: an unanswered hold and an unanswered capture of the same amount cancel out.
 
-**Tests.** `TestUnansweredPaymentInASummaryAffectsNoOtherHold` runs every history and summary of the hold table beside an unanswered deposit. `TestHoldStaysReleasedWhileItsSummarizedFollowUpIsUnreplayed` and
-`TestSummaryOfAnEarlierVersionKeepsHoldsReleasedUntilItsLastPayment` cover the holds that stay released. `internal/operator/replay/known_bugs_test.go` has an expected failure for each remaining part but the hint.
+**The summarized replay.** Names prove that a write is absent, and such a write is now applied. They cannot prove that it is present, since another account may use the ID. So the digest also has a 64-bit sum over the name,
+account and amount of its payments. If the ambiguous payments, with any subset of the unanswered ones, have that count and sum, the command records them and the period's holds at the period's end. Adjustments and voids are
+applied again. The writes stay `ambiguous`, and nothing changes, if the period has no digest, if it has a payment without a line, such as an advance, or if it has only some of very many. So does the rest of a partial write, which no digest has.
+This costs one more hash per summed payment, and 8 bytes per digest.
+
+**Tests.** `TestPaymentsAndHoldsSurviveTheSummaryOfTheirReplay` draws histories, losses and incomplete first records; 12,000 seeds passed. The other tests in `summarized_replay_test.go`, and `TestSummarizedReplayIsRecordedOnce`
+in the simulator. `TestUnansweredPaymentInASummaryAffectsNoOtherHold` runs every history and summary of the hold table beside an unanswered deposit. `TestHoldStaysReleasedWhileItsSummarizedFollowUpIsUnreplayed` and
+`TestSummaryOfAnEarlierVersionKeepsHoldsReleasedUntilItsLastPayment` cover the holds that stay released. `internal/operator/replay/known_bugs_test.go` has an expected failure for each remaining part but the hint, which has `TestLostHintIsBackAfterTheReplay` in the simulator.

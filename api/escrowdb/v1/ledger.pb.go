@@ -4767,8 +4767,10 @@ type ReplayResult struct {
 	SurvivingTimestamp *uint64 `protobuf:"fixed64,5,opt,name=surviving_timestamp,json=survivingTimestamp,proto3,oneof" json:"surviving_timestamp,omitempty"`
 	// With answer: the write follows a hold that a restore or a replay has released, and that needs a hold_settlement.
 	IsHoldReleased *bool `protobuf:"varint,6,opt,name=is_hold_released,json=isHoldReleased,proto3,oneof" json:"is_hold_released,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With unanswered and no answer, while the shard has unreplayed payments: what the write, if it is one, adds to a digest's checksum.
+	PaymentChecksum *uint64 `protobuf:"fixed64,7,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
@@ -4843,6 +4845,13 @@ func (x *ReplayResult) GetIsHoldReleased() bool {
 	return false
 }
 
+func (x *ReplayResult) GetPaymentChecksum() uint64 {
+	if x != nil && x.PaymentChecksum != nil {
+		return *x.PaymentChecksum
+	}
+	return 0
+}
+
 type PeriodDigestList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []*PeriodDigest        `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
@@ -4887,16 +4896,17 @@ func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
 	return nil
 }
 
-// A summarized period whose payments have all been replayed, but not all other writes.
+// A summarized period that has unreplayed writes, and a digest of them.
 type PeriodDigest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The period excludes after and includes until.
 	After uint64 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
 	Until uint64 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
 	// The digest of the IDs of those writes, in an internal encoding.
-	Names         []byte `protobuf:"bytes,3,opt,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Names                  []byte `protobuf:"bytes,3,opt,name=names,proto3" json:"names,omitempty"`
+	UnreplayedPaymentCount uint64 `protobuf:"varint,4,opt,name=unreplayed_payment_count,json=unreplayedPaymentCount,proto3" json:"unreplayed_payment_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PeriodDigest) Reset() {
@@ -4948,6 +4958,13 @@ func (x *PeriodDigest) GetNames() []byte {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *PeriodDigest) GetUnreplayedPaymentCount() uint64 {
+	if x != nil {
+		return x.UnreplayedPaymentCount
+	}
+	return 0
 }
 
 type ReplayWritesResponse struct {
@@ -6531,24 +6548,27 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\x92\x03\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xd7\x03\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
 	"\x06answer\x18\x03 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x06answer\x88\x01\x01\x12I\n" +
 	"\x0eperiod_digests\x18\x04 \x01(\v2\x1d.escrowdb.v1.PeriodDigestListH\x01R\rperiodDigests\x88\x01\x01\x124\n" +
 	"\x13surviving_timestamp\x18\x05 \x01(\x06H\x02R\x12survivingTimestamp\x88\x01\x01\x12-\n" +
-	"\x10is_hold_released\x18\x06 \x01(\bH\x03R\x0eisHoldReleased\x88\x01\x01B\t\n" +
+	"\x10is_hold_released\x18\x06 \x01(\bH\x03R\x0eisHoldReleased\x88\x01\x01\x12.\n" +
+	"\x10payment_checksum\x18\a \x01(\x06H\x04R\x0fpaymentChecksum\x88\x01\x01B\t\n" +
 	"\a_answerB\x11\n" +
 	"\x0f_period_digestsB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
-	"\x11_is_hold_released\"G\n" +
+	"\x11_is_hold_releasedB\x13\n" +
+	"\x11_payment_checksum\"G\n" +
 	"\x10PeriodDigestList\x123\n" +
-	"\adigests\x18\x01 \x03(\v2\x19.escrowdb.v1.PeriodDigestR\adigests\"P\n" +
+	"\adigests\x18\x01 \x03(\v2\x19.escrowdb.v1.PeriodDigestR\adigests\"\x8a\x01\n" +
 	"\fPeriodDigest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x14\n" +
-	"\x05names\x18\x03 \x01(\fR\x05names\"K\n" +
+	"\x05names\x18\x03 \x01(\fR\x05names\x128\n" +
+	"\x18unreplayed_payment_count\x18\x04 \x01(\x04R\x16unreplayedPaymentCount\"K\n" +
 	"\x14ReplayWritesResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.escrowdb.v1.ReplayResultR\aresults\"\xa6\x01\n" +
 	"\x11ReadStreamRequest\x12\x14\n" +

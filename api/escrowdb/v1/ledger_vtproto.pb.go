@@ -4151,6 +4151,12 @@ func (m *ReplayResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PaymentChecksum != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.PaymentChecksum))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.IsHoldReleased != nil {
 		i--
 		if *m.IsHoldReleased {
@@ -4276,6 +4282,11 @@ func (m *PeriodDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnreplayedPaymentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreplayedPaymentCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Names) > 0 {
 		i -= len(m.Names)
@@ -7174,6 +7185,9 @@ func (m *ReplayResult) SizeVT() (n int) {
 	if m.IsHoldReleased != nil {
 		n += 2
 	}
+	if m.PaymentChecksum != nil {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7209,6 +7223,9 @@ func (m *PeriodDigest) SizeVT() (n int) {
 	l = len(m.Names)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnreplayedPaymentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreplayedPaymentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20138,6 +20155,17 @@ func (m *ReplayResult) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsHoldReleased = &b
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaymentChecksum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PaymentChecksum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20328,6 +20356,25 @@ func (m *PeriodDigest) UnmarshalVT(dAtA []byte) error {
 				m.Names = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreplayedPaymentCount", wireType)
+			}
+			m.UnreplayedPaymentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreplayedPaymentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -36039,6 +36086,17 @@ func (m *ReplayResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsHoldReleased = &b
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaymentChecksum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PaymentChecksum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -36226,6 +36284,25 @@ func (m *PeriodDigest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Names = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreplayedPaymentCount", wireType)
+			}
+			m.UnreplayedPaymentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreplayedPaymentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -221,18 +221,30 @@ func (l *Ledger) replayRefusal(write *Write) (pb.ReplayOutcome, error) {
 // Openings, freezes and rights changes keep their records in a summarized period.
 func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
 	answer := write.Answer
+	mayBeHidden := func(after cut.Timestamp) bool {
+		return l.Restores.MayHidePaymentsAfter(after) && l.Restores.MayHideName(&write.PaymentName, after)
+	}
 	switch {
 	case !write.Kind.IsSummable():
 		// An answer without a timestamp does not list the lifted freezes either.
 		return false, write.Kind.IsUnfreeze() && answer.Bound == BoundUpper
 	case answer.Bound == BoundLower:
-		return false, l.Restores.MayHidePaymentsAfter(answer.Timestamp)
+		return false, mayBeHidden(answer.Timestamp)
 	case l.Restores.FindSummarizedPeriod(answer.Timestamp) != nil:
 		return true, false
 	default:
 		// A write from before a summarized period has no record only if an earlier restore lost it.
-		return false, l.Restores.MayHidePaymentsAfter(answer.Timestamp) || (answer.Bound == BoundUpper && l.Restores.CountUnreplayedPayments() > 0)
+		return false, mayBeHidden(answer.Timestamp) || (answer.Bound == BoundUpper && mayBeHidden(0))
 	}
+}
+
+// ComputePaymentChecksum returns what the payment write adds to the checksum of a postings.NameDigest. It returns nil if no summary can have it.
+func (l *Ledger) ComputePaymentChecksum(write *postings.Posting) *uint64 {
+	key, exists := l.Accounts.FindAccount(write.AccountID)
+	if !exists || l.Restores.CountUnreplayedPayments() == 0 {
+		return nil
+	}
+	return new(postings.ComputePaymentChecksum(&write.PaymentName, key, write.Amount))
 }
 
 // recordWrite posts write, with the timestamp of result, inside a KindRecorded posting, and adds result.

@@ -82,9 +82,9 @@ func (g *Gap) listNameDigests() []*postings.NameDigest {
 	if names.PaymentCount == 0 {
 		return []*postings.NameDigest{names, nil} // Only the buckets can prove an unreplayed void.
 	}
-	bounds := names.Clone()
-	bounds.OmitsBuckets = true
-	return []*postings.NameDigest{names, bounds, nil}
+	withoutChecksum, bounds := names.Clone(), names.Clone()
+	withoutChecksum.PaymentChecksum, bounds.OmitsBuckets = 0, true
+	return []*postings.NameDigest{names, withoutChecksum, bounds, nil}
 }
 
 // OpeningTable describes the openings of one shard, by account.

@@ -53,6 +53,9 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	if found && (record.HasSameBody(write) || (record.IsPartial() && record.IsPartOf(write))) {
 		response = &wire.Response{Reason: record.Refusal, Origin: uint32(l.turn.Region), Timestamp: record.Timestamp, HoldDeadline: record.GetAgreedDeadline()}
 	}
+	if !found {
+		response.PaymentChecksum = l.ledger.ComputePaymentChecksum(write)
+	}
 	if write.Kind.FollowsHold() && response.Code == wire.Code_OK {
 		var hold lookup.Hold
 		if found, err = l.findHold(operation, &hold); l.handleReadError(operation, err) {

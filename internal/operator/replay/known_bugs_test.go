@@ -19,14 +19,14 @@ func TestReplayedWriteKeepsItsTimestamp(t *testing.T) {
 	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, first.Timestamp, retry.Timestamp) })
 }
 
-func TestReplayThatASecondRestoreSummarizesIsRecorded(t *testing.T) {
+func TestSummarizedCompletionOfAPartialWriteIsRecorded(t *testing.T) {
 	f := newLedgerFixture(t)
-	f.loseSteps([]*pb.Operation{newDeposit(ledgertest.Payer, "deposit", 5)}, holdLoss{})
+	f.loseSteps([]*pb.Operation{newHold(300), newSplitCapture("split", 50, keepOpen)}, holdLoss{lossStart: 1, keepsCredits: true})
+	f.addLostPeriod()
 	f.Replicate()
-	require.Empty(t, f.replayRecord())
-	f.RestoreFromNetChanges(f.SendAsNetChanges(), 0)
+	f.summarizeReplay()
 	problems := f.replayRecord()
-	f.RequireBalance(ledgertest.US, ledgertest.Payer, 1005, 0)
+	require.Equal(t, "950", new(f.GetAccount(ledgertest.US, ledgertest.Payer)).GetBalance().String())
 	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Empty(t, problems) })
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -117,7 +118,8 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 		var record postings.Record
 		found, err := f.GetReplica(ledgertest.US, request.Account).Index.FindNamedPayment(write.AccountID, ledgertest.US, &write.PaymentName, &record)
 		if require.NoError(f.T, err); !found || record.IsTombstone() {
-			return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered}
+			checksum := f.GetReplica(ledgertest.US, request.Account).ComputePaymentChecksum(&write.Posting)
+			return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, PaymentChecksum: checksum}
 		}
 		answer, index := renderAnswer(record.Refusal, record.Timestamp, record.GetAgreedDeadline()), &f.GetReplica(ledgertest.US, request.Account).Index
 		var hold lookup.Hold
@@ -130,6 +132,11 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 		ReconcilesHold: replay.HoldRemaining != nil, HoldRemaining: replay.GetHoldRemaining(), Settlement: ledger.NewSettlement(replay.HoldSettlement, adjusted),
 		HoldAmount: cmp.Or(adjusted.GetAmount(), request.Amount), HoldStart: cmp.Or(adjusted.GetTimestamp(), replay.Timestamp),
 		HoldTimeout: uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout())),
+	}
+	if slices.ContainsFunc(f.lostPeriods[:max(0, len(f.lostPeriods)-1)], func(period config.LostPeriod) bool {
+		return period.After < replay.Timestamp && replay.Timestamp <= period.Until
+	}) {
+		write.Answer.Bound = ledger.BoundLower
 	}
 	if write.Answer.Settlement != nil && write.Answer.Settlement.UnlistedCount > 0 {
 		if result := f.ApplyWrites(ledgertest.US, write)[0]; result.Outcome == ledger.NotReplayed {

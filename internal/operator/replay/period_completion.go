@@ -22,56 +22,83 @@ func completePeriods(ctx context.Context, cluster *config.Cluster, answered, una
 		histories[history.hold.getKey()] = history
 	}
 	for _, writes := range groupUnplacedWrites(cluster, answered, unanswered) {
-		region := writes[0].region
-		lookup := &Write{message: &pb.AnsweredWrite{Request: writes[0].message.Request, ListsPeriodDigests: true}}
-		results, err := sendBatches(ctx, region, []*Write{lookup}, send)
+		periods, err := fetchPeriods(ctx, cluster, writes[0], send)
 		if err != nil {
-			return newRegionError(cluster, region, err)
+			return err
 		}
-		for _, period := range results[0].GetPeriodDigests().GetDigests() {
-			reader := codec.NewReader(period.Names)
-			digest := postings.ReadNameDigest(&reader)
-			if err = reader.Err(); err == nil && digest.IsSubsetOf(listCandidateNames(cluster, writes, histories, period, digest)) {
-				_, err = sendBatches(ctx, region, []*Write{newPeriodCompletion(cluster, writes[0], period)}, send)
+		// Among many candidates, the search succeeds only if nearly none or nearly all of them are in the digest.
+		likelyWrites := slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool {
+			return write.message.Answer.GetTimestamp() != 0 && (!write.isReposted || write.isPayment())
+		})
+		for _, period := range periods {
+			if period.UnreplayedPaymentCount > 0 || (!period.digest.IsSubsetOf(listCandidateNames(cluster, likelyWrites, histories, period)) &&
+				!period.digest.IsSubsetOf(listCandidateNames(cluster, writes, histories, period))) {
+				continue
 			}
-			if err != nil {
-				return newRegionError(cluster, region, err)
+			if _, err = sendBatches(ctx, writes[0].region, []*Write{newPeriodCompletion(cluster, writes[0], period)}, send); err != nil {
+				return newRegionError(cluster, writes[0].region, err)
 			}
 		}
 	}
 	return nil
 }
 
-// groupUnplacedWrites returns, for each shard of each region, one line of each write that its replay may have left in a digest.
-func groupUnplacedWrites(cluster *config.Cluster, answered, unanswered []*Write) (groups [][]*Write) {
-	groups = make([][]*Write, len(cluster.Regions)*cluster.ShardCount)
-	isSeen := map[writeKey]bool{}
-	for _, write := range slices.Concat(unanswered, answered) {
-		if !isSeen[write.getKey()] && (write.message.Answer.GetTimestamp() == 0 || len(cluster.Regions[write.region].Restore.LostPeriods) > 1) {
-			index := write.region*cluster.ShardCount + ids.GetShard(write.Account, cluster.ShardCount)
-			groups[index] = append(groups[index], write)
+// summarizedPeriod is a pb.PeriodDigest with its decoded names.
+type summarizedPeriod struct {
+	*pb.PeriodDigest
+	digest *postings.NameDigest
+}
+
+// fetchPeriods returns the periods of the shard of write that have unreplayed writes, and a digest of them.
+func fetchPeriods(ctx context.Context, cluster *config.Cluster, write *Write, send SendFunc) (periods []summarizedPeriod, _ error) {
+	lookup := write.newLookup()
+	lookup.message.ListsPeriodDigests = true
+	results, err := sendBatches(ctx, write.region, []*Write{lookup}, send)
+	if err != nil {
+		return nil, newRegionError(cluster, write.region, err)
+	}
+	for _, period := range results[0].GetPeriodDigests().GetDigests() {
+		reader := codec.NewReader(period.Names)
+		if periods = append(periods, summarizedPeriod{period, postings.ReadNameDigest(&reader)}); reader.Err() != nil {
+			return nil, newRegionError(cluster, write.region, fmt.Errorf("decode the digest of a summarized period: %w", reader.Err()))
 		}
-		isSeen[write.getKey()] = true
+	}
+	return periods, nil
+}
+
+func convertToName(id string) *postings.Name {
+	_, name := ids.Split(id)
+	return new(postings.NewName([]byte(name)))
+}
+
+// groupByShard returns the first line of each of writes, for each shard of each region that has one.
+func groupByShard(cluster *config.Cluster, writes []*Write) [][]*Write {
+	groups, isSeen := make([][]*Write, len(cluster.Regions)*cluster.ShardCount), map[writeKey]bool{}
+	for _, write := range writes {
+		if index := write.region*cluster.ShardCount + ids.GetShard(write.Account, cluster.ShardCount); !isSeen[write.getKey()] {
+			groups[index], isSeen[write.getKey()] = append(groups[index], write), true
+		}
 	}
 	return slices.DeleteFunc(groups, func(group []*Write) bool { return group == nil })
 }
 
+// groupUnplacedWrites is groupByShard for the writes that their replay may have left in a digest.
+func groupUnplacedWrites(cluster *config.Cluster, answered, unanswered []*Write) [][]*Write {
+	return groupByShard(cluster, slices.DeleteFunc(slices.Concat(unanswered, answered), func(write *Write) bool {
+		return write.message.Answer.GetTimestamp() != 0 && len(cluster.Regions[write.region].Restore.LostPeriods) <= 1
+	}))
+}
+
 // listCandidateNames returns the names that writes may have left in the digest of period.
-func listCandidateNames(
-	cluster *config.Cluster, writes []*Write, histories map[writeKey]*holdHistory, period *pb.PeriodDigest, digest *postings.NameDigest,
-) (names []postings.Name) {
-	convertID := func(id string) postings.Name {
-		_, name := ids.Split(id)
-		return postings.NewName([]byte(name))
-	}
+func listCandidateNames(cluster *config.Cluster, writes []*Write, histories map[writeKey]*holdHistory, period summarizedPeriod) (names []postings.Name) {
 	for _, write := range writes {
-		name, hold := convertID(write.ID), write.getFollowedHold()
-		if !mayRemainInPeriod(cluster, write, period) || !digest.MayContain(&name) {
+		name, hold := convertToName(write.ID), write.getFollowedHold()
+		if !mayRemainInPeriod(cluster, write, period) || !period.digest.MayContain(name) {
 			continue
 		}
 		// Only a confirmed follow-up leaves the name of its hold.
-		if names = append(names, name); hold.id != "" && !histories[hold].dependsOn(write) {
-			names = append(names, convertID(hold.id))
+		if names = append(names, *name); hold.id != "" && write.message.Answer.GetStatus() != pb.Status_refused && !histories[hold].dependsOn(write) {
+			names = append(names, *convertToName(hold.id))
 		}
 	}
 	return names
@@ -79,10 +106,16 @@ func listCandidateNames(
 
 // mayRemainInPeriod reports whether period may include write under another timestamp than that of its answer. It may have the replay after
 // an earlier restore. If it precedes that restore itself, it may have the unanswered first attempt of a write that was retried later.
-func mayRemainInPeriod(cluster *config.Cluster, write *Write, period *pb.PeriodDigest) bool {
+func mayRemainInPeriod(cluster *config.Cluster, write *Write, period summarizedPeriod) bool {
 	timestamp, lostPeriods := write.message.Answer.GetTimestamp(), cluster.Regions[write.region].Restore.LostPeriods
+	if timestamp == 0 {
+		return true
+	}
+	earlier := lostPeriods[:len(lostPeriods)-1]
 	isOutside := timestamp <= period.After || timestamp > period.Until
-	return timestamp == 0 || (isOutside && min(timestamp, period.Until) <= lostPeriods[len(lostPeriods)-2].Until)
+	// The ledger records no confirmed write of an earlier lost period by its timestamp, since that restore may have lost it.
+	return (isOutside && min(timestamp, period.Until) <= earlier[len(earlier)-1].Until) ||
+		slices.ContainsFunc(earlier, func(lost config.LostPeriod) bool { return lost.After < timestamp && timestamp <= lost.Until })
 }
 
 // dependsOn reports whether write is an unanswered adjustment that may have raised or extended the hold for its confirmed follow-ups.
@@ -100,7 +133,7 @@ func (h *holdHistory) dependsOn(write *Write) bool {
 }
 
 // newPeriodCompletion returns a refusal on the account of write, whose replay discards the digest of period on that account's shard.
-func newPeriodCompletion(cluster *config.Cluster, write *Write, period *pb.PeriodDigest) *Write {
+func newPeriodCompletion(cluster *config.Cluster, write *Write, period summarizedPeriod) *Write {
 	region := &cluster.Regions[write.region]
 	id := fmt.Sprintf("%s.%s%x-%x", region.Name, postings.PeriodCompletionPrefix, period.Until, region.Restore.GetID())
 	return &Write{message: &pb.AnsweredWrite{

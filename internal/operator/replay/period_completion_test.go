@@ -26,7 +26,7 @@ func (f *ledgerFixture) dropLines(name string) {
 
 // addLostPeriod adds a restore after all writes of the record to the command's configuration.
 func (f *ledgerFixture) addLostPeriod() {
-	var period config.LostPeriod
+	period := config.LostPeriod{After: f.GetReplica(ledgertest.EU, ledgertest.Payer).History.GetCut().Vector[ledgertest.US]}
 	for _, write := range parseLines(f.T.(*testing.T), f.record...) {
 		period.Until = max(period.Until, write.timestamp)
 	}

@@ -60,6 +60,8 @@ type Write struct {
 	mayNeedFunds bool
 	// isLookedUp means that the answer is from the ledger, since the record has none.
 	isLookedUp bool
+	// isReposted means that this run has recorded or applied the write.
+	isReposted bool
 	// message lacks the answer if the request got no final one.
 	message *pb.AnsweredWrite
 	// attempt is set if the line has a null answer or a rejection.

@@ -77,6 +77,9 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	slices.SortStableFunc(answered, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
 	holds := listUnclosedHolds(listHoldHistories(answered))
 	problems, err := holds.sendWrites(ctx, cluster, answered, report.Counts, send)
+	if err == nil {
+		problems, err = holds.recordSummarizedReplays(ctx, cluster, problems, unanswered, report.Counts, send)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -163,6 +166,7 @@ func (h unclosedHolds) sendWrites(
 				switch problem := (Problem{queue[index], result.GetOutcome().String(), result.GetMessage()}); result.GetOutcome() {
 				case pb.ReplayOutcome_skipped, pb.ReplayOutcome_recorded, pb.ReplayOutcome_applied:
 					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.
+					problem.isReposted = result.GetOutcome() != pb.ReplayOutcome_skipped
 					if hasProgress = true; !problem.isLookedUp {
 						counts[problem.Outcome]++
 					}

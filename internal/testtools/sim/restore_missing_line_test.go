@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -75,4 +76,32 @@ func TestLongHoldKeepsASurvivingCaptureWithoutALine(t *testing.T) {
 	f.summarizeAndRestore()
 	require.Empty(t, f.replayLines(writes...))
 	require.Equal(t, fmt.Sprint(900-100-captureCount), f.readAccount("us.a").Held)
+}
+
+func TestSummarizedReplayIsRecordedOnce(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	texts := []string{
+		`transfer {account_id: "us.a" id: "us.order" to: "us.b" amount: 100}`,
+		`refund {account_id: "us.b" id: "us.return" payer: "us.a" payment_id: "us.order" amount: 30}`,
+		`create_hold {account_id: "us.a" id: "us.h" to: "us.b" amount: 60 timeout {seconds: 900}}`,
+		`adjust_hold {account_id: "us.a" hold_id: "us.h" id: "us.raise" amount: 70}`,
+		`capture_hold {account_id: "us.a" hold_id: "us.h" id: "us.charge" amount: 20 keep_open: true}`,
+		`withdraw {account_id: "us.b" id: "us.cash" amount: 5}`,
+	}
+	var writes []*replayedWrite
+	for _, text := range texts {
+		writes = append(writes, f.confirmWrite(text))
+	}
+	f.loseAndRestore()
+	f.runFor(5 * time.Second)
+	f.loss.changeIsolation(1)
+	require.Empty(t, f.replayLines(writes...))
+	f.summarizeAndRestore()
+	f.requireReplay(pb.ReplayOutcome_ambiguous, writes[0])
+	require.Empty(t, f.replayLines(writes...))
+	f.openRegion(regionUS)
+	f.confirmWrites(regionUS, append(texts, formatUnitDeposit("us.new"))...)
+	payer := f.readAccount("us.a")
+	require.Equal(t, []string{"8911", "50", "85"}, []string{payer.Balance, payer.Held, f.readAccount("us.b").Balance})
 }

@@ -22,6 +22,8 @@ const (
 type NameDigest struct {
 	// PaymentCount is the number of payments among the writes.
 	PaymentCount int64
+	// PaymentChecksum adds their results of ComputePaymentChecksum. A summary that lacks the space omits it, and it then matches nothing.
+	PaymentChecksum uint64
 	// Every time-ordered name has an order of at most lastNearOrder, or from firstDistantOrder to lastDistantOrder. A removal
 	// does not narrow these bounds.
 	lastNearOrder, firstDistantOrder, lastDistantOrder uint64
@@ -67,7 +69,10 @@ func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 		return
 	case posting.IsPayment():
 		d.PaymentCount += sign
-	case posting.Kind != KindHold && posting.Kind != KindVoid && posting.Kind != KindAdjustment, posting.IsRestoreVoid(), posting.IsRestatement():
+		d.PaymentChecksum += uint64(sign) * ComputePaymentChecksum(&posting.PaymentName, posting.Account, posting.Amount)
+	case posting.Kind != KindHold && posting.Kind != KindVoid && posting.Kind != KindAdjustment:
+		return
+	case posting.IsRestoreVoid() || posting.IsRestatement() || posting.IsPartial():
 		return
 	}
 	d.addName(&posting.PaymentName, posting.Timestamp, sign)
@@ -97,6 +102,11 @@ func (d *NameDigest) addDistantOrders(first, last uint64) {
 	}
 }
 
+// ComputePaymentChecksum identifies a payment, whose name alone may be in use on other accounts too.
+func ComputePaymentChecksum(name *Name, account AccountKey, amount int64) uint64 {
+	return MixHash(MixHash(name.ComputeHash(), uint64(account)), uint64(amount))
+}
+
 func computeDigestHash(name *Name) uint32 { return uint32(MixHash(name.ComputeHash(), 0) >> 32) }
 
 func getBucketIndex(hash uint32) uint32 { return hash >> (32 - digestBucketBits) }
@@ -104,7 +114,7 @@ func getBucketIndex(hash uint32) uint32 { return hash >> (32 - digestBucketBits)
 // AddDigest is AddPosting for all writes of other.
 func (d *NameDigest) AddDigest(other *NameDigest, sign int64) {
 	d.PaymentCount, d.OmitsBuckets = d.PaymentCount+sign*other.PaymentCount, d.OmitsBuckets || other.OmitsBuckets
-	d.lastNearOrder = max(d.lastNearOrder, other.lastNearOrder)
+	d.PaymentChecksum, d.lastNearOrder = d.PaymentChecksum+uint64(sign)*other.PaymentChecksum, max(d.lastNearOrder, other.lastNearOrder)
 	d.addDistantOrders(other.firstDistantOrder, other.lastDistantOrder)
 	for index, bucket := range other.buckets {
 		d.buckets[index].count += sign * bucket.count
@@ -147,6 +157,7 @@ const (
 	digestHasBuckets = 1 << iota
 	digestHasNearOrder
 	digestHasDistantOrders
+	digestHasPaymentChecksum
 )
 
 // singleNameTag replaces the index of an encoded bucket that has one name, whose hash follows.
@@ -167,7 +178,10 @@ func (d *NameDigest) AppendTo(buffer []byte) []byte {
 	if d.OmitsBuckets {
 		return buffer
 	}
-	buffer[flagsIndex] |= digestHasBuckets
+	if buffer[flagsIndex] |= digestHasBuckets; d.PaymentChecksum != 0 {
+		buffer[flagsIndex] |= digestHasPaymentChecksum
+		buffer = binary.LittleEndian.AppendUint64(buffer, d.PaymentChecksum)
+	}
 	for index, bucket := range d.buckets {
 		if hash, isSingle := bucket.findSingleHash(); isSingle {
 			buffer = binary.LittleEndian.AppendUint32(append(buffer, singleNameTag), hash)
@@ -187,6 +201,9 @@ func ReadNameDigest(reader *codec.Reader) *NameDigest {
 	}
 	if flags&digestHasDistantOrders != 0 {
 		d.firstDistantOrder, d.lastDistantOrder = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
+	}
+	if flags&digestHasPaymentChecksum != 0 {
+		d.PaymentChecksum = reader.ReadUint64()
 	}
 	for reader.HasMore() {
 		if index := reader.ReadUint8(); index < singleNameTag {

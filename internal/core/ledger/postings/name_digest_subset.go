@@ -25,6 +25,15 @@ func (d *NameDigest) IsSubsetOf(names []Name) bool {
 	return !d.OmitsBuckets
 }
 
+// HasPayments returns true only if the payments of d are all those with the checksums required, and some of those with optional.
+func (d *NameDigest) HasPayments(required, optional []uint64) bool {
+	remainder := digestBucket{d.PaymentCount - int64(len(required)), d.PaymentChecksum}
+	for _, checksum := range required {
+		remainder.sum -= checksum
+	}
+	return remainder.isSubsetOf(optional)
+}
+
 func (b digestBucket) isSubsetOf(elements []uint64) bool {
 	slices.Sort(elements)
 	complement := digestBucket{int64(len(elements)) - b.count, -b.sum}

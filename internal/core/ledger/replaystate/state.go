@@ -156,12 +156,14 @@ func hasOnlyOtherWrites(period *wire.SummarizedPeriod) bool {
 	return period.UnreplayedCount == 0 && len(period.NameDigest) > 0 && readNameDigest(period).HasAddedNames()
 }
 
-// ListPeriodDigests returns the periods that have unreplayed writes, but no unreplayed payment.
+// ListPeriodDigests returns the periods that have unreplayed writes, and a digest of them.
 func (s *State) ListPeriodDigests() *pb.PeriodDigestList {
 	list := new(pb.PeriodDigestList)
 	for _, period := range s.replay.GetPeriods() {
-		if hasOnlyOtherWrites(period) {
-			list.Digests = append(list.Digests, &pb.PeriodDigest{After: period.After, Until: period.Until, Names: slices.Clone(period.NameDigest)})
+		if readNameDigest(period).HasAddedNames() {
+			list.Digests = append(list.Digests, &pb.PeriodDigest{
+				After: period.After, Until: period.Until, Names: slices.Clone(period.NameDigest), UnreplayedPaymentCount: period.UnreplayedCount,
+			})
 		}
 	}
 	return list
