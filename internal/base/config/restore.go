@@ -41,6 +41,8 @@ type RestoreState string
 const (
 	// RestoreClosed means that the region accepts no write but a replay.
 	RestoreClosed RestoreState = "closed"
+	// RestoreRepaying is RestoreClosed after the replay, while the region grants the rights that repay other regions' advances. It needs version.V5.
+	RestoreRepaying RestoreState = "repaying"
 	// RestoreOpen means that an operator has opened the region.
 	RestoreOpen RestoreState = "open"
 	// RestoreRestricted is RestoreOpen despite unreplayed payments, whose shards reject every ID that may be theirs. It needs version.V5.
@@ -48,7 +50,7 @@ const (
 	RestoreRestricted RestoreState = "restricted"
 )
 
-var restoreStates = []RestoreState{"", RestoreClosed, RestoreOpen, RestoreRestricted}
+var restoreStates = []RestoreState{"", RestoreClosed, RestoreRepaying, RestoreOpen, RestoreRestricted}
 
 // CountRestores returns the number of restores of all regions.
 func (c *Cluster) CountRestores() (count uint32) {
@@ -59,7 +61,25 @@ func (c *Cluster) CountRestores() (count uint32) {
 }
 
 // IsClosed reports whether region was restored, and has not been opened since.
-func (c *Cluster) IsClosed(region int) bool { return c.Regions[region].Restore.State == RestoreClosed }
+func (c *Cluster) IsClosed(region int) bool {
+	return c.Regions[region].Restore.State == RestoreClosed || c.IsRepaying(region)
+}
+
+// IsRepaying reports whether the closed region is being opened.
+func (c *Cluster) IsRepaying(region int) bool {
+	return c.Regions[region].Restore.State == RestoreRepaying
+}
+
+// NewRepayingSuccessor is NewSuccessor with those of regions that are closed repaying.
+func (c *Cluster) NewRepayingSuccessor(regions []int) *Cluster {
+	next := c.NewSuccessor()
+	for _, region := range regions {
+		if next.IsClosed(region) {
+			next.Regions[region].Restore.State = RestoreRepaying
+		}
+	}
+	return next
+}
 
 // NewOpenSuccessor is NewSuccessor with region, which must be closed, open.
 func (c *Cluster) NewOpenSuccessor(region int) *Cluster {

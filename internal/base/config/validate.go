@@ -108,8 +108,8 @@ func (c *Cluster) validateRegion(index int) error {
 	if state := region.Restore.State; state != "" && (!slices.Contains(restoreStates, state) || region.Restore.Count == 0) {
 		return fmt.Errorf("restore.state is %q, expected one of %q, and only in a restored region", state, restoreStates[1:])
 	}
-	if region.Restore.State == RestoreRestricted && c.GetClusterVersion() < version.V5 {
-		return fmt.Errorf("restore.state %q needs cluster version %d", RestoreRestricted, version.V5)
+	if state := region.Restore.State; (state == RestoreRestricted || state == RestoreRepaying) && c.GetClusterVersion() < version.V5 {
+		return fmt.Errorf("restore.state %q needs cluster version %d", state, version.V5)
 	}
 	zones := region.groupByZone()
 	nodeCount := 0

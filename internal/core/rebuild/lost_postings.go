@@ -24,6 +24,8 @@ type LostGrant struct {
 	Amount            int64
 	// Timestamp is the lowest that a lost posting of Origin can have.
 	Timestamp cut.Timestamp
+	// SpendTimestamp is that of the posting of Recipient. Any lost write of Origin before it may have had these rights.
+	SpendTimestamp cut.Timestamp
 }
 
 func (g *LostGrant) newPosting() postings.Posting {
@@ -110,7 +112,7 @@ func (r *Rebuilder) findLostCauses(posting *postings.Posting) error {
 		return fmt.Errorf("account %q is overdrawn inside a summarized period, so the amount of its lost grants is unknown", l.Accounts.GetAccountID(posting.Account))
 	}
 	search.grantedAmounts[posting.Account] += shortfall
-	r.LostGrants = append(r.LostGrants, LostGrant{origin, l.GetRegion(), posting.Account, shortfall, search.lostTimestamps[origin]})
+	r.LostGrants = append(r.LostGrants, LostGrant{origin, l.GetRegion(), posting.Account, shortfall, search.lostTimestamps[origin], posting.Timestamp})
 	return nil
 }
 
@@ -131,6 +133,7 @@ func (r *Rebuilder) postLostGrants() error {
 		if err := r.postRepair(RepairGrant, postings.Name{}, cause.PayerID, posting); err != nil {
 			return err
 		}
+		l.Restores.AddReconstructedGrant(grant.Account, grant.Amount, grant.SpendTimestamp)
 	}
 	return nil
 }

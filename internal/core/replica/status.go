@@ -76,6 +76,12 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 		status.CutNumber, status.AccountCount = h.shards[group].History.GetCut().Number, uint64(h.shards[group].Accounts.CountAccounts())
 		status.UnreplayedPaymentCount = h.shards[group].Restores.CountUnreplayedPayments()
 		status.HasUnreplayedWrites = h.shards[group].Restores.HasUnreplayedWrites()
+		status.UnpaidAdvanceCount = uint64(h.shards[group].Restores.CountDebtors())
+		if leader := h.findShardLeader(uint32(group)); leader != nil {
+			status.IsCollectingAdvances = leader.IsCollectingDebts()
+		} else {
+			status.IsCollectingAdvances = status.UnpaidAdvanceCount > 0
+		}
 		if h.shards[group].Restores.HasUncountedSummary() {
 			status.UnreplayedPaymentCount = 1 // The summary may stand for any number.
 		}

@@ -27,3 +27,6 @@ func (l *Leader) AddPeerStatus(region int, wallTime int64, status *pb.PeerRegion
 	}
 	return l.links.GetState(region)
 }
+
+// IsCollectingDebts is that of borrow.Placer.
+func (l *Leader) IsCollectingDebts() bool { return l.placer.IsCollectingDebts() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -20,25 +21,34 @@ const UnreplayedRisk = "Until they are replayed, their shards accept only paymen
 // OpenRegions lets the named regions accept writes after a restore. Unless acceptUnreplayed is set, it opens none if one
 // has unreplayed writes.
 func (o *Operator) OpenRegions(ctx context.Context, names []string, acceptUnreplayed bool) error {
-	next := o.Cluster
-	var regions []int
+	var regions, closed, restricted []int
 	for _, name := range names {
 		region, err := o.FindRegion(name)
 		if regions = append(regions, region); err != nil {
 			return err
 		}
-		if !next.IsClosed(region) {
+		if !o.Cluster.IsClosed(region) {
 			continue
 		}
+		closed = append(closed, region)
 		if err := o.checkReplayed(ctx, region); acceptUnreplayed && errors.Is(err, ErrUnreplayed) {
 			// A leader of an earlier release would execute a retry of one again.
-			if err := version.Require(next.GetClusterVersion(), version.V5, "--accept-unreplayed"); err != nil {
+			if err := version.Require(o.Cluster.GetClusterVersion(), version.V5, "--accept-unreplayed"); err != nil {
 				return err
 			}
 			o.logger.Printf("Accepted: %v. %s.", err, UnreplayedRisk)
-			next = next.NewRestrictedSuccessor(region)
+			restricted = append(restricted, region)
 		} else if err != nil {
 			return err
+		}
+	}
+	if err := o.repayAdvances(ctx, closed); err != nil {
+		return err
+	}
+	next := o.Cluster
+	for _, region := range closed {
+		if slices.Contains(restricted, region) {
+			next = next.NewRestrictedSuccessor(region)
 		} else {
 			next = next.NewOpenSuccessor(region)
 		}

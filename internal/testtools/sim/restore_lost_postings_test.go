@@ -76,18 +76,23 @@ func TestRestoreOfTwoRegionsConservesMoney(t *testing.T) {
 	t.Run("with an archive", func(t *testing.T) { runRestoreSeeds(t, 16<<10, test) })
 }
 
+// loseRegionUS returns the stream of eu. Only that reaches sa, since eu is lost before it relays that of us.
+func (r restoreRun) loseRegionUS() *backup.Archive {
+	r.runFor(time.Second)
+	r.cutPowerOfRegions(regionUS)
+	source := r.newArchive()
+	_, err := restorePeers{r.simulation}.FetchStream(source, backup.StreamCopy{Region: regionEU, Origin: regionEU})
+	require.NoError(r.t, err)
+	return source
+}
+
 // loseAppliedPostings confirms usWrites and then euWrites, and restores both regions from the stream of eu, without any of usWrites.
 func loseAppliedPostings(t *testing.T, usWrites, euWrites []string) (restoreRun, *regionLoss, []rebuild.Repair, error) {
 	run, f, loss := startTwoRegionLoss(t)
 	f.confirmWrites(regionUS, usWrites...)
 	f.runFor(time.Second)
 	f.confirmWrites(regionEU, euWrites...)
-	f.runFor(time.Second)
-	run.cutPowerOfRegions(regionUS)
-	// Only the stream of eu reaches sa, since eu is lost before it relays that of us.
-	source := run.newArchive()
-	_, err := restorePeers{f.simulation}.FetchStream(source, backup.StreamCopy{Region: regionEU, Origin: regionEU})
-	require.NoError(t, err)
+	source := run.loseRegionUS()
 	run.cutPowerOfRegions(regionEU)
 	loss.changeIsolation(-1)
 	repairs, err := run.rebuildTwoRegions(source)

@@ -15,6 +15,11 @@ func (s *State) addReconstructedDebit(debit *postings.Posting) {
 	s.replay.Debits = append(s.replay.Debits, &wire.ReconstructedDebit{Account: uint32(debit.Account), Timestamp: debit.Timestamp, Amount: debit.Amount})
 }
 
+// AddReconstructedGrant records a grant of a restore, whose amount a surviving posting at spendTimestamp has spent in another region.
+func (s *State) AddReconstructedGrant(key postings.AccountKey, amount int64, spendTimestamp cut.Timestamp) {
+	s.addReconstructedDebit(&postings.Posting{Account: key, Timestamp: spendTimestamp, Amount: amount})
+}
+
 // SumReconstructedDebits returns what restores have taken from an account for writes that follow timestamp.
 func (s *State) SumReconstructedDebits(key postings.AccountKey, timestamp cut.Timestamp) (sum int64) {
 	for _, debit := range s.replay.GetDebits() {
@@ -27,6 +32,12 @@ func (s *State) SumReconstructedDebits(key postings.AccountKey, timestamp cut.Ti
 
 // GetDebt returns what an account owes for advances.
 func (s *State) GetDebt(key postings.AccountKey) int64 { return s.advances.debts[key] }
+
+// CountDebtors returns the number of accounts that owe for advances.
+func (s *State) CountDebtors() int { return len(s.advances.debts) }
+
+// ListDebtors returns their keys in ascending order.
+func (s *State) ListDebtors() []postings.AccountKey { return slices.Sorted(maps.Keys(s.advances.debts)) }
 
 // HasChangedDebtor reports whether an account with a debt has a new posting.
 func (s *State) HasChangedDebtor() bool { return len(s.advances.changed) > 0 }

@@ -73,7 +73,8 @@ func (l *Lender) answerRequest(peer int, request *wire.BorrowRequest, seen cut.T
 		return
 	}
 	// A closed region keeps its rights for replays. A closed peer borrows only for its own, whose grant may be lost.
-	if cluster := l.turn.Cluster; cluster.IsClosed(l.turn.Region) && !cluster.IsClosed(peer) {
+	isRepayment := request.Priority == debtPriority && l.turn.Cluster.IsRepaying(l.turn.Region)
+	if cluster := l.turn.Cluster; cluster.IsClosed(l.turn.Region) && !cluster.IsClosed(peer) && !isRepayment {
 		return
 	}
 	for _, earlier := range l.unseen[peer].byAccount[key] {

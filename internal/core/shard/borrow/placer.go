@@ -22,6 +22,7 @@ type Placer struct {
 	lender   *Lender
 	scan     accounts.PlacementScan
 	homes    homeScan
+	debts    debtCollection
 }
 
 func newPlacer(borrower *Borrower, lender *Lender) *Placer {
@@ -82,5 +83,6 @@ func (p *Placer) Prefetch(key postings.AccountKey, donor int, amount int64) {
 // Tick runs the policy.
 func (p *Placer) Tick() {
 	p.scanHomeChanges()
+	p.collectDebts()
 	p.Policy.Rebalance(p.turn.Now)
 }
