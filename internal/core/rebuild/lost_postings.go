@@ -148,14 +148,3 @@ func (r *Rebuilder) applyClosingCut() error {
 	r.addCut(next)
 	return r.applyCut(&next)
 }
-
-// getHoldFloor returns the timestamp above which a hold of the region may have the key of a lost opening as that of its payee.
-func (r *Rebuilder) getHoldFloor() cut.Timestamp {
-	floor := r.Floor.Vector[r.Ledger.GetRegion()]
-	for origin, timestamp := range r.Coverage {
-		if timestamp != 0 && origin != r.Ledger.GetRegion() {
-			floor = min(floor, r.PeerFloors[origin])
-		}
-	}
-	return floor
-}

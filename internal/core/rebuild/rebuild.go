@@ -32,6 +32,8 @@ type Rebuilder struct {
 	Floor cut.Cut
 	// PeerFloors has, for each other region that has been lost, its own component of its last floor.
 	PeerFloors cut.Vector
+	// HoldFloor is at most the region's component of Floor. A hold above it may have the key of a lost opening as that of its payee.
+	HoldFloor cut.Timestamp
 	// Coverage has, for each region of this restore whose lost postings another one has applied, the highest timestamp in such a cut.
 	Coverage cut.Vector
 	// LostGrants are those between all regions of this restore.
@@ -45,7 +47,7 @@ type Rebuilder struct {
 
 	// cuts holds the cuts after Floor, oldest first.
 	cuts []cut.Cut
-	// credits are the region's postings above Floor, and holds those above getHoldFloor. expectedCredits are those that its debits imply.
+	// credits are the region's postings above Floor, and holds those above HoldFloor. expectedCredits are those that its debits imply.
 	credits, expectedCredits, holds []TailPosting
 	// unmatched has the payments whose half on this shard is still missing.
 	unmatched []TailPosting
@@ -158,7 +160,7 @@ func (r *Rebuilder) addCut(marker cut.Cut) {
 func (r *Rebuilder) addTailPosting(payload []byte) error {
 	l := r.Ledger
 	isAboveFloor := postings.GetTimestamp(payload) > r.Floor.Vector[l.GetRegion()]
-	if !isAboveFloor && (postings.Kind(payload[0]&postings.KindMask) != postings.KindHold || postings.GetTimestamp(payload) <= r.getHoldFloor()) {
+	if !isAboveFloor && (postings.Kind(payload[0]&postings.KindMask) != postings.KindHold || postings.GetTimestamp(payload) <= r.HoldFloor) {
 		return nil
 	}
 	var posting postings.Posting
@@ -197,7 +199,7 @@ func (r *Rebuilder) Resume(point *restorepoint.Point) error {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, SummarizedPeriod{Shard: l.GetShard(), After: period.After, Until: period.Until})
 	}
 	// Applying a cut raises the clock to its components.
-	offset, err := point.FindOwnOffset(r.getHoldFloor())
+	offset, err := point.FindOwnOffset(r.HoldFloor)
 	for span := l.History.GetSpan(l.GetRegion(), offset); err == nil && offset < span.GetEnd().Offset; {
 		var records []byte
 		if records, err = stream.ReadRecords(&span, offset, netchange.ScanChunkSize); err != nil {

@@ -23,9 +23,10 @@ import (
 type RegionPlan struct {
 	Region  int
 	Purpose ReplayPurpose
-	// Floor, PeerFloors and Coverage are those of rebuild.Rebuilder.
+	// Floor, PeerFloors, Coverage and HoldFloor are those of rebuild.Rebuilder.
 	Floor                cut.Cut
 	PeerFloors, Coverage cut.Vector
+	HoldFloor            cut.Timestamp
 	// Later writes are dated after ResumeTimestamp. It is 0 if no peer can confirm the end of the lost period.
 	ResumeTimestamp cut.Timestamp
 	RestoreTime     time.Time
@@ -103,6 +104,7 @@ func (b *LocalBuilder) GatherStreams(continued cut.Vector) ([]GatheredShard, err
 	for origin := range b.lineages {
 		b.lineages[origin].observeTimestamp(continued[origin], config.MaxRestoreCount)
 	}
+	shareResumptions(b.lineages)
 	return b.Gatherer.GatherStreams()
 }
 
@@ -140,7 +142,7 @@ func (b *LocalBuilder) replayShard(shard int) error {
 		return err
 	}
 	replay.Rebuilder = rebuild.Rebuilder{
-		Ledger: opened, ShardCount: options.ShardCount, Floor: b.plan.Floor, PeerFloors: b.plan.PeerFloors,
+		Ledger: opened, ShardCount: options.ShardCount, Floor: b.plan.Floor, PeerFloors: b.plan.PeerFloors, HoldFloor: b.plan.HoldFloor,
 		RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
 	}
 	if b.Cluster.GetClusterVersion() >= version.V4 {

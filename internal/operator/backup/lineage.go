@@ -112,9 +112,36 @@ func newLineage(cluster *config.Cluster, origin int, sources []*Archive, hasPeer
 func (l *lineage) observeTimestamp(timestamp cut.Timestamp, restoreCount uint64) {
 	for index, period := range l.restore.LostPeriods {
 		if timestamp >= period.Until {
-			l.resumedCount = max(l.resumedCount, min(restoreCount, l.restore.Count-uint64(len(l.restore.LostPeriods)-1-index)))
+			l.resumedCount = max(l.resumedCount, min(restoreCount, l.getRestoreCount(index)))
 		}
 	}
+}
+
+// shareResumptions treats a restore as resumed for all its regions once one of them has continued its streams. The discarded records of
+// the others may depend on postings that this one has lost.
+func shareResumptions(lineages []lineage) {
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		resumedEnds := map[cut.Timestamp]bool{}
+		for _, l := range lineages {
+			for index, period := range l.restore.LostPeriods {
+				resumedEnds[period.Until] = resumedEnds[period.Until] || l.getRestoreCount(index) <= l.resumedCount
+			}
+		}
+		for origin := range lineages {
+			l := &lineages[origin]
+			for index, period := range l.restore.LostPeriods {
+				if resumedEnds[period.Until] && l.getRestoreCount(index) > l.resumedCount {
+					l.resumedCount, hasChanged = l.getRestoreCount(index), true
+				}
+			}
+		}
+	}
+}
+
+// getRestoreCount returns the Count of the restore that has added an element of LostPeriods.
+func (l *lineage) getRestoreCount(periodIndex int) uint64 {
+	return l.restore.Count - uint64(len(l.restore.LostPeriods)-1-periodIndex)
 }
 
 // countRestores returns the number of the origin's restores that precede source. One that does not tell counts as current.

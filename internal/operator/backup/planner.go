@@ -197,11 +197,13 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 	if peerTimestamp := p.getPeerTimestamp(); peerTimestamp > 0 {
 		period.Until = min(max(period.Until, peerTimestamp), peerTimestamp+uint64(maxMarkerAge))
 	}
-	// No surviving record has the timestamp Until, so one that reaches it is from after the restore.
-	for _, shard := range p.Gathered.Shards {
-		period.Until = max(period.Until, shard.Streams[region].GetLastTimestamp(region)+1)
+	// No surviving record has the timestamp Until, so one that reaches it is from after the restore. All regions of a restore have the same.
+	coverage := p.getCoverage()
+	for _, fenced := range p.ListFencedRegions() {
+		for _, shard := range p.Gathered.Shards {
+			period.Until = max(period.Until, shard.Streams[fenced].GetLastTimestamp(fenced)+1, coverage[fenced]+1)
+		}
 	}
-	period.Until = max(period.Until, p.getCoverage()[region]+1)
 	// An earlier restore point may have the records that a replacement stands for, under the same running hash.
 	if !p.hasReplacement && (p.hasRestorePoints || slices.Contains(p.DownRegions, region)) {
 		period.RestorePointLimit = math.MaxUint64
@@ -279,10 +281,25 @@ func (p *Planner) newRegionPlan(fence *config.Cluster, region int, restoreTime t
 			plan.PeerFloors[origin] = periods[len(periods)-1].After
 		}
 	}
+	plan.HoldFloor = findHoldFloor(fence, plan.Floor.Vector[region])
 	if periods := fence.Regions[region].Restore.LostPeriods; p.requiredTimestamp > 0 {
 		plan.ResumeTimestamp = periods[len(periods)-1].Until
 	}
 	return plan
+}
+
+// findHoldFloor returns rebuild.Rebuilder.HoldFloor for a region whose streams are complete up to floor. Each lost period, of any region,
+// may have had the opening of a payee. The voids of its restore survive only if every shard has passed its end.
+func findHoldFloor(fence *config.Cluster, floor cut.Timestamp) cut.Timestamp {
+	holdFloor := floor
+	for _, region := range fence.Regions {
+		for _, period := range region.Restore.LostPeriods {
+			if period.Until > floor {
+				holdFloor = min(holdFloor, period.After)
+			}
+		}
+	}
+	return holdFloor
 }
 
 // explainFailure adds to an error of a rebuild that a region has applied lost postings of another, if one has.

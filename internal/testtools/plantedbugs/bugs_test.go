@@ -229,7 +229,7 @@ var plantedBugs = []plantedBug{
 		{"core/ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},
 	}},
 	{"restore_point_hides_tail", "archive,restore", []substitution{
-		{"core/rebuild/rebuild.go", "point.FindOwnOffset(r.getHoldFloor())", "l.History.GetStreamEnd(l.GetRegion()).Offset, error(nil)"},
+		{"core/rebuild/rebuild.go", "point.FindOwnOffset(r.HoldFloor)", "l.History.GetStreamEnd(l.GetRegion()).Offset, error(nil)"},
 	}},
 	{"lose_grant", "", []substitution{
 		{"core/ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
