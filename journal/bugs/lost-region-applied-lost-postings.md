@@ -11,6 +11,7 @@
   3. Each is built with the others' extensions and with every check. It fails unless it appends the same records as before.
 
   A hold whose payee's opening is lost is voided, also below its own region's floor, since the next account gets that key.
+- **Regressions.** [advance-never-repaid](advance-never-repaid.md) and [second-restore-keeps-stale-payee-key](second-restore-keeps-stale-payee-key.md).
 - **Rejected.** Applying such a cut only as far as the postings survive makes a region's markers fall. An advance at the end of the spending region's stream comes too late for a survivor, which applies the debit first.
 - **Open.** The restore still fails in these cases. The first two stopped 2 of the 70 seeds.
   - A surviving posting is on an account whose opening is lost. It has only the account's key. Neither the ID nor the currency survives, and a placeholder would keep the money when the replay opens the account under another key.

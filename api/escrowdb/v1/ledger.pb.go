@@ -3955,8 +3955,12 @@ type ReplicaStatus struct {
 	UnreplayedPaymentCount uint64 `protobuf:"varint,16,opt,name=unreplayed_payment_count,json=unreplayedPaymentCount,proto3" json:"unreplayed_payment_count,omitempty"`
 	// Also true if those periods have only other writes, such as voids and refusals, of which no replay has had a line.
 	HasUnreplayedWrites bool `protobuf:"varint,17,opt,name=has_unreplayed_writes,json=hasUnreplayedWrites,proto3" json:"has_unreplayed_writes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The accounts that still owe an advance of this region's restores.
+	UnpaidAdvanceCount uint64 `protobuf:"varint,25,opt,name=unpaid_advance_count,json=unpaidAdvanceCount,proto3" json:"unpaid_advance_count,omitempty"`
+	// A region that is being opened may still have a share of such an account. Only a leader can rule that out.
+	IsCollectingAdvances bool `protobuf:"varint,26,opt,name=is_collecting_advances,json=isCollectingAdvances,proto3" json:"is_collecting_advances,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -4062,6 +4066,20 @@ func (x *ReplicaStatus) GetUnreplayedPaymentCount() uint64 {
 func (x *ReplicaStatus) GetHasUnreplayedWrites() bool {
 	if x != nil {
 		return x.HasUnreplayedWrites
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetUnpaidAdvanceCount() uint64 {
+	if x != nil {
+		return x.UnpaidAdvanceCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetIsCollectingAdvances() bool {
+	if x != nil {
+		return x.IsCollectingAdvances
 	}
 	return false
 }
@@ -6486,7 +6504,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"HotAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xf5\x02\n" +
+	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xdd\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -6500,7 +6518,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"voterCount\x12\x16\n" +
 	"\x06placed\x18\x0f \x01(\bR\x06placed\x128\n" +
 	"\x18unreplayed_payment_count\x18\x10 \x01(\x04R\x16unreplayedPaymentCount\x122\n" +
-	"\x15has_unreplayed_writes\x18\x11 \x01(\bR\x13hasUnreplayedWrites\"\xa7\x02\n" +
+	"\x15has_unreplayed_writes\x18\x11 \x01(\bR\x13hasUnreplayedWrites\x120\n" +
+	"\x14unpaid_advance_count\x18\x19 \x01(\x04R\x12unpaidAdvanceCount\x124\n" +
+	"\x16is_collecting_advances\x18\x1a \x01(\bR\x14isCollectingAdvances\"\xa7\x02\n" +
 	"\x10PeerRegionStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x1f\n" +

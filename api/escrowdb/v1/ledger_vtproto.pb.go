@@ -3445,6 +3445,25 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCollectingAdvances {
+		i--
+		if m.IsCollectingAdvances {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.UnpaidAdvanceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpaidAdvanceCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HasUnreplayedWrites {
 		i--
 		if m.HasUnreplayedWrites {
@@ -6926,6 +6945,12 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreplayedPaymentCount))
 	}
 	if m.HasUnreplayedWrites {
+		n += 3
+	}
+	if m.UnpaidAdvanceCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpaidAdvanceCount))
+	}
+	if m.IsCollectingAdvances {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18626,6 +18651,45 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnreplayedWrites = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpaidAdvanceCount", wireType)
+			}
+			m.UnpaidAdvanceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpaidAdvanceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCollectingAdvances", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCollectingAdvances = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34529,6 +34593,45 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUnreplayedWrites = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpaidAdvanceCount", wireType)
+			}
+			m.UnpaidAdvanceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpaidAdvanceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCollectingAdvances", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCollectingAdvances = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,11 +84,16 @@ func (r *Rebuilder) AppendProvisionalRecords(origin int) error {
 // findLostOrigin returns an origin whose lost postings the applied cut may cover, during a grant search.
 func (r *Rebuilder) findLostOrigin() (origin int, found bool) {
 	for origin := 0; r.grantSearch != nil && origin < r.Ledger.History.CountOrigins(); origin++ {
-		if timestamp := r.grantSearch.lostTimestamps[origin]; timestamp != 0 && timestamp <= r.Ledger.History.GetCut().Vector[origin] {
+		if r.mayCoverLostPostings(origin) {
 			return origin, true
 		}
 	}
 	return 0, false
+}
+
+func (r *Rebuilder) mayCoverLostPostings(origin int) bool {
+	timestamp := r.grantSearch.lostTimestamps[origin]
+	return timestamp != 0 && timestamp <= r.Ledger.History.GetCut().Vector[origin]
 }
 
 // findLostCauses is called with each replayed posting of the region. It adds a LostGrant if that has overdrawn the region's share.
@@ -110,6 +115,12 @@ func (r *Rebuilder) findLostCauses(posting *postings.Posting) error {
 	}
 	if r.isUnordered {
 		return fmt.Errorf("account %q is overdrawn inside a summarized period, so the amount of its lost grants is unknown", l.Accounts.GetAccountID(posting.Account))
+	}
+	// The real origin is unknown. The one with the largest share needs the smallest advance.
+	for other := origin + 1; other < l.History.CountOrigins(); other++ {
+		if r.mayCoverLostPostings(other) && l.Accounts.GetShare(posting.Account, other) > l.Accounts.GetShare(posting.Account, origin) {
+			origin = other
+		}
 	}
 	search.grantedAmounts[posting.Account] += shortfall
 	r.LostGrants = append(r.LostGrants, LostGrant{origin, l.GetRegion(), posting.Account, shortfall, search.lostTimestamps[origin], posting.Timestamp})

@@ -282,6 +282,10 @@ func (p *Planner) newRegionPlan(fence *config.Cluster, region int, restoreTime t
 		}
 	}
 	plan.HoldFloor = findHoldFloor(fence, plan.Floor.Vector[region])
+	for _, fenced := range p.ListFencedRegions() {
+		// LimitTails may have lowered that floor since the fence has recorded it.
+		plan.HoldFloor = min(plan.HoldFloor, p.getFloor(fenced).Vector[fenced])
+	}
 	if periods := fence.Regions[region].Restore.LostPeriods; p.requiredTimestamp > 0 {
 		plan.ResumeTimestamp = periods[len(periods)-1].Until
 	}
