@@ -37,7 +37,9 @@ func (s *State) GetDebt(key postings.AccountKey) int64 { return s.advances.debts
 func (s *State) CountDebtors() int { return len(s.advances.debts) }
 
 // ListDebtors returns their keys in ascending order.
-func (s *State) ListDebtors() []postings.AccountKey { return slices.Sorted(maps.Keys(s.advances.debts)) }
+func (s *State) ListDebtors() []postings.AccountKey {
+	return slices.Sorted(maps.Keys(s.advances.debts))
+}
 
 // HasChangedDebtor reports whether an account with a debt has a new posting.
 func (s *State) HasChangedDebtor() bool { return len(s.advances.changed) > 0 }
