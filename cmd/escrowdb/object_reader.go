@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -37,6 +39,13 @@ func (f *keyFlags) newObjectReader(ctx context.Context, cluster *config.Cluster)
 		}
 		readContext, cancel := context.WithTimeout(ctx, objectReadTimeout)
 		defer cancel()
-		return bucket.GetRange(readContext, name, offset, length)
+		data, err := bucket.GetRange(readContext, name, offset, length)
+		if errors.Is(err, os.ErrNotExist) {
+			// Nor must an unmounted store pass for one without restore points.
+			if prefixErr := bucket.CheckPrefix(); prefixErr != nil {
+				err = fmt.Errorf("%w: %w", backup.ErrUnknownStore, prefixErr)
+			}
+		}
+		return data, err
 	}
 }

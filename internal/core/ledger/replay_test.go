@@ -301,3 +301,16 @@ func TestReplayedRefusalExpiresItsHold(t *testing.T) {
 	c.RequireBalance(US, Payer, 1000, 0)
 	c.RequireOutcome(US, NewCapture(Payer, "later", "hold", 50, false), pb.Reason_hold_expired)
 }
+
+func TestReplayedRefusalOfAnUnfreezeLiftsNoFreeze(t *testing.T) {
+	c := NewOpenedCluster(t)
+	unfreeze := NewWrite(postings.KindUnfreeze, Payer, "unfreeze", 0, postings.AppendUnfreezeDetail(nil, US, "absent"))
+	answered := c.SummarizeWrites(unfreeze, NewTransfer(Payer, "a-transfer-whose-record-has-room-for-the-digest", FarPayee, 1))
+	require.Equal(t, pb.Reason_freeze_not_found, answered[0].Answer.Refusal)
+	c.RequireReplay(pb.ReplayOutcome_recorded, answered...)
+	var record postings.Record
+	found, err := c.GetReplica(US, Payer).Index.FindPayment([]byte(Payer), US, []byte("unfreeze"), &record)
+	require.NoError(t, err)
+	require.True(t, found)
+	require.Empty(t, record.GetLiftedFreezes())
+}

@@ -18,6 +18,9 @@ import (
 // ObjectReader is objectstore.Bucket.GetRange for the object store of region. It may be called concurrently.
 type ObjectReader func(region int, name string, offset, length int) ([]byte, error)
 
+// ErrUnknownStore is returned by an ObjectReader whose store shows no sign of its region, and so may be an empty mount point.
+var ErrUnknownStore = errors.New("the store is not mounted, or the region has never used it")
+
 // blockingStore implements archive.BlockingStore without changing the object store: a repaired object stays in memory.
 type blockingStore struct {
 	read     ObjectReader
@@ -111,7 +114,9 @@ func (g *Gatherer) StartAtRestorePoints(cluster *config.Cluster, regions []int, 
 			return !g.isTrimming() || g.Sources[0].coversRestorePoint(shard, point)
 		}
 		for _, region := range regions {
-			if a.restorePoints[shard][region], err = read.findRestorePoint(cluster, region, shard, isUsable); err != nil {
+			a.restorePoints[shard][region], err = read.findRestorePoint(cluster, region, shard, isUsable)
+			// A return to a backup's snapshot keeps no record that only a restore point has.
+			if err != nil && (!g.isTrimming() || !errors.Is(err, ErrUnknownStore)) {
 				return err
 			}
 		}

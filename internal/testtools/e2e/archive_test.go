@@ -165,6 +165,16 @@ func (c *recordingCluster) loseTwoDisksAfterRestorePoints(t *testing.T) (account
 	return accountID, archived
 }
 
+// runWithEmptyMountPoint hides the objects of us during run. The root stays, since eu keeps using it.
+func runWithEmptyMountPoint(t *testing.T, store string, run func()) {
+	paths, err := filepath.Glob(filepath.Join(store, "*", "us"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Rename(paths[0], store+".us"))
+	run()
+	require.NoError(t, os.Rename(store+".us", paths[0]))
+}
+
 func TestRestoreStartsAtRestorePoints(t *testing.T) {
 	c := startRecordingCluster(t)
 	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
@@ -173,10 +183,24 @@ func TestRestoreStartsAtRestorePoints(t *testing.T) {
 	require.NoError(t, os.Rename(store, store+".unmounted"))
 	require.Contains(t, c.requireFailure(t, "restore", "us", "--accept-data-loss"), "pass --full-history")
 	require.NoError(t, os.Rename(store+".unmounted", store))
+	runWithEmptyMountPoint(t, store, func() {
+		require.Regexp(t, "is not mounted.*pass --full-history", c.requireFailure(t, "restore", "us", "--accept-data-loss"))
+	})
 	c.waitForOutput(t, "2 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
 	c.requireSuccess(t, "open", "us")
 	c.requireConfirmed(t, archived)
 	c.requireBalances(t, map[string]int64{accountID: 120})
+}
+
+func TestRestoreAcceptsAStoreWithoutObjects(t *testing.T) {
+	c := startRecordingCluster(t)
+	c.requireSuccess(t, "cluster", "archive", "--local-history", "1GiB")
+	waitUntil(t, "the store has the directory of us", func() bool {
+		paths, err := filepath.Glob(filepath.Join(devcluster.GetArchiveDirectory(c.directory), "*", "us"))
+		return err == nil && len(paths) == 1
+	})
+	c.applyRegionFault(t, "kill", "us")
+	c.waitForOutput(t, "0 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
 }
 
 func TestRestoreWithFullHistoryBringsBackALostSegment(t *testing.T) {

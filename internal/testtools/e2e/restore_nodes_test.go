@@ -88,6 +88,7 @@ func TestRestoreOnNodes(t *testing.T) {
 	require.NoError(t, os.Rename(store, store+".unmounted"))
 	requireFailure("pass --full-history", "--skip-node", "us-3")
 	require.NoError(t, os.Rename(store+".unmounted", store))
+	runWithEmptyMountPoint(t, store, func() { requireFailure("is not mounted", "--skip-node", "us-3") })
 
 	output, err := c.restoreOnNodes(t, "us", "--skip-node", "us-3")
 	require.NoError(t, err, output)
