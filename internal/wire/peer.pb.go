@@ -2880,8 +2880,10 @@ type LinkStatus struct {
 	OutgoingNetChangeIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_change_ids,json=outgoingNetChangeIds,proto3" json:"outgoing_net_change_ids,omitempty"`
 	// Regions in which a node other than the shard's leader has recently answered the sender. Cluster version 5.
 	AnsweringMask uint32 `protobuf:"varint,13,opt,name=answering_mask,json=answeringMask,proto3" json:"answering_mask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A hold of the sender is due, but its expiry needs archived history that cannot be read. Cluster version 5.
+	IsExpiryFailing bool `protobuf:"varint,14,opt,name=is_expiry_failing,json=isExpiryFailing,proto3" json:"is_expiry_failing,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -3017,6 +3019,13 @@ func (x *LinkStatus) GetAnsweringMask() uint32 {
 		return x.AnsweringMask
 	}
 	return 0
+}
+
+func (x *LinkStatus) GetIsExpiryFailing() bool {
+	if x != nil {
+		return x.IsExpiryFailing
+	}
+	return false
 }
 
 type CatchUpStatus struct {
@@ -3913,7 +3922,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x86\x05\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xb2\x05\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -3933,7 +3942,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"sendTimeMs\x12)\n" +
 	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x125\n" +
 	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIds\x12%\n" +
-	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMaskB\x11\n" +
+	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMask\x12*\n" +
+	"\x11is_expiry_failing\x18\x0e \x01(\bR\x0fisExpiryFailingB\x11\n" +
 	"\x0f_queue_delay_ms\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +

@@ -2695,6 +2695,16 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.IsExpiryFailing {
+		i--
+		if m.IsExpiryFailing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.AnsweringMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweringMask))
 		i--
@@ -4444,6 +4454,9 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.AnsweringMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweringMask))
+	}
+	if m.IsExpiryFailing {
+		n += 2
 	}
 	if m.UnreadableMask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadableMask))
@@ -11623,6 +11636,26 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryFailing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpiryFailing = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableMask", wireType)
@@ -19847,6 +19880,26 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryFailing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpiryFailing = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableMask", wireType)

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -32,12 +33,36 @@ func (l *Leader) updateExpiryDelay() {
 		case !l.barrier.IsExpiryDelayed:
 			l.serveOperation(operation)
 		case l.expiry.isFailing:
-			l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the account may have a hold that is past its expire_time, and the expiry needs "+
-				"archived history of shard %d, which cannot be read now", l.shard)
+			l.replyExpiryFailure(operation, l.turn.Region)
 		default:
 			l.expiryWaiters = append(l.expiryWaiters, operation)
 		}
 	}
+}
+
+func (l *Leader) replyExpiryFailure(operation *call.Operation, region int) {
+	l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the account may have a hold that is past its expire_time, and the expiry needs "+
+		"archived history of shard %d in region %s, which cannot be read now", l.shard, l.turn.Cluster.Regions[region].Name)
+}
+
+func (l *Leader) fillStatus(peer int, status *wire.LinkStatus) {
+	l.replication.FillStatus(peer, status)
+	status.IsExpiryFailing = l.barrier.IsExpiryDelayed && l.expiry.isFailing && l.turn.ClusterVersion >= version.V5
+}
+
+// rejectIfPeerExpiryFails reports whether it has failed a read of holds, which may include one that another region cannot expire.
+func (l *Leader) rejectIfPeerExpiryFails(operation *call.Operation) bool {
+	if operation.Operation != wire.Operation_GET_HOLD && operation.Operation != wire.Operation_LIST_HOLDS {
+		return false
+	}
+	key, found := l.ledger.Accounts.FindAccount([]byte(operation.Account))
+	for peer := range l.turn.RegionCount {
+		if found && l.links.IsReceiving(peer) && l.links.GetStatus(peer).GetIsExpiryFailing() && l.ledger.Accounts.HasHeldAmount(key, peer) {
+			l.replyExpiryFailure(operation, peer)
+			return true
+		}
+	}
+	return false
 }
 
 // showsHeldAmounts reports whether the answer to operation has the state of a hold, or an account's held amount.

@@ -164,7 +164,7 @@ func (l *Leader) handleTick() {
 	if l.sweepTimer.TryFire(l.turn.Now, router.SweepInterval) {
 		l.sweepWaiters()
 	}
-	l.links.Tick(l.replication.FillStatus)
+	l.links.Tick(l.fillStatus)
 	replicated := l.replication.Tick()
 	if l.cuts.isDirty = l.cuts.isDirty || replicated.NeedsReport; replicated.IsTransferring {
 		l.group.PostponeHandback()

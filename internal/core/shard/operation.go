@@ -32,7 +32,7 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the leader of shard %d differs from another replica, and no third replica has confirmed it", l.shard)
 		return
 	}
-	if showsHeldAmounts(operation.Operation) && l.deferUntilExpiry(operation) {
+	if showsHeldAmounts(operation.Operation) && l.deferUntilExpiry(operation) || l.rejectIfPeerExpiryFails(operation) {
 		return
 	}
 	switch operation.Operation {

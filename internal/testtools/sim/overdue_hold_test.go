@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -54,6 +55,9 @@ func TestHoldThatCannotExpireCausesNoWrongAnswer(t *testing.T) {
 			for _, operation := range []wire.Operation{wire.Operation_GET_ACCOUNT, wire.Operation_GET_HOLD, wire.Operation_LIST_HOLDS} {
 				request := &wire.Request{Operation: operation, Account: "us.payer", PageSize: 10, Terms: &wire.Terms{RelatedId: "us.hold"}}
 				require.ErrorContains(t, server.ConvertError(r.callNode(r.drawServer(regionUS), request)), "past its expire_time", operation)
+				if clusterVersion >= version.V5 && operation != wire.Operation_GET_ACCOUNT {
+					require.ErrorContains(t, server.ConvertError(r.callNode(r.drawServer(regionEU), proto.CloneOf(request))), "past its expire_time", operation)
+				}
 			}
 			if clusterVersion >= version.V5 {
 				require.Equal(t, "insufficient_funds", r.getOutcome(regionEU, `{"withdraw": {"account_id": "us.shop", "id": "eu.other", "amount": 1}}`))
@@ -62,6 +66,8 @@ func TestHoldThatCannotExpireCausesNoWrongAnswer(t *testing.T) {
 			r.regions[regionUS].store.fault = storeHealthy
 			r.runFor(5 * time.Second)
 			r.requireHoldState("us.hold", pb.HoldState_expired)
+			request := &wire.Request{Operation: wire.Operation_GET_HOLD, Account: "us.payer", Terms: &wire.Terms{RelatedId: "us.hold"}}
+			require.Equal(t, pb.HoldState_expired, r.callNode(r.drawServer(regionEU), request).GetHold().GetState())
 			require.Equal(t, "none", r.getOutcome(regionUS, localDebit))
 			require.Equal(t, "insufficient_funds", r.getOutcome(regionEU, r.formatPayment("withdraw", regionEU, 800)))
 		})
