@@ -108,8 +108,8 @@ func listCandidateNames(cluster *config.Cluster, writes []*Write, histories map[
 // an earlier restore. If it precedes that restore itself, it may have the unanswered first attempt of a write that was retried later.
 func mayRemainInPeriod(cluster *config.Cluster, write *Write, period summarizedPeriod) bool {
 	timestamp, lostPeriods := write.message.Answer.GetTimestamp(), cluster.Regions[write.region].Restore.LostPeriods
-	if timestamp == 0 {
-		return true
+	if timestamp == 0 || len(lostPeriods) <= 1 {
+		return timestamp == 0
 	}
 	earlier := lostPeriods[:len(lostPeriods)-1]
 	isOutside := timestamp <= period.After || timestamp > period.Until

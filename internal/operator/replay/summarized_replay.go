@@ -34,9 +34,10 @@ func (h unclosedHolds) recordSummarizedReplays(
 			ambiguous = append(ambiguous, problem.Write)
 		}
 	}
-	// A refund is unfunded instead of ambiguous while its payment is unknown.
+	// A summarized refund or capture is unfunded while its payment or hold is ambiguous.
 	for _, problem := range problems {
-		if len(ambiguous) > 0 && problem.Outcome == pb.ReplayOutcome_unfunded.String() && problem.operation == wire.Operation_REFUND {
+		if len(ambiguous) > 0 && problem.Outcome == pb.ReplayOutcome_unfunded.String() &&
+			(problem.operation == wire.Operation_REFUND || problem.operation == wire.Operation_CAPTURE) {
 			ambiguous = append(ambiguous, problem.Write)
 		}
 	}
@@ -79,7 +80,8 @@ func findSummarizedWrites(ctx context.Context, cluster *config.Cluster, writes [
 	}
 	for _, period := range periods {
 		candidates := slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool {
-			return (!write.isPayment() && write.operation != wire.Operation_HOLD) || !period.digest.MayContain(convertToName(write.ID))
+			isLater := write.message.Answer.GetTimestamp() > period.Until
+			return (!write.isPayment() && write.operation != wire.Operation_HOLD) || isLater || !period.digest.MayContain(convertToName(write.ID))
 		})
 		var lookups []*Write
 		for _, write := range candidates {
@@ -104,7 +106,9 @@ func findSummarizedWrites(ctx context.Context, cluster *config.Cluster, writes [
 		}
 		if period.UnreplayedPaymentCount > 0 && period.digest.HasPayments(required, optional) {
 			for _, write := range summarized {
-				periodEnds[write.getKey()] = period.Until
+				if mayRemainInPeriod(cluster, write, period) {
+					periodEnds[write.getKey()] = period.Until
+				}
 			}
 		}
 	}

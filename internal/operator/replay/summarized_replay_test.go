@@ -54,7 +54,7 @@ func TestSummarizedPaymentOfAnotherAccountProvesNoReplay(t *testing.T) {
 	f.RequireBalance(ledgertest.US, ledgertest.NearPayee, 5, 0)
 }
 
-// A second restore summarizes the replay of a record that lacks some deposits, and a later deposit that may have no answer.
+// A second restore summarizes the replay of a record that lacks some deposits, a later capture, and a later deposit that may have no answer.
 func TestPaymentsAndHoldsSurviveTheSummaryOfTheirReplay(t *testing.T) {
 	for seed := range uint64(*holdSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -79,10 +79,11 @@ func TestPaymentsAndHoldsSurviveTheSummaryOfTheirReplay(t *testing.T) {
 				f.Replicate()
 			}
 			later := newDeposit(ledgertest.NearPayee, "a-later-deposit-whose-record-has-room-for-the-digest", 9)
-			f.summarizeReplay(later)
-			laterLines := f.record[len(f.record)-2:]
+			laterCapture := newCapture("later-capture", 1, keepOpen)
+			f.summarizeReplay(laterCapture, later)
+			laterLines := f.record[len(f.record)-4:]
 			if random.IntN(2) == 0 {
-				f.record = slices.Concat(record, laterLines[:1])
+				f.record = slices.Concat(record, laterLines[:3])
 				require.Contains(t, f.replayRecord(), "unanswered "+later.GetDeposit().Id)
 			}
 			f.record = slices.Concat(record, laterLines)
@@ -95,7 +96,7 @@ func TestPaymentsAndHoldsSurviveTheSummaryOfTheirReplay(t *testing.T) {
 			require.Empty(t, f.replayRecord())
 			require.Equal(t, lengths, f.GetStreamLengths(), "stream lengths after a further replay")
 			reference.openAccounts()
-			reference.runSteps(append(steps, later)...)
+			reference.runSteps(append(steps, laterCapture, later)...)
 			require.Equal(t, reference.probeHold(), f.probeHold())
 		})
 	}
