@@ -4467,7 +4467,7 @@ type AnsweredWrite struct {
 	// With hold_remaining, from cluster version 5. The hold then also gets back its totals, and the state in which it had closed.
 	HoldSettlement *HoldSettlement `protobuf:"bytes,5,opt,name=hold_settlement,json=holdSettlement,proto3,oneof" json:"hold_settlement,omitempty"`
 	// Without an answer: the result also has the period_digests of the write's shard.
-	ListsPeriodDigests bool `protobuf:"varint,6,opt,name=lists_period_digests,json=listsPeriodDigests,proto3" json:"lists_period_digests,omitempty"`
+	ListsPeriodDigests *bool `protobuf:"varint,6,opt,name=lists_period_digests,json=listsPeriodDigests,proto3,oneof" json:"lists_period_digests,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -4538,8 +4538,8 @@ func (x *AnsweredWrite) GetHoldSettlement() *HoldSettlement {
 }
 
 func (x *AnsweredWrite) GetListsPeriodDigests() bool {
-	if x != nil {
-		return x.ListsPeriodDigests
+	if x != nil && x.ListsPeriodDigests != nil {
+		return *x.ListsPeriodDigests
 	}
 	return false
 }
@@ -6542,17 +6542,18 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"token_name\x18\x03 \x01(\tR\ttokenName\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"^\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
-	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xa1\x03\n" +
+	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xbf\x03\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +
 	"\x0ehold_remaining\x18\x03 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01\x12C\n" +
 	"\radjusted_hold\x18\x04 \x01(\v2\x19.escrowdb.v1.AdjustedHoldH\x01R\fadjustedHold\x88\x01\x01\x12I\n" +
-	"\x0fhold_settlement\x18\x05 \x01(\v2\x1b.escrowdb.v1.HoldSettlementH\x02R\x0eholdSettlement\x88\x01\x01\x120\n" +
-	"\x14lists_period_digests\x18\x06 \x01(\bR\x12listsPeriodDigestsB\x11\n" +
+	"\x0fhold_settlement\x18\x05 \x01(\v2\x1b.escrowdb.v1.HoldSettlementH\x02R\x0eholdSettlement\x88\x01\x01\x125\n" +
+	"\x14lists_period_digests\x18\x06 \x01(\bH\x03R\x12listsPeriodDigests\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
-	"\x10_hold_settlement\"\xd5\x02\n" +
+	"\x10_hold_settlementB\x17\n" +
+	"\x15_lists_period_digests\"\xd5\x02\n" +
 	"\x0eHoldSettlement\x12\x1a\n" +
 	"\bcaptured\x18\x01 \x01(\x03R\bcaptured\x122\n" +
 	"\x15captured_after_expiry\x18\x02 \x01(\x03R\x13capturedAfterExpiry\x12,\n" +

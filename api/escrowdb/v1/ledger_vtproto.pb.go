@@ -3894,9 +3894,9 @@ func (m *AnsweredWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ListsPeriodDigests {
+	if m.ListsPeriodDigests != nil {
 		i--
-		if m.ListsPeriodDigests {
+		if *m.ListsPeriodDigests {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -7100,7 +7100,7 @@ func (m *AnsweredWrite) SizeVT() (n int) {
 		l = m.HoldSettlement.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ListsPeriodDigests {
+	if m.ListsPeriodDigests != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -19593,7 +19593,8 @@ func (m *AnsweredWrite) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ListsPeriodDigests = bool(v != 0)
+			b := bool(v != 0)
+			m.ListsPeriodDigests = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35555,7 +35556,8 @@ func (m *AnsweredWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.ListsPeriodDigests = bool(v != 0)
+			b := bool(v != 0)
+			m.ListsPeriodDigests = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -148,7 +148,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	case target.Operation == wire.Operation_GET_ACCOUNT || target.Operation == wire.Operation_GET_PAYMENT:
 		return newFieldError("request", target.Operation, "expected a write")
 	case answer == nil && source.HoldRemaining == nil && adjusted == nil && settlement == nil:
-		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.ListsPeriodDigests}
+		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.GetListsPeriodDigests()}
 		return nil
 	case answer.GetId() != "" && answer.Id != writeID:
 		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)

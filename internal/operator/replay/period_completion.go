@@ -52,7 +52,7 @@ type summarizedPeriod struct {
 // fetchPeriods returns the periods of the shard of write that have unreplayed writes, and a digest of them.
 func fetchPeriods(ctx context.Context, cluster *config.Cluster, write *Write, send SendFunc) (periods []summarizedPeriod, _ error) {
 	lookup := write.newLookup()
-	lookup.message.ListsPeriodDigests = true
+	lookup.message.ListsPeriodDigests = new(true)
 	results, err := sendBatches(ctx, write.region, []*Write{lookup}, send)
 	if err != nil {
 		return nil, newRegionError(cluster, write.region, err)

@@ -113,7 +113,7 @@ type fakeLedger struct {
 func (l *fakeLedger) send(_ context.Context, _ int, writes []*pb.AnsweredWrite) (results []*pb.ReplayResult, _ error) {
 	l.batchSizes = append(l.batchSizes, len(writes))
 	for _, write := range writes {
-		if write.ListsPeriodDigests {
+		if write.GetListsPeriodDigests() {
 			results = append(results, &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered})
 			continue
 		}
@@ -273,4 +273,11 @@ func TestSplitByRegionKeepsIndependentWritesTogether(t *testing.T) {
 		queueIDs = append(queueIDs, strings.Join(writeIDs, " "))
 	}
 	require.Equal(t, []string{"us.1 us.3", "eu.2", "us.4 us.5", "eu.6"}, queueIDs)
+}
+
+// The API's encoding also emits the fields that are not set.
+func TestJSONFormOfAnAnsweredWriteIsALine(t *testing.T) {
+	line, err := server.MarshalJSON(&pb.AnsweredWrite{Request: newDeposit("us.a", "d", 1), Answer: &pb.WriteResponse{Status: pb.Status_confirmed, Timestamp: 1}})
+	require.NoError(t, err)
+	require.Len(t, parseLines(t, string(line)), 1)
 }
