@@ -87,6 +87,19 @@ func TestRejectionAfterAnUnansweredReplayIsNotFinal(t *testing.T) {
 	require.NotErrorIs(t, err, client.ErrUnauthorized)
 }
 
+func TestRejectionAfterAnUnansweredHintIsNotFinal(t *testing.T) {
+	var attemptCount atomic.Int64
+	ledger := openClient(t, client.Options{DisableLeaderRouting: true}, &clienttest.Node{HandleUnary: func(_ context.Context, request any) (any, error) {
+		if _, isHint := request.(*pb.PlacementHint); isHint && attemptCount.Add(1) > 1 {
+			return nil, status.Error(codes.Unauthenticated, "unknown token")
+		}
+		return nil, status.Error(codes.Unavailable, "the connection broke after the hint was posted")
+	}})
+	_, err := ledger.SetPlacementHint(t.Context(), &pb.PlacementHint{AccountId: "us.a"})
+	require.ErrorContains(t, err, "unknown token")
+	require.NotErrorIs(t, err, client.ErrUnauthorized)
+}
+
 // expiringTokenServer rejects the token from the first replay on, which it does not answer.
 type expiringTokenServer struct {
 	pb.UnimplementedLedgerServer

@@ -93,10 +93,13 @@ func (c *Client) requestStatuses(ctx context.Context, nodes []*node, visit func(
 }
 
 // convertFinalFailure returns the error of a unary call that failure ends after failureCount other attempts. One of those may have
-// executed a replay, so its error must not match one that rules that out.
+// executed a replay or a hint, so its error must not match one that rules that out.
 func convertFinalFailure(request proto.Message, failure *attemptError, failureCount int) error {
-	if _, isReplay := request.(*pb.ReplayWritesRequest); isReplay && failureCount > 0 {
-		return newNoAnswerError("", errors.New(failure.Error()))
+	switch request.(type) {
+	case *pb.ReplayWritesRequest, *pb.PlacementHint:
+		if failureCount > 0 {
+			return newNoAnswerError("", errors.New(failure.Error()))
+		}
 	}
 	return failure
 }
