@@ -140,6 +140,21 @@ func (s *Statement) RunStep(budget int) (done bool, err error) {
 	return done, err
 }
 
+// CountSettledRecords returns how many of Records are the first of the page, whatever the remaining ranges hold. It is 0 until the
+// balances are complete.
+func (s *Statement) CountSettledRecords() int {
+	count := len(s.Records)
+	for _, remaining := range slices.Concat(s.required, s.inner) {
+		if !remaining.isCounted {
+			return 0
+		}
+		for key := s.getLeadingKey(&remaining); count > 0 && s.compareKeys(s.Records[count-1].GetSortKey(), key) >= 0; {
+			count--
+		}
+	}
+	return count
+}
+
 // takeRange removes the next range to process. missedEntryCount entries of the listing are being fetched.
 func (s *Statement) takeRange(missedEntryCount uint64) (next postingRange, found bool) {
 	if count := len(s.required); count > 0 {

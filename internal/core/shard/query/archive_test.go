@@ -158,6 +158,48 @@ func TestPagesOfHoldsAndOfTheFeedEndBeforeTheirTimeout(t *testing.T) {
 	require.Equal(t, 40*50, depositCount)
 }
 
+func TestPageOfAStatementEndsBeforeItsTimeout(t *testing.T) {
+	c := ledgertest.NewArchivingCluster(t)
+	const segmentCount, entriesPerSegment, depositsPerEntry = 20, 50, 16
+	filler := ledgertest.NewOpening(ledgertest.FindIDOnShard("us.filler-", c.GetShard(ledgertest.US).GetShard()))
+	c.RequireConfirmed(ledgertest.US, filler)
+	// Each entry is on another page of the archive.
+	for range segmentCount {
+		for index := range entriesPerSegment * depositsPerEntry {
+			deposit := ledgertest.NewDeposit(fmt.Sprintf("%064d", c.Now), 1)
+			if index%depositsPerEntry > 0 {
+				deposit.AccountID, deposit.Annotation = filler.AccountID, annotation.Encode("", map[string]string{"note": strings.Repeat("x", 1000)})
+			}
+			c.RequireResult(deposit)
+		}
+		c.Replicate()
+		c.ArchiveHistory(ledgertest.US)
+	}
+	r := newArchivedReader(c)
+	r.ticksPerRound = int(100 * time.Millisecond / timing.TickInterval)
+	for _, isNewestFirst := range []bool{false, true} {
+		listEntries := func(timeout time.Duration) (entries []string, pageCount int) {
+			request := &wire.Request{Account: ledgertest.Alice, PageSize: 1000, NewestFirst: isNewestFirst, Statement: new(wire.StatementQuery)}
+			for ; request.Statement != nil; pageCount++ {
+				c.ClearCache(ledgertest.US)
+				responses := r.serveRequests(r.reader.StartStatement, timeout, request)
+				require.Len(t, responses, 1, "the page has timed out")
+				page := responses[0].Statement
+				for _, entry := range page.Statement.Entries {
+					entries = append(entries, fmt.Sprint(entry.PaymentId, entry.GetBalance(), page.Statement.OpeningBalance, page.Statement.ClosingBalance))
+				}
+				request.Statement = page.Next
+			}
+			return entries, pageCount
+		}
+		expected, fullPageCount := listEntries(time.Hour)
+		require.GreaterOrEqual(t, len(expected), segmentCount*entriesPerSegment)
+		entries, pageCount := listEntries(2 * time.Second)
+		require.Equal(t, expected, entries)
+		require.Greater(t, pageCount, fullPageCount)
+	}
+}
+
 func TestConcurrentReadsCompleteWithACacheOfOnePage(t *testing.T) {
 	const depositCount, accountCount, readerCount = 600, 200, 4
 	c := ledgertest.NewArchivingCluster(t)

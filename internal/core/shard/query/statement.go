@@ -52,12 +52,19 @@ func (r *Reader) StartStatement(operation *call.Operation) {
 		query.Limit = int(operation.PageSize) + 1
 	}
 	statement := runningStatement{r.ledger.Listings.StartStatement(query, &r.summaries), operation, requested}
-	r.scheduleRead(operation, func() (bool, error) {
+	r.schedulePage(operation, func() (bool, error) {
 		isDone, err := statement.RunStep(statementStepSize)
 		if isDone {
-			r.reply(operation, &wire.Response{Statement: r.describeStatement(statement)})
+			r.reply(operation, &wire.Response{Statement: r.describeStatement(statement, int(operation.PageSize))})
 		}
 		return !isDone, err
+	}, func() bool {
+		// The last settled record starts the next page.
+		entryCount := statement.CountSettledRecords() - 1
+		if entryCount > 0 {
+			r.reply(operation, &wire.Response{Statement: r.describeStatement(statement, entryCount)})
+		}
+		return entryCount > 0
 	})
 }
 
@@ -74,7 +81,7 @@ func (r *Reader) fixPeriod(key postings.AccountKey, requested *wire.StatementQue
 	return query
 }
 
-func (r *Reader) describeStatement(statement runningStatement) *wire.StatementPage {
+func (r *Reader) describeStatement(statement runningStatement, maxEntryCount int) *wire.StatementPage {
 	accountID, query := statement.operation.Account, statement.query
 	key, _ := r.ledger.Accounts.FindAccount([]byte(accountID))
 	page := &wire.StatementPage{Statement: &pb.Statement{
@@ -84,7 +91,7 @@ func (r *Reader) describeStatement(statement runningStatement) *wire.StatementPa
 	}}
 	balance, byteCount := statement.BeforePage, 0
 	for index, record := range statement.Records {
-		if first := record.GetSortKey(); index == int(statement.operation.PageSize) || byteCount >= wire.MaxPageBytes {
+		if first := record.GetSortKey(); index == maxEntryCount || byteCount >= wire.MaxPageBytes {
 			if statement.operation.NewestFirst {
 				first = statement.Records[index-1].GetSortKey()
 			}
