@@ -3,7 +3,6 @@ package archive
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 )
 
 const (
@@ -61,26 +60,22 @@ func (s *Segment) ReadMirrorPart(store Store, part MirrorPart, done func(encoded
 // MirrorFetcher passes the payload of a part, as another region stores it, to done.
 type MirrorFetcher func(part MirrorPart, done func(payload []byte, err error))
 
-// fetchFromMirror fetches all parts at once. blocker is the damaged object that the parity would need.
+// fetchFromMirror fetches one part at a time, since the replication shares their link. blocker is the damaged object that the parity would need.
 func (r *Repair) fetchFromMirror(blocker ObjectID) {
 	r.Blocker = blocker
-	parts := r.segment.listObjectParts(r.id)
-	payloads, pendingCount := make([][]byte, len(parts)), len(parts)
-	var fetchErr error
-	for index, part := range parts {
-		r.FetchMirror(part, func(payload []byte, err error) {
-			if payloads[index], pendingCount = payload, pendingCount-1; err != nil {
-				fetchErr = err
-			}
-			if pendingCount > 0 {
-				return
-			}
-			if whole := slices.Concat(payloads...); fetchErr == nil && len(whole) == r.segment.GetPayloadSize(r.id) {
-				r.IsFromPeer = true
-				r.writeObject(whole)
-			} else {
-				r.finishRepair(fmt.Errorf("the mirror has %d of %d bytes: %w", len(whole), r.segment.GetPayloadSize(r.id), fetchErr))
-			}
-		})
-	}
+	r.appendMirrorParts(nil, r.segment.listObjectParts(r.id))
+}
+
+func (r *Repair) appendMirrorParts(whole []byte, parts []MirrorPart) {
+	r.FetchMirror(parts[0], func(payload []byte, err error) {
+		switch whole = append(whole, payload...); {
+		case err == nil && len(parts) > 1:
+			r.appendMirrorParts(whole, parts[1:])
+		case err == nil && len(whole) == r.segment.GetPayloadSize(r.id):
+			r.IsFromPeer = true
+			r.writeObject(whole)
+		default:
+			r.finishRepair(fmt.Errorf("the mirror has %d of %d bytes: %w", len(whole), r.segment.GetPayloadSize(r.id), err))
+		}
+	})
 }

@@ -42,6 +42,9 @@ type repairer struct {
 	damaged []*damagedObject
 	chunks  []*pendingChunk
 	served  []*servedChunk
+	window  chunkWindow
+	// replicaIndex is that of the next chunk. It advances when one has failed.
+	replicaIndex int
 	// rebuilder repairs what the parity cannot, while the replica has the segment.
 	rebuilder rebuilder
 	mirror    *mirrorCalls
@@ -89,9 +92,7 @@ func (r *repairer) handleTick(isLeader, isHealthy bool) {
 	for _, id := range r.ledger.History.GetArchive().TakeDamage(r.ledger.GetShard()) {
 		r.addDamage(id)
 	}
-	for _, chunk := range slices.Clone(r.chunks) {
-		r.continueChunk(chunk)
-	}
+	r.continueChunks()
 	r.served = slices.DeleteFunc(r.served, r.tryServe)
 	runningSize := 0
 	for _, object := range slices.Clone(r.damaged) {
@@ -152,61 +153,75 @@ func (r *repairer) continueRepair(object *damagedObject, isHealthy bool) (isRunn
 	return false
 }
 
-// fetchStreams is the archive.StreamFetcher of a segment. It requests all chunks at once.
+// fetchStreams is the archive.StreamFetcher of a segment.
 func (r *repairer) fetchStreams(number int, offset uint64, length int, done func(data []byte, err error)) {
-	data, pendingCount := make([]byte, length), 0
-	var firstErr error
-	for remainder := data; len(remainder) > 0; {
+	fetch := &streamFetch{data: make([]byte, length), done: done}
+	for remainder := fetch.data; len(remainder) > 0; {
 		part, err := r.ledger.History.LocateInStreams(number, offset)
 		if r.turn.RecordFailure(err); err != nil {
 			return
 		}
 		size := min(uint64(len(remainder)), part.Size, streamChunkSize)
-		pendingCount++
-		r.fetchChunk(part.Origin, part.Offset, remainder[:size], func(err error) {
-			if firstErr, pendingCount = cmp.Or(firstErr, err), pendingCount-1; pendingCount == 0 {
-				done(data, firstErr)
-			}
-		})
+		r.fetchChunk(part.Origin, part.Offset, remainder[:size], fetch)
 		remainder, offset = remainder[size:], offset+size
 	}
 }
 
-// pendingChunk is a part of a stream that the other regions have been asked for.
+// streamFetch is one call of fetchStreams.
+type streamFetch struct {
+	data         []byte
+	receivedSize int
+	done         func(data []byte, err error)
+}
+
+// pendingChunk is a part of a stream that the other regions are asked for once the window has room.
 type pendingChunk struct {
 	request *wire.StreamChunk
 	buffer  []byte
-	done    func(err error)
+	fetch   *streamFetch
 	// replicaIndex selects the replica in each region. It stays the same, since that replica may have to fetch the bytes first.
 	replicaIndex, requestCount int
-	requestTimer               timing.Timer
+	// startTime is that of the first request.
+	startTime, requestTime, resendInterval time.Duration
 }
 
 // fetchChunk fills buffer with the stream of origin from offset on.
-func (r *repairer) fetchChunk(origin int, offset uint64, buffer []byte, done func(err error)) {
-	chunk := &pendingChunk{
-		request: &wire.StreamChunk{Origin: uint32(origin), Offset: offset, Size: uint32(len(buffer))},
-		buffer:  buffer, done: done, replicaIndex: r.turn.Random.IntN(config.ReplicaCount),
-	}
-	r.chunks = append(r.chunks, chunk)
-	r.continueChunk(chunk)
+func (r *repairer) fetchChunk(origin int, offset uint64, buffer []byte, fetch *streamFetch) {
+	request := &wire.StreamChunk{Origin: uint32(origin), Offset: offset, Size: uint32(len(buffer))}
+	r.chunks = append(r.chunks, &pendingChunk{request: request, buffer: buffer, fetch: fetch})
 }
 
-func (r *repairer) continueChunk(chunk *pendingChunk) {
-	if !chunk.requestTimer.TryFire(r.turn.Now, timing.RemoteResendInterval) {
-		return
+// continueChunks requests the chunks in the window. One that stays unanswered fails its fetch, and later ones go to other replicas.
+func (r *repairer) continueChunks() {
+	freeSize := r.window.getSize()
+	for _, chunk := range r.chunks {
+		if freeSize -= len(chunk.buffer); freeSize < 0 {
+			return
+		}
+		if !r.continueChunk(chunk) {
+			r.chunks = slices.DeleteFunc(r.chunks, func(other *pendingChunk) bool { return other.fetch == chunk.fetch })
+			r.window, r.replicaIndex = chunkWindow{}, max(r.replicaIndex, chunk.replicaIndex+1)
+			chunk.fetch.done(nil, errNoPeerAnswer)
+			return
+		}
 	}
-	if chunk.requestCount == chunkRequestCount {
-		r.chunks = slices.DeleteFunc(r.chunks, func(other *pendingChunk) bool { return other == chunk })
-		chunk.done(errNoPeerAnswer)
-		return
+}
+
+func (r *repairer) continueChunk(chunk *pendingChunk) (isPending bool) {
+	if chunk.requestCount == 0 {
+		chunk.startTime, chunk.replicaIndex = r.turn.Now, r.replicaIndex
+	} else if r.turn.Now < chunk.requestTime+chunk.resendInterval {
+		return true
+	} else if r.window.observeTimeout(chunk.resendInterval); chunk.requestCount == chunkRequestCount {
+		return false
 	}
-	chunk.requestCount++
+	chunk.requestCount, chunk.requestTime, chunk.resendInterval = chunk.requestCount+1, r.turn.Now, r.window.getResendInterval()
 	for region, groups := range r.turn.Placement {
 		if nodes := groups[r.ledger.GetShard()]; region != r.turn.Region {
 			sendMessage(r.outbox, nodes[chunk.replicaIndex%len(nodes)], &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), Chunk: chunk.request})
 		}
 	}
+	return true
 }
 
 // servedChunk is a request of another region that waits for this replica's archive.
@@ -219,7 +234,7 @@ type servedChunk struct {
 
 // serveChunk sends nothing if the replica lacks the bytes.
 func (r *repairer) serveChunk(to config.NodeID, request *wire.StreamChunk) {
-	chunk := &servedChunk{to: to, request: request, deadline: r.turn.Now + timing.ReplyTimeout}
+	chunk := &servedChunk{to: to, request: request, deadline: r.turn.Now + maxChunkResendInterval + timing.ReplyTimeout}
 	if index := slices.IndexFunc(r.served, func(other *servedChunk) bool {
 		return other.to == to && other.request.Origin == request.Origin && other.request.Offset == request.Offset
 	}); index >= 0 {
@@ -255,11 +270,16 @@ func (r *repairer) receiveChunk(reply *wire.StreamChunk) {
 	}
 	chunk := r.chunks[index]
 	r.chunks = slices.Delete(r.chunks, index, index+1)
-	if size := copy(chunk.buffer, reply.Data); size < len(chunk.buffer) {
-		r.fetchChunk(int(reply.Origin), reply.Offset+uint64(size), chunk.buffer[size:], chunk.done)
-	} else {
-		chunk.done(nil)
+	if chunk.requestCount > 0 {
+		r.window.observeReply(len(reply.Data), r.turn.Now-chunk.startTime)
 	}
+	size, fetch := copy(chunk.buffer, reply.Data), chunk.fetch
+	if fetch.receivedSize += size; size < len(chunk.buffer) {
+		r.fetchChunk(int(reply.Origin), reply.Offset+uint64(size), chunk.buffer[size:], fetch)
+	} else if fetch.receivedSize == len(fetch.data) {
+		fetch.done(fetch.data, nil)
+	}
+	r.continueChunks()
 }
 
 // scrubNextObject goes through the segments in order, from a random one.

@@ -1,0 +1,58 @@
+package archiving
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// The first replica of the other region is down. The others answer every request, over a link that carries 64 KiB/s.
+func TestRepairDoesNotFloodANarrowLink(t *testing.T) {
+	const bytesPerSecond, chunkCount = 64 << 10, 8
+	f, cluster := shardtest.NewFixture(t, 2, 1), ledgertest.NewArchivingCluster(t)
+	state := cluster.GetShard(ledgertest.US).Ledger
+	r := repairer{turn: NewEnvironment(f.Turn), outbox: f.Outbox, ledger: state}
+	var isFetched bool
+	var startFetch func()
+	startFetch = func() {
+		fetch := &streamFetch{data: make([]byte, chunkCount*streamChunkSize), done: func(_ []byte, err error) {
+			if isFetched = err == nil; err != nil {
+				startFetch()
+			}
+		}}
+		for offset := 0; offset < len(fetch.data); offset += streamChunkSize {
+			r.fetchChunk(0, uint64(offset), fetch.data[offset:][:streamChunkSize], fetch)
+		}
+	}
+	startFetch()
+	var queue []*wire.StreamChunk
+	var queuedSize, sentSize, transmittedSize int
+	for deadline := f.Turn.Now + time.Minute; !isFetched; f.Turn.Now += timing.TickInterval {
+		require.Less(t, f.Turn.Now, deadline)
+		r.continueChunks()
+		for index, peer := range f.Turn.Placement[1][state.GetShard()] {
+			envelope := f.Outbox.GetEnvelope(peer, false)
+			for _, message := range envelope.SegmentUploads {
+				if size := int(message.Chunk.Size); index > 0 {
+					queue, queuedSize, sentSize = append(queue, message.Chunk), queuedSize+size, sentSize+size
+				}
+			}
+			envelope.SegmentUploads = nil
+		}
+		require.LessOrEqual(t, queuedSize, 3*streamChunkSize)
+		if len(queue) == 0 {
+			continue
+		}
+		if transmittedSize += int(bytesPerSecond * timing.TickInterval / time.Second); transmittedSize >= int(queue[0].Size) {
+			r.receiveChunk(&wire.StreamChunk{Offset: queue[0].Offset, Data: make([]byte, queue[0].Size)})
+			queue, queuedSize, transmittedSize = queue[1:], queuedSize-int(queue[0].Size), 0
+		}
+	}
+	require.Less(t, sentSize, 2*chunkCount*streamChunkSize)
+}
