@@ -13,7 +13,7 @@ that it has missed, so it advances with a cache of any size. A page of entries, 
 A third of the simulator's runs with an archive now have a cache that is too small. That showed the same livelock in an audit at a past time, the backfill and the repair from another
 region. Those now hold their data too, as do the replay and the load of the filter.
 
-**Cost.** A waiting read holds up to 1 MiB of pages, and the records of one step. A page of archived entries may be short. A page of refunds and a snapshot cannot end early, so with a slow
-store they may need a longer timeout. A statement [now can](concurrent-statements-livelock.md).
+**Cost.** A waiting read holds up to 1 MiB of pages, and the records of one step. A page of archived entries may be short. A snapshot cannot end early, so with a slow
+store it may need a longer timeout. A statement and a page of refunds [now can](concurrent-statements-livelock.md).
 
 **Tests.** `TestConcurrentReadsCompleteWithACacheOfOnePage`, `TestPageOfEntriesEndsBeforeItsTimeout`, `TestPagesOfHoldsAndOfTheFeedEndBeforeTheirTimeout`.

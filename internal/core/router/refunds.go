@@ -48,11 +48,12 @@ func (l *refundListing) readRefunds(payeeIndex uint32, skippedCount uint64) {
 		PageStart: skippedCount, PageSize: uint32(freeCount) + 1,
 	}, func(response *wire.Response) {
 		refunds := response.Listing.GetRefunds()
-		if l.page.Refunds = append(l.page.Refunds, refunds[:min(freeCount, len(refunds))]...); len(refunds) <= freeCount {
+		takenCount := min(freeCount, len(refunds))
+		if l.page.Refunds = append(l.page.Refunds, refunds[:takenCount]...); len(refunds) <= freeCount && response.Listing.GetNext() == nil {
 			l.readRefunds(payeeIndex+1, 0)
 			return
 		}
-		l.page.Next = &wire.ListingPosition{PayeeIndex: payeeIndex, RefundCount: skippedCount + uint64(freeCount)}
+		l.page.Next = &wire.ListingPosition{PayeeIndex: payeeIndex, RefundCount: skippedCount + uint64(takenCount)}
 		l.done(&wire.Response{Listing: &l.page})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/annotation"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
@@ -198,6 +199,37 @@ func TestPageOfAStatementEndsBeforeItsTimeout(t *testing.T) {
 		require.Equal(t, expected, entries)
 		require.Greater(t, pageCount, fullPageCount)
 	}
+}
+
+func TestPageOfRefundsEndsBeforeItsTimeoutFromVersion5(t *testing.T) {
+	const refundCount = 900
+	c := ledgertest.NewArchivingCluster(t)
+	ledgertest.AddDeposits(c, refundCount)
+	for index := range refundCount {
+		c.RequireResult(ledgertest.NewRefund(ledgertest.Alice, fmt.Sprint("refund-", index), ledgertest.Shop, "order", refundCount, 1))
+		if index%50 == 49 {
+			c.ArchiveHistory(ledgertest.US)
+		}
+	}
+	r := newArchivedReader(c)
+	r.ticksPerRound = int(200 * time.Millisecond / timing.TickInterval)
+	request := &wire.Request{Account: ledgertest.Alice, Payees: []*pb.Payee{{To: ledgertest.Shop}}, Terms: &wire.Terms{RelatedId: "us.order"}, PageSize: 1000}
+	servePage := func(clusterVersion version.Number) []*wire.Response {
+		c.ClearCache(ledgertest.US)
+		r.Turn.ClusterVersion = clusterVersion
+		return r.serveRequests(r.reader.ReplyWithRefunds, 2*time.Second, request)
+	}
+	require.Empty(t, servePage(version.V4))
+	for hasMore := true; hasMore; {
+		responses := servePage(version.V5)
+		require.Len(t, responses, 1, "the page has timed out")
+		for _, refund := range responses[0].Listing.Refunds {
+			require.Equal(t, fmt.Sprint("us.refund-", request.PageStart), refund.Id)
+			request.PageStart++
+		}
+		hasMore = responses[0].Listing.Next != nil
+	}
+	require.EqualValues(t, refundCount, request.PageStart)
 }
 
 func TestConcurrentReadsCompleteWithACacheOfOnePage(t *testing.T) {

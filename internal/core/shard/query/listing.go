@@ -1,6 +1,7 @@
 package query
 
 import (
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/listing"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -52,7 +53,7 @@ func (r *Reader) ReplyWithHolds(operation *call.Operation) {
 	})
 }
 
-// ReplyWithRefunds serves READ_REFUNDS.
+// ReplyWithRefunds serves READ_REFUNDS. A page that ends early has an empty Next.
 func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 	origin := r.turn.GetOwner(operation.Terms.GetRelatedId())
 	if len(operation.Payees) != 1 {
@@ -64,7 +65,7 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 	}
 	key, _ := r.ledger.Accounts.FindAccount([]byte(operation.Account))
 	page := new(wire.ListingPage)
-	r.scheduleRead(operation, func() (bool, error) {
+	r.schedulePage(operation, func() (bool, error) {
 		for range refundsPerStep {
 			var record postings.Record
 			sequence := operation.PageStart + uint64(len(page.Refunds)) + 1
@@ -81,6 +82,14 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 			}
 		}
 		return true, nil
+	}, func() bool {
+		// The router of an earlier release would take a short page for the last one.
+		if len(page.Refunds) == 0 || r.turn.ClusterVersion < version.V5 {
+			return false
+		}
+		page.Next = new(wire.ListingPosition)
+		r.reply(operation, &wire.Response{Listing: page})
+		return true
 	})
 }
 
