@@ -10,6 +10,8 @@
 | A lost write is dated at its replay, and its retry has that `timestamp`. | Inherent. The restored region's next cut passes the first timestamp before any replay can run, and statements up to a cut are final. Entries at the first timestamp would change those. |
 | A lost hint stays lost. | Open. A hint has no ID, no timestamp in its answer and no line in the record, so a replay could not tell whether it would replace a later one. That needs a new API. It changes no balance. |
 | A hold whose answer has no `hold_deadline` gets its whole timeout again. | Inherent. Its timestamp may have lagged by any amount, and only the lost region could have learnt by how much. An earlier expiry could refuse a capture that is in time. |
+| The lookup of a summarized adjustment had a `held_change` of 0. | Fixed: it omits that, as it does an unknown `expire_time`. |
+| The lookup of a lost void of an expired hold shows the remainder as `released`. | Open. No record has the expiry, so the replayed void precedes it. The hold's own totals are right. |
 | A replay that a second restore has summarized is `ambiguous`. | Fixed, unless the digest cannot prove it; see below. |
 
 **The unanswered payment.** Nothing proved that it was not a capture of a given hold, and reopening could have paid a merchant twice. The

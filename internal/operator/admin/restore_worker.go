@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log"
 	"net"
 	"net/http"
@@ -139,19 +138,16 @@ func (w *RestoreWorker) startSession(ctx context.Context, job *restoreJob) (inve
 	return inventory, err
 }
 
-// installDisk saves the configuration first. After a crash, the node then refuses its old disk, or rejoins without one.
+// installDisk saves the configuration first. After a crash, the node then refuses its old disk, or has the new one.
 func (w *RestoreWorker) installDisk(fence *config.Cluster) error {
 	if err := fence.Save(w.ConfigPath); err != nil {
 		return err
 	}
 	fencedDirectory := fmt.Sprintf("%s.fenced-%s", w.DataDirectory, time.Now().UTC().Format("20060102T150405.000"))
-	if err := os.Rename(w.DataDirectory, fencedDirectory); err == nil {
+	if hasOld, err := replaceDirectory(w.DataDirectory, filepath.Join(w.getWorkDirectory(), fence.GetNode(w.Node).Name), fencedDirectory); err != nil {
+		return err
+	} else if hasOld {
 		w.Logger.Printf("The fenced disk is in %s.", fencedDirectory)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.Rename(filepath.Join(w.getWorkDirectory(), fence.GetNode(w.Node).Name), w.DataDirectory); err != nil {
-		return err
 	}
 	if err := config.SyncDirectory(filepath.Dir(w.DataDirectory)); err != nil {
 		return err

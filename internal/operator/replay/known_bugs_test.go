@@ -8,6 +8,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
@@ -48,4 +49,16 @@ func TestHoldStaysClosedIfASummaryWithoutADigestHasItsVoid(t *testing.T) {
 	f.replayRecord()
 	reason := f.executeOperation(newCapture("late", 300, 0)).Reason
 	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_closed, reason) })
+}
+
+// No record has the expiry, so the replayed void precedes it.
+func TestReplayedVoidOfAnExpiredHoldReleasesNothing(t *testing.T) {
+	f := newLedgerFixture(t)
+	f.loseSteps([]*pb.Operation{newHold(300), nil, newVoid("cancel", false)}, holdLoss{})
+	require.Empty(t, f.replayRecord())
+	var void postings.Record
+	found, err := f.GetReplica(ledgertest.US, ledgertest.Payer).Index.FindPayment([]byte(ledgertest.Payer), ledgertest.US, []byte("cancel"), &void)
+	require.NoError(t, err)
+	require.True(t, found)
+	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Zero(t, void.GetProgress().Released) })
 }

@@ -105,3 +105,15 @@ func TestSummarizedReplayIsRecordedOnce(t *testing.T) {
 	payer := f.readAccount("us.a")
 	require.Equal(t, []string{"8911", "50", "85"}, []string{payer.Balance, payer.Held, f.readAccount("us.b").Balance})
 }
+
+func TestRecordedAdjustmentOmitsItsUnknownHeldChange(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	hold := f.confirmWrite(`create_hold {account_id: "us.a" id: "us.h" to: "us.b" amount: 60 timeout {seconds: 900}}`)
+	adjustment := f.confirmWrite(`adjust_hold {account_id: "us.a" hold_id: "us.h" id: "us.lower" amount: 30}`)
+	f.summarizeAndRestore()
+	require.Empty(t, f.replayLines(hold, adjustment))
+	_, result := f.executeWrite(`get_payment {account_id: "us.a" payment_id: "us.lower"}`)
+	require.EqualValues(t, 30, result.GetPayment().GetAmount(), "%v", result)
+	require.Nil(t, result.GetPayment().HeldChange)
+}

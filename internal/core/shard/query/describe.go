@@ -136,9 +136,11 @@ func (r *Reader) DescribePayment(record *postings.Record) *pb.Payment {
 		progress := record.GetProgress()
 		payment.ExpireTime = describeTime(cmp.Or(progress.AnswerDeadline, progress.Hold.Deadline))
 	case postings.KindAdjustment:
-		// One that a replay has only recorded may have no deadline.
+		// One that a replay has only recorded may have no deadline, and has an unknown effect on the held amount.
 		progress := record.GetProgress()
-		payment.HeldChange = new(progress.Drawn)
+		if record.Role != postings.RoleRecorded {
+			payment.HeldChange = new(progress.Drawn)
+		}
 		if deadline := cmp.Or(progress.AnswerDeadline, progress.Hold.Deadline); deadline != 0 {
 			payment.ExpireTime = describeTime(deadline)
 		}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package admin
+
+import "errors"
+
+func exchangePaths(string, string) error { return errors.ErrUnsupported }
