@@ -55,7 +55,7 @@ func TestArchiveEditOfAFileNeedsVersion5(t *testing.T) {
 		edited := bytes.Replace(cluster.NewSuccessor().Encode(), []byte("s3://old"), []byte("s3://new"), 1)
 		require.NoError(t, os.WriteFile(reloader.path, edited, 0o600))
 		_, err := config.LoadAccepted(reloader.path, time.Now())
-		require.Equal(t, isAllowed, err == nil, "a start at version %d: %v", clusterVersion, err)
+		require.NoError(t, err, "a stopped node may get the file of a successful `cluster apply`")
 		reloader.reloadFile()
 		require.Equal(t, isAllowed, reloader.current.Load().Archive.URLs["us"] == "s3://new")
 		require.Equal(t, isAllowed, reloader.alarm.Load() == nil)

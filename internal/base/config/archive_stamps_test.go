@@ -97,7 +97,7 @@ func TestNodeAtVersion4RevertsNoURL(t *testing.T) {
 	}
 }
 
-// This release refuses one of these changes, but the command and the nodes of d572b19 make it.
+// This release refuses one of these changes, but the programs of d572b19 and an edit of a stopped node's file make it.
 func TestConcurrentArchiveSettingsBothSurviveAtVersion4(t *testing.T) {
 	initial := newArchivedCluster()
 	moved, resized := initial.NewSuccessor(), initial.NewSuccessor().NewSuccessor()

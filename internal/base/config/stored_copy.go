@@ -11,7 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// Below version.V5, earlier releases must read the file, so it lacks the fields that expose some unsafe edits. A hidden file beside it
+// Below version.V4, earlier releases must read the file, so it lacks the digest that exposes an edit of IssuedTokens. A hidden file beside it
 // then has the configuration that the node stored last. An earlier release leaves that outdated, which can only hide an edit.
 
 func getStoredCopyPath(path string) string {
@@ -20,7 +20,7 @@ func getStoredCopyPath(path string) string {
 
 // SaveStoredCopy records that the file at path holds c, for the checks of LoadAccepted.
 func (c *Cluster) SaveStoredCopy(path string) error {
-	if c.GetClusterVersion() < version.V4 || c.GetClusterVersion() < version.V5 && c.Archive != nil {
+	if c.GetClusterVersion() < version.V4 {
 		return c.Save(getStoredCopyPath(path))
 	}
 	if _, err := os.Lstat(getStoredCopyPath(path)); err != nil {
@@ -42,7 +42,7 @@ func checkStoppedEdit(path string, edited *Cluster) error {
 	if stored.ID != edited.ID || edited.Version < stored.Version || !slices.EqualFunc(stored.Regions, edited.Regions, hasSameRestoreID) {
 		return nil
 	}
-	if err := errors.Join(stored.checkDeletedTokens(edited), stored.checkUnstampedArchive(edited)); err != nil {
+	if err := stored.checkDeletedTokens(edited); err != nil {
 		return fmt.Errorf("%s: %w; undo that edit, or delete %s if the file is an unedited export", path, err, copyPath)
 	}
 	return nil
@@ -54,26 +54,6 @@ func (c *Cluster) checkDeletedTokens(edited *Cluster) error {
 		if edited.GetClusterVersion() < version.V4 && edited.indexToken(token.SHA256) < 0 && !edited.hasRevoked(token, c) {
 			return fmt.Errorf("token %q would stay valid, since issued_tokens lacks it too; to revoke it, delete only its entry in tokens", token.Name)
 		}
-	}
-	return nil
-}
-
-// CheckArchiveFileEdit returns an error if content, a file that follows c, has an edit of the archive below version.V5. One stamp covers
-// all its settings there, so only a command that has asked a majority of the nodes can change one without reverting another.
-func (c *Cluster) CheckArchiveFileEdit(content []byte) error {
-	file, err := parseFile(content)
-	if err != nil {
-		return err
-	}
-	return c.checkUnstampedArchive(&file.Cluster)
-}
-
-func (c *Cluster) checkUnstampedArchive(edited *Cluster) error {
-	if c.Archive == nil || edited.Archive == nil || max(c.GetClusterVersion(), edited.GetClusterVersion()) >= version.V5 {
-		return nil
-	}
-	if digest := hashValues(edited.Archive); digest != edited.ArchiveStamp.Digest && digest != hashValues(c.Archive) {
-		return fmt.Errorf("archive was edited, which before cluster version %d can revert a concurrent change; use `escrowdb cluster archive`", version.V5)
 	}
 	return nil
 }
