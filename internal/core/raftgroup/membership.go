@@ -19,6 +19,10 @@ const (
 	slowDiskTimeout = 600 * time.Millisecond
 	// preferredLeaderDelay is how long the preferred leader must have been eligible to lead before it gets leadership back.
 	preferredLeaderDelay = 2 * time.Second
+	// lateLeaderDelay replaces it after a gap of lateHeartbeatGap between two heartbeats, if the leader's node leads two groups more. That
+	// node is becoming saturated, and then no longer sees any follower as eligible.
+	lateLeaderDelay  = 300 * time.Millisecond
+	lateHeartbeatGap = heartbeatInterval * 5 / 4
 	// catchUpRound is the time that a replica has to reach one commit index. An entry waits for two syncs, of under 1 s each unless the disk is stalled.
 	catchUpRound = 3 * time.Second
 )
@@ -37,6 +41,8 @@ type membershipState struct {
 	currentFollowers []config.NodeID
 	// slowFor is how long this replica has been behind or backlogged, and preferredFor how long the preferred leader has been.
 	slowFor, preferredFor time.Duration
+	// balanceTime is that of the last balanceLeadership.
+	balanceTime time.Duration
 }
 
 func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
@@ -150,7 +156,10 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	if state.preferredFor += heartbeatInterval; !slices.Contains(successors, g.Placement[0]) || g.isHandbackDeclined() {
 		state.preferredFor = 0
 	}
-	isHandbackDue := state.preferredFor > preferredLeaderDelay
+	isLate := g.now-state.balanceTime > lateHeartbeatGap
+	state.balanceTime = g.now
+	isHandbackDue := state.preferredFor > preferredLeaderDelay ||
+		isLate && state.preferredFor > lateLeaderDelay && g.Node.CountLedGroups(g.Self) > g.Node.CountLedGroups(g.Placement[0])+1
 	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
 	if mustYield && len(successors) == 0 {
 		successors = state.currentFollowers
