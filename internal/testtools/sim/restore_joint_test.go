@@ -1,0 +1,284 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/rebuild"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/operator/replay"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/topology"
+)
+
+// jointLoss loses several regions that share accounts, and models the confirmed writes of their clients.
+type jointLoss struct {
+	restoreRun
+	lost           []int
+	record         bytes.Buffer
+	balances, held map[string]int64
+	// accountIDs are used by all writes. The other accounts of balances are only payees of holds.
+	accountIDs []string
+	openHolds  []jointHold
+	idCount    int
+}
+
+type jointHold struct {
+	region               int
+	id, payerID, payeeID string
+	amount               int64
+}
+
+// jointWrite has the text of a pb.Operation. apply adds its confirmation to the model.
+type jointWrite struct {
+	region int
+	text   string
+	apply  func()
+}
+
+func (j *jointLoss) getClient(region int) *regionLoss {
+	return &regionLoss{restoreWorkload: restoreWorkload{s: j.simulation, region: region}}
+}
+
+func (j *jointLoss) mintID(region int) string {
+	j.idCount++
+	return fmt.Sprintf("%s.id-%d", j.cluster.Regions[region].Name, j.idCount)
+}
+
+// runWrites sends writes concurrently, and repeats them until each is decided.
+func (j *jointLoss) runWrites(writes []jointWrite) (confirmedCount int) {
+	pendingCount := len(writes)
+	for _, write := range writes {
+		operation := new(pb.Operation)
+		require.NoError(j.t, prototext.Unmarshal([]byte(write.text), operation))
+		var send func()
+		send = func() {
+			j.sendOperation(write.region, operation, "", 3*time.Second, func(_ checker.Attempt, result *pb.Result) {
+				if checker.ParseResult(result) == checker.Unknown {
+					j.scheduleAfter(statusPollInterval, send)
+					return
+				}
+				require.NotNil(j.t, result.GetWrite(), "%s: %v", write.text, result)
+				line, err := protojson.Marshal(&pb.AnsweredWrite{Request: operation, Answer: result.GetWrite()})
+				require.NoError(j.t, err)
+				if pendingCount--; result.GetWrite().GetStatus() == pb.Status_confirmed {
+					write.apply()
+					confirmedCount++
+				}
+				j.record.Write(append(line, '\n'))
+			})
+		}
+		send()
+	}
+	j.runUntil(recoveryTimeout, func() bool { return pendingCount == 0 })
+	require.Zero(j.t, pendingCount)
+	return confirmedCount
+}
+
+func (j *jointLoss) newOpening(region int, balance int64, isShared bool) jointWrite {
+	id := j.mintID(region)
+	return jointWrite{region, fmt.Sprintf(`create_account {id: %q currency: "USD" opening_balance: %d}`, id, balance), func() {
+		if j.balances[id] = balance; isShared {
+			j.accountIDs = append(j.accountIDs, id)
+		}
+	}}
+}
+
+func (j *jointLoss) newCapture(hold jointHold) jointWrite {
+	return jointWrite{hold.region, fmt.Sprintf(`capture_hold {account_id: %q hold_id: %q id: %q amount: %d}`, hold.payerID, hold.id, j.mintID(hold.region), hold.amount), func() {
+		j.balances[hold.payerID] -= hold.amount
+		j.held[hold.payerID] -= hold.amount
+		j.balances[hold.payeeID] += hold.amount
+	}}
+}
+
+func (j *jointLoss) drawWrite() jointWrite {
+	region, accountID, amount := drawElement(j.random, j.lost...), drawElement(j.random, j.accountIDs...), 1+j.random.Int64N(700)
+	fields := fmt.Sprintf(`account_id: %q id: %q amount: %d`, accountID, j.mintID(region), amount)
+	drawPayee := func(accountIDs []string) string {
+		return drawElement(j.random, slices.DeleteFunc(accountIDs, func(other string) bool { return other == accountID })...)
+	}
+	switch draw := j.random.IntN(12); {
+	case draw == 0:
+		return j.newOpening(region, 0, false)
+	case draw < 3:
+		return jointWrite{region, "deposit {" + fields + "}", func() { j.balances[accountID] += amount }}
+	case draw == 3:
+		return jointWrite{region, "withdraw {" + fields + "}", func() { j.balances[accountID] -= amount }}
+	case draw < 6:
+		hold := jointHold{region, j.mintID(region), accountID, drawPayee(slices.Sorted(maps.Keys(j.balances))), 1 + amount/4}
+		text := fmt.Sprintf(`create_hold {account_id: %q id: %q to: %q amount: %d}`, accountID, hold.id, hold.payeeID, hold.amount)
+		return jointWrite{region, text, func() { j.openHolds, j.held[accountID] = append(j.openHolds, hold), j.held[accountID]+hold.amount }}
+	case draw == 6 && len(j.openHolds) > 0 && slices.Contains(j.accountIDs, j.openHolds[0].payeeID):
+		hold := j.openHolds[0]
+		j.openHolds = j.openHolds[1:]
+		return j.newCapture(hold)
+	default:
+		payeeID := drawPayee(slices.Clone(j.accountIDs))
+		return jointWrite{region, fmt.Sprintf("transfer {%s to: %q}", fields, payeeID), func() { j.balances[accountID] -= amount; j.balances[payeeID] += amount }}
+	}
+}
+
+// changeIsolation blocks or unblocks the links between regions and all others.
+func (j *jointLoss) changeIsolation(regions []int, change int) {
+	for _, region := range regions {
+		for other := range j.regions {
+			if !slices.Contains(regions, other) {
+				for _, path := range j.listLinksBetween(j.regions[region], j.regions[other]) {
+					path.blocked += change
+				}
+			}
+		}
+	}
+}
+
+// copyStreams extends each lost stream in source with the given probability.
+func (j *jointLoss) copyStreams(source *backup.Archive, probability float64) {
+	source.RecordRestores(j.cluster)
+	for _, origin := range j.lost {
+		for shard := range j.cluster.ShardCount {
+			if j.random.drawChance(probability) {
+				_, err := restorePeers{j.simulation}.FetchStream(source, backup.StreamCopy{Region: origin, Shard: shard, Origin: origin})
+				require.NoError(j.t, err)
+			}
+		}
+	}
+}
+
+// loseAndRestore ends the isolation of regions.
+func (j *jointLoss) loseAndRestore(regions []int, sources ...*backup.Archive) {
+	j.cutPowerOfRegions(regions...)
+	j.changeIsolation(regions, -1)
+	planner := j.newRestorePlanner(j.newArchive(), sources, regions)
+	j.gatherAndFence(planner)
+	j.clockMonitor.forgetListedExtensions()
+	reports, err := planner.RebuildRegions(j.cluster, regions, func(int) time.Time { return epoch.Add(j.now) })
+	if errors.Is(err, rebuild.ErrLostCause) {
+		j.t.Skip("see TestRegionThatHasUsedALostOpeningOrFreezeIsRestored:", err)
+	}
+	require.NoError(j.t, err)
+	counts := map[rebuild.RepairKind]int{}
+	for _, report := range reports {
+		for _, repair := range report.Repairs {
+			counts[repair.Kind]++
+		}
+	}
+	j.t.Log("restored", regions, "with the repairs", counts)
+}
+
+func (j *jointLoss) replayRecord() *replay.Report {
+	writes, err := replay.Parse(j.cluster, "record", bytes.NewReader(j.record.Bytes()))
+	require.NoError(j.t, err)
+	report, err := replay.Run(context.Background(), j.cluster, j.lost, writes, func(_ context.Context, region int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
+		return j.getClient(region).replayBatch(batch), nil
+	})
+	require.NoError(j.t, err)
+	return report
+}
+
+// openRegions does what `escrowdb open` does.
+func (j *jointLoss) openRegions() {
+	j.setConfiguration(j.cluster.NewRepayingSuccessor(j.lost))
+	for deadline := j.now + recoveryTimeout; slices.ContainsFunc(j.lost, j.isCollectingAdvances); j.runFor(statusPollInterval) {
+		require.Less(j.t, j.now, deadline, "the advances are not repaid")
+	}
+	for _, region := range j.lost {
+		j.setConfiguration(j.cluster.NewOpenSuccessor(region))
+	}
+}
+
+func (j *jointLoss) requireBalances() {
+	j.runFor(time.Second)
+	j.getClient(0).waitForEqualAudits()
+	for _, accountID := range slices.Sorted(maps.Keys(j.balances)) {
+		account := j.getClient(0).requireAccount(j.random.IntN(len(j.regions)), accountID)
+		require.Equal(j.t, fmt.Sprint(j.balances[accountID], j.held[accountID]), account.Balance+" "+account.Held, "balance and held amount of %s", accountID)
+	}
+}
+
+func (j *jointLoss) startFourRegions() {
+	j.scenario = drawScenario(j.random, j.options)
+	names := []string{"us", "eu", "ap", "sa"}
+	j.scenario.topology = &topology.Topology{Regions: names}
+	for index, name := range names {
+		for _, other := range names[:index] {
+			j.scenario.topology.Links = append(j.scenario.topology.Links, topology.Link{Between: []string{other, name}, RoundTripMillis: 80})
+		}
+	}
+	j.scenario.cluster = newCluster(names, 2, func() int { return config.ReplicaCount })
+	j.startCluster()
+	j.waitUntilRecovered()
+	j.checker = checker.New(checker.Options{Regions: names})
+}
+
+func (j *jointLoss) runScenario() {
+	j.startFourRegions()
+	j.lost = []int{0, 1, 2}[:2+j.random.IntN(2)]
+	var openings []jointWrite
+	for range 5 {
+		openings = append(openings, j.newOpening(drawElement(j.random, j.lost...), 1000, true))
+	}
+	j.runWrites(openings)
+	j.runFor(2 * time.Second)
+	j.changeIsolation(j.lost, 1)
+	sources := []*backup.Archive{j.newArchive()}
+	for range 6 {
+		var writes []jointWrite
+		for range 6 {
+			writes = append(writes, j.drawWrite())
+		}
+		j.runWrites(writes)
+		j.copyStreams(sources[0], 0.25)
+	}
+	j.loseAndRestore(j.lost, sources...)
+
+	switch j.runFor(j.random.drawUniform(time.Second)); j.random.IntN(3) {
+	case 0: // One region is lost again.
+		regions := []int{drawElement(j.random, j.lost...)}
+		j.changeIsolation(regions, 1)
+		j.runFor(2 * time.Second)
+		j.loseAndRestore(regions, sources...)
+	case 1: // All are lost again, with a part of their replay.
+		j.waitUntilRecovered()
+		j.changeIsolation(j.lost, 1)
+		j.replayRecord()
+		sources = append(sources, j.newArchive())
+		j.copyStreams(sources[1], 0.5)
+		j.loseAndRestore(j.lost, sources...)
+	}
+	j.waitUntilRecovered()
+	for _, problem := range j.replayRecord().Problems {
+		require.Fail(j.t, "the replay lists a write", "%s is %s: %s", problem.ID, problem.Outcome, problem.Message)
+	}
+	j.openRegions()
+	j.requireBalances()
+	var captures []jointWrite
+	for _, hold := range j.openHolds {
+		captures = append(captures, j.newCapture(hold))
+	}
+	require.Equal(j.t, len(captures), j.runWrites(captures), "confirmed captures")
+	j.requireBalances()
+}
+
+// Each stream of two or three lost regions survives up to a round of its own.
+func TestReplayAfterAJointRestoreGivesEveryBalance(t *testing.T) {
+	for seed := range 4 * *restoreSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			j := &jointLoss{restoreRun: restoreRun{newSimulation(Options{Seed: seed}), t}, balances: map[string]int64{}, held: map[string]int64{}}
+			require.NoError(t, j.catchFailure(j.runScenario))
+		})
+	}
+}
