@@ -33,6 +33,17 @@ Deposits that arrive faster than a majority can sync them must wait or be reject
 
 A fix needs reports that omit unchanged markers, and admission that sees the lag of the other regions. The second would let a slow region reject another's deposits, which the design avoids. Neither was built.
 
+**The cause behind those.** In each failing seed that was examined, the first elections had given one node three or four of the five groups. With 4 s before the load, in which the preferred leaders take over, all of 12 seeds passed, against 6.
+The handback needs 50 heartbeats at which the preferred leader's claim to be eligible is under 100 ms old. A saturated leader's own turns take longer, so it kept its groups until the overload had ended.
+
+A leader whose heartbeat is late, and whose node leads two groups more than the preferred one, now hands back after 300 ms. Of seeds 1 to 16, 15 pass, against 7 before. In seed 3, the node that took over later lost its groups in elections, and
+the p99 was 4,844 ms instead of 308. A node that is already saturated still keeps its groups. Two other attempts failed:
+
+| Attempt | Seeds of 12 that pass |
+| --- | --- |
+| Reports omit unchanged markers | The same 6 |
+| The wait counts elapsed time, and a claim is valid for 900 ms, so that a saturated leader hands back | 7, and two of the others had a p99 of 3 and 6 s instead of 0.3 and 0.6 s |
+
 **Cost.** After a real partition of under 3 s, the stream resumes one round trip later.
 
-**Tests.** `TestShortInterruptionRepeatsOnlyWhatWasLost`. `TestEveryDepositOfABurstIsAccepted` is expected to fail.
+**Tests.** `TestShortInterruptionRepeatsOnlyWhatWasLost` and `TestLateLeaderOfTwoMoreGroupsHandsBackEarly`. `TestEveryDepositOfABurstIsAccepted` is expected to fail.

@@ -228,6 +228,9 @@ func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
 	case !write.Kind.IsSummable():
 		// An answer without a timestamp does not list the lifted freezes either.
 		return false, write.Kind.IsUnfreeze() && answer.Bound == BoundUpper
+	case answer.Bound == BoundLower && l.version >= version.V5:
+		// A repair of the earlier restore has kept the write's timestamp, which can therefore be the end of a period.
+		return false, mayBeHidden(answer.Timestamp - 1)
 	case answer.Bound == BoundLower:
 		return false, mayBeHidden(answer.Timestamp)
 	case l.Restores.FindSummarizedPeriod(answer.Timestamp) != nil:
