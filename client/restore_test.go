@@ -138,6 +138,26 @@ func TestCallWithItsOwnTokenKeepsTheLossInTheClientToken(t *testing.T) {
 	require.Equal(t, markedToken, ledger.GetConsistencyToken())
 }
 
+func TestRejectedTokenOfARepetitionDeniesNoExecutedWrite(t *testing.T) {
+	rejectedToken, writeToken := token.Format([]uint64{testTimestamp, testHistoryID}), token.Format([]uint64{testTimestamp})
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, _ *operation) *result {
+		if b.GetConsistencyToken() == rejectedToken {
+			return clienttest.NewErrorResult(codes.InvalidArgument, "token has 2 components")
+		}
+		return clienttest.NewWriteResult(&pb.WriteResponse{Status: pb.Status_confirmed, ConsistencyToken: writeToken})
+	}})
+	_, err := ledger.Withdraw(t.Context(), "us.a", 1, client.WithConsistencyToken(rejectedToken))
+	require.ErrorIs(t, err, client.ErrUnknownOutcome)
+	require.NotErrorIs(t, err, client.ErrInvalid)
+	require.ErrorContains(t, err, "token has 2 components")
+
+	require.NoError(t, ledger.MergeConsistencyToken(rejectedToken))
+	rejectedToken = ledger.GetConsistencyToken()
+	response, err := ledger.Withdraw(t.Context(), "us.a", 1, client.WithConsistencyToken(""))
+	require.NoError(t, err)
+	require.Equal(t, writeToken, response.GetConsistencyToken())
+}
+
 func TestReplacementOfACallTokenDoesNotEnterTheClientToken(t *testing.T) {
 	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
 		return clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", []uint64{9}))

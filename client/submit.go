@@ -230,10 +230,16 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 
 // rejectOperation completes an operation with a final error.
 func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
+	// A node rejects every read with the client's token too, so that needs to cover no write.
+	if pending.call.token.sendsClientToken && errors.Is(failure, ErrInvalid) {
+		c.repeatWithCallToken(pending, false)
+		return
+	}
 	c.token.replaceLostToken(failure, pending.call.token)
+	isDecidedWrite := pending.call.token.sendsClientToken || pending.call.token.isCheckedByNode
 	// A node of an earlier release has no other code for a write that a restore may have kept.
 	isRestoredWrite := pending.writeID != "" && errors.Is(failure, ErrRestored) && (pending.failureCount > 0 || token.FindReplacement(failure.message) == "")
-	if failure.isRetryable() || isRestoredWrite || (pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized)) {
+	if failure.isRetryable() || isDecidedWrite || isRestoredWrite || (pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized)) {
 		// An earlier attempt may have been executed, so the error must not match one that rules that out.
 		c.abandonOperation(pending, errors.New(failure.Error()))
 		return
