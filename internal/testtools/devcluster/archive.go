@@ -49,5 +49,11 @@ func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error 
 		}
 		archive.KeySHA256 = key.ComputeSHA256()
 	}
-	return os.MkdirAll(location.Path, 0o700)
+	// A restore needs its region's directory, which the nodes create only some time after their start.
+	for _, region := range c.configuration.Regions {
+		if err := os.MkdirAll(filepath.Join(location.Path, c.configuration.ID, region.Name), 0o700); err != nil {
+			return err
+		}
+	}
+	return nil
 }
