@@ -22,7 +22,7 @@ An earlier design compared the remainders in the record with the amount that the
 
 **The summarized replay.** Names prove that a write is absent, and such a write is now applied. They cannot prove that it is present, since another account may use the ID. So the digest also has a 64-bit sum over the name,
 account and amount of its payments. If the ambiguous payments, with any subset of the unanswered ones, have that count and sum, the command records them and the period's holds at the period's end. Adjustments and voids are
-applied again. The writes stay `ambiguous`, and nothing changes, if the period has no digest, if it has a payment without a line, such as an advance, or if it has only some of very many. So does the rest of a partial write, which no digest has.
+applied again. The writes stay `ambiguous`, and nothing changes, if the period has no digest, if it has a payment without a line or a reconstructed part of one, or if it has only some of very many. So does the rest of a partial write, which no digest has.
 A model that did not write the code found that the first version failed under load: it omitted the summarized captures that wait for an ambiguous hold.
 This costs one more hash per summed payment, and 8 bytes per digest.
 

@@ -76,10 +76,10 @@ func (g *Gap) removeNames(posting *postings.Posting) {
 // listNameDigests returns the forms of the gap's NameDigest, the most exact first. The last is nil.
 func (g *Gap) listNameDigests() []*postings.NameDigest {
 	names := g.totals.Names
-	if names == nil || (names.PaymentCount == 0 && !names.HasNames()) {
+	if names == nil || (names.PaymentCount == 0 && !names.HasNames() && !names.HasAdvances()) {
 		return []*postings.NameDigest{nil}
 	}
-	if names.PaymentCount == 0 {
+	if names.PaymentCount == 0 && !names.HasAdvances() {
 		return []*postings.NameDigest{names, nil} // Only the buckets can prove an unreplayed void.
 	}
 	withoutChecksum, bounds := names.Clone(), names.Clone()

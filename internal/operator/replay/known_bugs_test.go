@@ -62,3 +62,15 @@ func TestReplayedVoidOfAnExpiredHoldReleasesNothing(t *testing.T) {
 	require.True(t, found)
 	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Zero(t, void.GetProgress().Released) })
 }
+
+func TestRepaymentInASummaryWithoutADigestIsNotRepeated(t *testing.T) {
+	f := newLedgerFixture(t)
+	f.loseFunding()
+	f.Replicate()
+	require.Empty(t, f.replayRecord())
+	netChanges := f.SendAsNetChanges()
+	netChanges[0].Totals.Names = nil
+	f.RestoreFromNetChanges(netChanges, 0)
+	balance := new(f.GetAccount(ledgertest.US, ledgertest.Payer)).GetBalance().String()
+	knownbugs.ExpectFailure(t, "summarized-repayment-charged-twice", func(t require.TestingT) { require.Equal(t, "300", balance) })
+}

@@ -3,7 +3,9 @@ package postings
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
@@ -17,13 +19,16 @@ const (
 	maxNearOrderLead = time.Hour
 )
 
-// NameDigest describes the names of a set of writes, and of the holds and payments that they follow, in at most about 1.5 KiB. It
+// NameDigest describes the names of a set of writes, and of the holds and payments that they follow, in about 1.5 KiB without advances. It
 // can prove that a name is not among them, and depends on no clock for that. Its encoding is stored, and needs version.V5.
 type NameDigest struct {
 	// PaymentCount is the number of payments among the writes.
 	PaymentCount int64
 	// PaymentChecksum adds their results of ComputePaymentChecksum. A summary that lacks the space omits it, and it then matches nothing.
 	PaymentChecksum uint64
+	// AdvanceCount is the number of RoleAdvance postings, which are no client's payments. DebtChanges has their nonzero sums by account.
+	AdvanceCount int64
+	DebtChanges  map[AccountKey]int64
 	// Every time-ordered name has an order of at most lastNearOrder, or from firstDistantOrder to lastDistantOrder. A removal
 	// does not narrow these bounds.
 	lastNearOrder, firstDistantOrder, lastDistantOrder uint64
@@ -55,7 +60,9 @@ func (d *NameDigest) Clone() *NameDigest {
 	if d == nil {
 		return nil
 	}
-	return new(*d)
+	clone := *d
+	clone.DebtChanges = maps.Clone(d.DebtChanges)
+	return &clone
 }
 
 // AddPosting adds posting if sign is 1, and removes it if sign is -1. It ignores the kinds that no client sends, and those
@@ -66,6 +73,10 @@ func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 		return
 	case posting.IsRefused():
 		d.addName(&posting.PaymentName, posting.Timestamp, sign)
+		return
+	case posting.Role == RoleAdvance:
+		d.AdvanceCount += sign
+		d.addDebtChange(posting.Account, sign*posting.GetBalanceChange())
 		return
 	case posting.IsPayment():
 		d.PaymentCount += sign
@@ -81,6 +92,18 @@ func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 		d.addName(&name, posting.Timestamp, sign)
 	}
 }
+
+func (d *NameDigest) addDebtChange(account AccountKey, change int64) {
+	if d.DebtChanges == nil {
+		d.DebtChanges = map[AccountKey]int64{}
+	}
+	if d.DebtChanges[account] += change; d.DebtChanges[account] == 0 {
+		delete(d.DebtChanges, account)
+	}
+}
+
+// HasAdvances reports whether d has an advance or a repayment.
+func (d *NameDigest) HasAdvances() bool { return d.AdvanceCount != 0 || len(d.DebtChanges) > 0 }
 
 func (d *NameDigest) addName(name *Name, timestamp cut.Timestamp, sign int64) {
 	hash := computeDigestHash(name)
@@ -116,6 +139,10 @@ func (d *NameDigest) AddDigest(other *NameDigest, sign int64) {
 	d.PaymentCount, d.OmitsBuckets = d.PaymentCount+sign*other.PaymentCount, d.OmitsBuckets || other.OmitsBuckets
 	d.PaymentChecksum, d.lastNearOrder = d.PaymentChecksum+uint64(sign)*other.PaymentChecksum, max(d.lastNearOrder, other.lastNearOrder)
 	d.addDistantOrders(other.firstDistantOrder, other.lastDistantOrder)
+	d.AdvanceCount += sign * other.AdvanceCount
+	for account, change := range other.DebtChanges {
+		d.addDebtChange(account, sign*change)
+	}
 	for index, bucket := range other.buckets {
 		d.buckets[index].count += sign * bucket.count
 		d.buckets[index].sum += uint64(sign) * bucket.sum
@@ -158,6 +185,7 @@ const (
 	digestHasNearOrder
 	digestHasDistantOrders
 	digestHasPaymentChecksum
+	digestHasAdvances
 )
 
 // singleNameTag replaces the index of an encoded bucket that has one name, whose hash follows.
@@ -174,6 +202,13 @@ func (d *NameDigest) AppendTo(buffer []byte) []byte {
 	if d.lastDistantOrder != 0 {
 		buffer[flagsIndex] |= digestHasDistantOrders
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, d.firstDistantOrder), d.lastDistantOrder)
+	}
+	if d.HasAdvances() {
+		buffer[flagsIndex] |= digestHasAdvances
+		buffer = binary.AppendUvarint(binary.AppendVarint(buffer, d.AdvanceCount), uint64(len(d.DebtChanges)))
+		for _, account := range slices.Sorted(maps.Keys(d.DebtChanges)) {
+			buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(account)), d.DebtChanges[account])
+		}
 	}
 	if d.OmitsBuckets {
 		return buffer
@@ -201,6 +236,12 @@ func ReadNameDigest(reader *codec.Reader) *NameDigest {
 	}
 	if flags&digestHasDistantOrders != 0 {
 		d.firstDistantOrder, d.lastDistantOrder = reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)
+	}
+	if flags&digestHasAdvances != 0 {
+		d.AdvanceCount = reader.ReadVarint()
+		for count := reader.ReadUvarint(math.MaxUint32); count > 0 && reader.Err() == nil; count-- {
+			d.addDebtChange(AccountKey(reader.ReadUvarint(math.MaxUint32)), reader.ReadVarint())
+		}
 	}
 	if flags&digestHasPaymentChecksum != 0 {
 		d.PaymentChecksum = reader.ReadUint64()

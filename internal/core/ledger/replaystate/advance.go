@@ -61,13 +61,16 @@ type advanceTable struct {
 }
 
 func (t *advanceTable) observePosting(posting *postings.Posting, isOwn bool) {
-	debt := t.debts[posting.Account]
 	if isOwn && posting.Role == postings.RoleAdvance {
-		debt = money.NewSum(debt).AddAmount(posting.GetBalanceChange()).Clamp()
-		t.setDebt(posting.Account, debt)
-	}
-	if debt > 0 {
+		t.addDebt(posting.Account, posting.GetBalanceChange())
+	} else if t.debts[posting.Account] > 0 {
 		t.changed = append(t.changed, posting.Account)
+	}
+}
+
+func (t *advanceTable) addDebt(key postings.AccountKey, change int64) {
+	if t.setDebt(key, money.NewSum(t.debts[key]).AddAmount(change).Clamp()); t.debts[key] > 0 {
+		t.changed = append(t.changed, key)
 	}
 }
 

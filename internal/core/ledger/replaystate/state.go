@@ -3,6 +3,7 @@ package replaystate
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -102,6 +103,11 @@ func (s *State) updateSummarizedPeriods(posting *postings.Posting) {
 	period.Until = max(period.Until, posting.Timestamp)
 	detail := posting.GetSummaryDetail()
 	if period.UnreplayedCount += uint64(detail.PaymentCount); detail.Names != nil {
+		period.UnreplayedCount -= uint64(detail.Names.AdvanceCount)
+		for _, key := range slices.Sorted(maps.Keys(detail.Names.DebtChanges)) {
+			s.advances.addDebt(key, detail.Names.DebtChanges[key])
+		}
+		detail.Names.AdvanceCount, detail.Names.DebtChanges = 0, nil
 		detail.Names.AddDigest(readNameDigest(period), 1)
 		period.NameDigest = detail.Names.AppendTo(nil)
 	}

@@ -1,0 +1,11 @@
+# A second restore charged an advance again (open without a digest)
+
+- **Found by** a model that did not write the code, testing restores.
+- **Symptom.** A restore added an advance of 900, and the replay repaid it. A second restore had that repayment only in a summary, and withdrew 900 again. `open` was refused for good, since no client has a line of a repayment.
+  A summarized advance whose repayment was lost left the account with the money twice.
+- **Cause.** A rebuild derives the debts from the postings of advances, and a net change summed those like any deposit or withdrawal.
+- **Fix.** The [name digest](k01-accept-unreplayed-pays-twice.md) now has their number, and their sum by account. The rebuild adds those sums to the debts, and expects no replay of them.
+- **Rejected.** Carrying them verbatim would make a receiver apply a posting that moves money outside the sums, which no other kept record does.
+- **Cost.** A few bytes of a net change per account with an advance.
+- **Open.** A period has no digest if it was summed below cluster version 5, includes an earlier summary, or is too short for about 30 bytes. Nothing then tells whether a debt was repaid. Cancelling it instead would create money if it was not.
+- **Tests.** `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestRepaymentInASummaryWithoutADigestIsNotRepeated` is expected to fail.
