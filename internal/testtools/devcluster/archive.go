@@ -49,9 +49,17 @@ func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error 
 		}
 		archive.KeySHA256 = key.ComputeSHA256()
 	}
-	// A restore needs its region's directory, which the nodes create only some time after their start.
+	return os.MkdirAll(location.Path, 0o700)
+}
+
+// createArchivePrefixes creates each region's directory in the default archive. A restore needs that, and the nodes create it only
+// some time after their start.
+func (c *Cluster) createArchivePrefixes() error {
+	if c.configuration.Archive == nil {
+		return nil
+	}
 	for _, region := range c.configuration.Regions {
-		if err := os.MkdirAll(filepath.Join(location.Path, c.configuration.ID, region.Name), 0o700); err != nil {
+		if err := os.MkdirAll(filepath.Join(GetArchiveDirectory(c.directory), c.configuration.ID, region.Name), 0o700); err != nil {
 			return err
 		}
 	}

@@ -126,6 +126,9 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 	} else {
 		err = c.formatCluster(ctx, layout)
 	}
+	if err == nil {
+		err = c.createArchivePrefixes()
+	}
 	if err != nil {
 		return err
 	}
