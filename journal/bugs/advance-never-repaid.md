@@ -8,5 +8,6 @@
   debtor's leader has passed a barrier, and sees no share of a debtor there. A lost grant is charged to the region with the largest share.
 - **Rejected.** Borrowing during the replay. A lost transfer may need the rights for a moment, and bring them back with a later one, so the replay would stay `unfunded`. The restore's own grants had that defect, and now count as
   reconstructed debits, for which a replay gets an advance. A later rebuild from the streams alone does not know them as such.
-- **Cost.** `open` waits for the shards of every other closed region that is not fenced. A region that opens while another is fenced can still spend the money of that one's lost debits, whose advance is then repaid from later credits.
-- **Tests.** `TestAdvanceIsRepaidFromTheShareOfAnotherRegion` and `TestReplayedDebitMayUseTheRightsOfARestoredGrant`.
+- **Regression.** `open-skips-unreachable-debtor`: the first fix skipped a debtor that was open and did not answer, so the money was spent twice after all. `open` now waits for that too.
+- **Cost.** `open` waits for the shards of every other region that was ever restored, unless it is fenced. A region that opens while another is fenced can still spend the money of that one's lost debits, whose advance is then repaid from later credits.
+- **Tests.** `TestAdvanceIsRepaidFromTheShareOfAnotherRegion`, `TestOpeningWaitsForAnOpenRestoredRegionThatDoesNotAnswer` and `TestReplayedDebitMayUseTheRightsOfARestoredGrant`.

@@ -45,14 +45,11 @@ func (o *Operator) repayAdvances(ctx context.Context, regions []int) error {
 	return err
 }
 
-// hasUnpaidAdvances waits for every shard of a closed region. An open one that is down, perhaps years after its restore, delays no other.
+// hasUnpaidAdvances waits for every shard of region. An open one may have advances too, since it collects none from a closed region.
 func (o *Operator) hasUnpaidAdvances(ctx context.Context, region int) (hasAdvances bool, _ error) {
 	err := o.waitUntil(ctx, func() (string, error) {
 		leaders, unmetCondition := o.fetchShardLeaders(ctx, region, o.Cluster.Regions[region].Restore.Version)
 		hasAdvances = slices.ContainsFunc(leaders, func(leader *pb.ReplicaStatus) bool { return leader.GetUnpaidAdvanceCount() > 0 })
-		if !o.Cluster.IsClosed(region) {
-			return "", nil
-		}
 		return unmetCondition, nil
 	})
 	return hasAdvances, err

@@ -1,0 +1,24 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"log"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+)
+
+func TestOpeningWaitsForAnOpenRestoredRegionThatDoesNotAnswer(t *testing.T) {
+	operator := &Operator{logger: log.New(io.Discard, "", 0), Cluster: &config.Cluster{ClusterVersion: version.V5, ShardCount: 1, Regions: []config.Region{
+		{Name: "us", Restore: config.Restore{Count: 1, Version: 2, State: config.RestoreClosed}},
+		{Name: "eu", Restore: config.Restore{Count: 1, Version: 2, State: config.RestoreOpen}},
+	}}}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	require.ErrorContains(t, operator.repayAdvances(ctx, []int{0}), "of region eu, which may have unpaid advances, has no leader")
+}
