@@ -9,5 +9,6 @@
 - **Rejected.** Borrowing during the replay. A lost transfer may need the rights for a moment, and bring them back with a later one, so the replay would stay `unfunded`. The restore's own grants had that defect, and now count as
   reconstructed debits, for which a replay gets an advance. A later rebuild from the streams alone does not know them as such.
 - **Regression.** `open-skips-unreachable-debtor`: the first fix skipped a debtor that was open and did not answer, so the money was spent twice after all. `open` now waits for that too.
+  `grant-in-net-change-repays-nothing`: only a posting triggered a repayment, so a grant that arrived in a net change could be spent until its backfill. From cluster version 5, a net change triggers it too.
 - **Cost.** `open` waits for the shards of every other region that was ever restored, unless it is fenced. A region that opens while another is fenced can still spend the money of that one's lost debits, whose advance is then repaid from later credits.
-- **Tests.** `TestAdvanceIsRepaidFromTheShareOfAnotherRegion`, `TestOpeningWaitsForAnOpenRestoredRegionThatDoesNotAnswer` and `TestReplayedDebitMayUseTheRightsOfARestoredGrant`.
+- **Tests.** `TestAdvanceIsRepaidFromTheShareOfAnotherRegion`, `TestGrantInANetChangeRepaysAnAdvance`, `TestOpeningWaitsForAnOpenRestoredRegionThatDoesNotAnswer` and `TestReplayedDebitMayUseTheRightsOfARestoredGrant`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -67,6 +68,9 @@ func (l *Ledger) ApplyRemotePostings(next *cut.Cut, postponesUnfreezes bool) (Po
 	if len(netChanges) > 0 {
 		// The shares lack the net changes until those are folded, so they would mislead an observer.
 		l.observer = nil
+	}
+	if len(netChanges) > 0 && l.version >= version.V5 {
+		l.Restores.ObserveNetChange()
 	}
 	postponed := l.newPostponedRecords(postponesUnfreezes)
 	err = l.History.ApplyCovered(func(record *postings.Record) error { return l.applyOrPostpone(record, &postponed) })
