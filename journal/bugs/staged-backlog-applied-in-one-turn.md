@@ -19,6 +19,9 @@ has a net change for the same period, no cut can divide that, and the backlog is
 To net that backlog, a receiver would have to replace its staged records with their sums once the origin's cuts resume, and keep the records as backfill. A net change can only start at the end of a stream today, so that
 changes the stored state of a stream. It would also remove the step beside another shard's net change, which a cut cannot divide without splitting a transfer.
 
+**Net changes of several origins in one cut.** The planner could adopt one origin's net change per cut only if that origin's floor needs none of the others. After one partition, each peer's marker past its floor covers the other peers up to about the same
+time, which is inside their net changes. A cut there would split their transfers, and `excludeSplitNetChanges` rules it out. So peers that stayed connected to each other share one cut, and only a smaller limit on each bounds it. This is an argument from the code; nothing was built.
+
 **Cost.** Replication is limited to about 2 MiB per origin, shard and round of a cut. A region without cuts holds fewer copies of the others' newest payments.
 
 **Tests.** `TestBacklogOfAnOriginWithoutCutsIsAppliedInParts` and `TestRegionWithoutCutsStopsStagingAndTakesANetChange`. Drawn runs of the simulator use parts of 16 KiB in half of the seeds.
