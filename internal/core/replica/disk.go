@@ -48,6 +48,8 @@ type disk struct {
 	syncSequence          uint64
 	leaderIneligibleUntil time.Duration
 	stalled               bool
+	// flushTime is that of the last flush, and resumeTime that of the last one that followed a pause of the process.
+	flushTime, resumeTime time.Duration
 }
 
 func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord {
@@ -149,5 +151,9 @@ func (d *disk) flush(now time.Duration) {
 	if now-d.syncStartTime > slowSyncTimeout {
 		d.leaderIneligibleUntil = now + leaderIneligibilityPeriod
 	}
-	d.stalled = now-d.syncStartTime > stalledSyncTimeout
+	// A pause stops the sync too, so it neither begins nor ends a stall.
+	if now-d.flushTime > stalledSyncTimeout/2 && !d.stalled {
+		d.resumeTime = now
+	}
+	d.flushTime, d.stalled = now, now-max(d.syncStartTime, d.resumeTime) > stalledSyncTimeout
 }
