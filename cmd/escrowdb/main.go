@@ -71,6 +71,17 @@ func newParentCommand(name, summary string) *cobra.Command {
 	}
 }
 
+// loggedError is an error that the command has written to its JSON log.
+type loggedError struct{ error }
+
+func (e loggedError) Unwrap() error { return e.error }
+
+func printError(output io.Writer, err error) {
+	if !errors.As(err, new(loggedError)) {
+		fmt.Fprintln(output, "escrowdb:", err)
+	}
+}
+
 func main() {
 	// gRPC and its gateway would log errors as plain text, among a node's JSON lines.
 	errorLog := slog.NewLogLogger(slog.NewJSONHandler(os.Stderr, nil), slog.LevelWarn)
@@ -79,7 +90,7 @@ func main() {
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "escrowdb:", err)
+		printError(os.Stderr, err)
 		if errors.Is(err, node.ErrPermanent) || errors.Is(err, version.ErrUnsupported) {
 			os.Exit(permanentFailureStatus)
 		}

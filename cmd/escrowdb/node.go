@@ -56,7 +56,11 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 			if options.ProfileAddress == "" {
 				runtime.MemProfileRate = 0 // The samples' stack traces take 1% of a saturated node's CPU.
 			}
-			return node.Run(command.Context(), options)
+			if err := node.Run(command.Context(), options); err != nil {
+				options.Logger.Error("exiting", "error", err)
+				return loggedError{err}
+			}
+			return nil
 		},
 	}
 	flags := command.Flags()
