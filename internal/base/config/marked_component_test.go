@@ -65,6 +65,12 @@ func TestWriteMarksTheLostComponentOfItsTokenWithManyRegions(t *testing.T) {
 	}
 }
 
+func TestWriteHasAPendingLossMarkWith14Regions(t *testing.T) {
+	restored := restoreRegions(newClusterWithRegions(14), false, 1, 100)
+	mark := restored.ComputeLossMark([]uint64{getTimestamp(50)}, 0, restored.Regions[0].Restore.EncodeToken(getTimestamp(120)))
+	require.True(t, token.IsLossPending(mark))
+}
+
 func TestMarkedComponentOfADiscardedHistoryGetsAReplacementInThePast(t *testing.T) {
 	atBackup := newClusterWithRegions(config.MaxRegions)
 	discarded := restoreRegions(restoreRegions(atBackup, true, -1000, 50), false, 60, 100)

@@ -38,7 +38,7 @@ func TestSummarizedRefusalThatTheRecordLacksIsNotDecidedAnew(t *testing.T) {
 	f, capture := newLedgerFixture(t), newCapture("refused", 400, 0)
 	f.loseSteps([]*pb.Operation{newHold(300), capture, newAdjustment("raise", 400, 0)}, holdLoss{summaryEnd: 3, lossStart: 3})
 	f.record = slices.DeleteFunc(f.record, func(line string) bool { return strings.Contains(line, `"us.refused"`) })
-	f.replayRecord()
+	require.Empty(t, f.replayRecord())
 	isPaid := !f.mayHideName("refused") && f.executeOperation(capture).Status == pb.Status_confirmed
 	require.False(t, isPaid)
 }

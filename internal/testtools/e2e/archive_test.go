@@ -194,9 +194,11 @@ func TestRestoreStartsAtRestorePoints(t *testing.T) {
 
 func TestRestoreAcceptsAStoreWithoutObjects(t *testing.T) {
 	c := startRecordingCluster(t)
-	c.requireSuccess(t, "cluster", "archive", "--local-history", "1GiB")
+	// `escrowdb dev` creates the regions' directories in its default store. In any other, the nodes must.
+	store := t.TempDir()
+	c.requireSuccess(t, "cluster", "archive", "--local-history", "1GiB", "--archive", "file://"+store)
 	waitUntil(t, "the store has the directory of us", func() bool {
-		paths, err := filepath.Glob(filepath.Join(devcluster.GetArchiveDirectory(c.directory), "*", "us"))
+		paths, err := filepath.Glob(filepath.Join(store, "*", "us"))
 		return err == nil && len(paths) == 1
 	})
 	c.applyRegionFault(t, "kill", "us")

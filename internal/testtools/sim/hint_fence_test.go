@@ -121,6 +121,9 @@ func TestAbandonedHintThatCommitsDuringALaterOneIsReplaced(t *testing.T) {
 					}
 					step()
 				}
+				if restartIndex == 0 {
+					require.Zero(t, abandonedFence, "the abandoned hint is neither committed nor replaced")
+				}
 				if laterFence != 0 {
 					sendLater()
 				}

@@ -58,6 +58,10 @@ func TestLateAttemptOfAHintReplacesNoLaterHint(t *testing.T) {
 		}
 		require.Equal(t, step.expectedAmounts, amounts, "after %v", step.delay)
 		// While its fence is valid, the attempt counts as replaced by the last hint.
-		require.Equal(t, step.delay > time.Minute, nextFence > delayedFence)
+		if step.delay < time.Minute {
+			require.Zero(t, nextFence, "after %v", step.delay)
+		} else {
+			require.Greater(t, nextFence, delayedFence)
+		}
 	}
 }

@@ -108,7 +108,8 @@ func TestRegionThatHasAppliedLostPostingsOfAnotherIsRestored(t *testing.T) {
 		// expectedBalances are those before and after a repetition of usWrites.
 		expectedBalances [2]string
 	}{
-		"without using them": {[]string{deposit}, []string{`deposit {account_id: "us.a" id: "eu.deposit" amount: 7}`}, nil, [2]string{"7", "57"}},
+		"without a later write": {[]string{deposit}, nil, nil, [2]string{"0", "50"}},
+		"without using them":    {[]string{deposit}, []string{`deposit {account_id: "us.a" id: "eu.deposit" amount: 7}`}, nil, [2]string{"7", "57"}},
 		"and spent a grant": {
 			[]string{deposit}, []string{`withdraw {account_id: "us.a" id: "eu.withdrawal" amount: 30}`},
 			[]rebuild.RepairKind{rebuild.RepairAdvance, rebuild.RepairGrant}, [2]string{"0", "20"},

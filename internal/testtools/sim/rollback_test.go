@@ -449,6 +449,7 @@ func TestOutdatedWitnessesDoNotOverruleExposedSpare(t *testing.T) {
 	r.withdrawAndRollBack(r.us[0], r.us...)
 	startProcesses(slices.Concat(r.eu, r.us)...)
 	r.runFor(3 * time.Second)
+	require.Positive(t, r.counters["sim_discarded_disks"])
 	require.Zero(t, r.countConfirmedWithdrawals(r.us[3], "us.second"))
 }
 

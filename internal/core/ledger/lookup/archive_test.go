@@ -141,8 +141,12 @@ func TestOpenHoldsSettleWhileTheStoreIsDown(t *testing.T) {
 	}
 	AddDeposits(c, 100)
 	c.ArchiveHistory(US)
+	entryCount := c.GetShard(US).Index.CountRetainedEntries()
+	require.Positive(t, entryCount)
 	c.RestartReplica(US, c.GetShard(US).GetShard())
 	c.ReplaceReplica(US, c.GetShard(US).GetShard())
+	// The retention scan in FinishBackgroundWork would read the entries that the image lacks from the store.
+	require.Equal(t, entryCount, c.GetShard(US).Index.CountRetainedEntries())
 	c.FinishBackgroundWork(US)
 	c.ClearCache(US)
 	c.Stores[US].IsDown = true
