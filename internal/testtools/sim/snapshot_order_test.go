@@ -82,6 +82,42 @@ func TestSnapshotHasTheFreezesOfItsCut(t *testing.T) {
 	require.Greater(t, frozenCount, 900)
 }
 
+// Hint n has the amount n and follows deposit n, so a state has the hint of its last deposit or of the one before.
+func TestSnapshotHasTheHintsOfItsCut(t *testing.T) {
+	r := startClockRun(t, 1)
+	var amount int64
+	var sendPair func()
+	sendPair = func() {
+		r.startOperation(regionUS, r.formatPayment("deposit", regionUS, 1), func(outcome string) {
+			require.Equal(t, "none", outcome)
+			amount++
+			request := r.newRequest("")
+			hint := &pb.PlacementHint{AccountId: "us.payer", Amount: amount, DurationSeconds: 60}
+			require.NoError(t, r.regions[regionUS].converter.ConvertPlacementHint(hint, request))
+			r.sendRequest(r.drawServer(regionUS), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
+				require.NoError(t, server.ConvertError(response))
+				sendPair()
+			})
+		})
+	}
+	sendPair()
+	hintedCount := 0
+	for range 300 {
+		r.sendRequest(r.drawServer(regionUS), newSnapshotRequest("us.payer"), server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
+			require.NoError(t, server.ConvertError(response))
+			var balance, hintAmount int64
+			_, err := fmt.Sscan(response.Accounts[0].Balance, &balance)
+			require.NoError(t, err)
+			for _, hint := range response.Accounts[0].PlacementHints {
+				hintAmount, hintedCount = hintAmount+hint.Amount, hintedCount+1
+			}
+			require.Contains(t, []int64{0, 1}, balance-1000-hintAmount)
+		})
+		r.runFor(3 * time.Millisecond)
+	}
+	require.Greater(t, hintedCount, 250)
+}
+
 func TestHintDoesNotWaitForItsToken(t *testing.T) {
 	r := startClockRun(t, 2)
 	r.setBlockedCount(regionEU, 1)

@@ -93,9 +93,13 @@ func (t *Table) removeHint(key postings.AccountKey, region int) {
 
 func (t *Table) applyHint(key postings.AccountKey, hint Hint) {
 	earlier, _ := t.findHint(key, hint.Region)
-	if cmp.Or(cmp.Compare(hint.timestamp, earlier.timestamp), cmp.Compare(hint.origin, earlier.origin)) >= 0 && hint.Region < t.regionCount {
+	if t.logHintChange(hintChange{key, hint, earlier}); hint.canReplace(earlier) && hint.Region < t.regionCount {
 		t.setHint(key, hint, hint.Deadline)
 	}
+}
+
+func (h Hint) canReplace(other Hint) bool {
+	return cmp.Or(cmp.Compare(h.timestamp, other.timestamp), cmp.Compare(h.origin, other.origin)) >= 0
 }
 
 // spendHint counts a debit against its account's hint for the debit's origin.

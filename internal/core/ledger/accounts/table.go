@@ -99,6 +99,7 @@ type Table struct {
 	rightsRegisters map[postings.AccountKey]rightsRegister
 	hints           map[postings.AccountKey][]Hint
 	hintExpiries    *btree.BTreeG[hintExpiry]
+	hintLog         []hintChange
 	// hasPlacements means that an account has had one of rowPlacementFlags.
 	hasPlacements bool
 	// TimeOrderedFreezes is the cache of listTimeOrderedFreezes.

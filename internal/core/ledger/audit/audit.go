@@ -39,13 +39,16 @@ func (a *Auditor) GetAccountAt(key postings.AccountKey, snapshot *Snapshot) (acc
 	return account, exists && err == nil, err
 }
 
-// HasLaterAttributeChange reports whether an account's freezes, rights regions or hints have changed after snapshot. GetAccountAt
-// cannot undo that.
-func (a *Auditor) HasLaterAttributeChange(key postings.AccountKey, snapshot *Snapshot) (hasChange bool, _ error) {
+// HasLaterAttributeChange reports whether an account's freezes or rights regions have changed after snapshot, and counts its later hints.
+// GetAccountAt undoes none of those.
+func (a *Auditor) HasLaterAttributeChange(key postings.AccountKey, snapshot *Snapshot) (hasChange bool, hintCount int, _ error) {
 	err := a.visitUncovered(key, snapshot, func(record *postings.Record) {
-		hasChange = hasChange || record.Kind.ChangesFreezes() || record.Kind == postings.KindRightsChange || record.Kind == postings.KindHint
+		hasChange = hasChange || record.Kind.ChangesFreezes() || record.Kind == postings.KindRightsChange
+		if record.Kind == postings.KindHint {
+			hintCount++
+		}
 	})
-	return hasChange, err
+	return hasChange, hintCount, err
 }
 
 // visitUncovered calls visit with the postings of an account that snapshot does not cover, newest first.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -18,14 +19,20 @@ func (r *Reader) describeRegions(regions []byte) (names []string) {
 // describePlacement sets the live rights regions and hints of an account, which must exist.
 func (r *Reader) describePlacement(state *wire.AccountState) {
 	key, _ := r.ledger.Accounts.FindAccount([]byte(state.Id))
-	placement, now := r.ledger.Accounts.GetPlacement(key, r.ledger.GetClock()), r.ledger.GetClock()
+	placement := r.ledger.Accounts.GetPlacement(key, r.ledger.GetClock())
 	state.RightsRegions = r.describeRegions(placement.Regions.GetRegions())
-	for _, hint := range placement.Hints {
-		state.PlacementHints = append(state.PlacementHints, &pb.PlacementHint{
-			AccountId: state.Id, Region: r.turn.Cluster.Regions[hint.Region].Name, Amount: hint.Amount,
+	state.PlacementHints = r.describeHints(state.Id, placement.Hints)
+}
+
+func (r *Reader) describeHints(accountID string, hints []accounts.Hint) (described []*pb.PlacementHint) {
+	now := r.ledger.GetClock()
+	for _, hint := range hints {
+		described = append(described, &pb.PlacementHint{
+			AccountId: accountID, Region: r.turn.Cluster.Regions[hint.Region].Name, Amount: hint.Amount,
 			DurationSeconds: uint32((time.Duration(hint.Deadline-now) + time.Second - 1) / time.Second),
 		})
 	}
+	return described
 }
 
 // describeAuthor returns nil for a name that record lacks.

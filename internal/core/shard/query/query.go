@@ -129,11 +129,19 @@ func (r *Reader) describeAccountAt(accountID string, snapshot *audit.Snapshot) (
 	if err != nil || !exists {
 		return nil, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("account %q is not in the snapshot", accountID)), err
 	}
-	if hasChange, err := r.ledger.Audits.HasLaterAttributeChange(key, snapshot); err != nil || hasChange {
+	hasChange, hintCount, err := r.ledger.Audits.HasLaterAttributeChange(key, snapshot)
+	hints, hasHints := []accounts.Hint(nil), true
+	if hintCount > 0 {
+		hints, hasHints = r.ledger.Accounts.FindHintsAtCut(key, &snapshot.Cut, hintCount, r.ledger.GetClock())
+	}
+	if err != nil || hasChange || !hasHints {
 		return nil, wire.NewFailure(wire.Code_UNAVAILABLE,
 			fmt.Sprintf("the freezes, rights regions or hints of account %q changed during the snapshot", accountID)), err
 	}
 	state, err := r.describeAccount(accountID, &account)
+	if hintCount > 0 {
+		state.PlacementHints = r.describeHints(accountID, hints)
+	}
 	return state, nil, err
 }
 
