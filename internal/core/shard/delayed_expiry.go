@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -9,13 +10,18 @@ import (
 )
 
 // deferUntilExpiry reports whether it has taken over an operation whose answer may depend on a hold that is due, but whose expiry waits
-// for the archive. Only that has the hold's account, so this applies to every account with a held amount in this region.
+// for the archive. Only that has the hold's account, so this applies to every account with a held amount in this region. The operation
+// does not wait for the holds that come due after it.
 func (l *Leader) deferUntilExpiry(operation *call.Operation) bool {
+	if !l.barrier.IsExpiryDelayed {
+		return false
+	}
+	operation.ExpiryWaitTime = cmp.Or(operation.ExpiryWaitTime, l.turn.Now)
 	mayHaveOverdueHold := func(accountID string) bool {
 		key, found := l.ledger.Accounts.FindAccount([]byte(accountID))
 		return found && l.barrier.MayHaveOverdueHold(key)
 	}
-	if !l.barrier.IsExpiryDelayed || !mayHaveOverdueHold(operation.Account) && !slices.ContainsFunc(operation.Accounts, mayHaveOverdueHold) {
+	if !l.barrier.IsExpiryDelayedAt(operation.ExpiryWaitTime) || !mayHaveOverdueHold(operation.Account) && !slices.ContainsFunc(operation.Accounts, mayHaveOverdueHold) {
 		return false
 	}
 	l.expiryWaiters = append(l.expiryWaiters, operation)
@@ -25,12 +31,18 @@ func (l *Leader) deferUntilExpiry(operation *call.Operation) bool {
 // updateExpiryDelay follows each tick of the expiry, and resumes or fails the operations of deferUntilExpiry.
 func (l *Leader) updateExpiryDelay() {
 	l.barrier.IsExpiryDelayed = l.expiry.missTime != 0
+	if !l.barrier.IsExpiryDelayed {
+		l.barrier.EndExpiryDelay()
+	} else if now := l.ledger.PredictExpiryTime(l.proposer.ReadClock(false)); !l.ledger.HasDueHold(min(l.expiry.checkpoint, now)) {
+		l.expiry.checkpoint = now
+		l.barrier.AdvanceExpiryCheckpoint()
+	}
 	waiters := l.expiryWaiters
 	l.expiryWaiters = nil
 	for _, operation := range waiters {
 		switch {
 		case operation.IsExpired(l.turn.Now):
-		case !l.barrier.IsExpiryDelayed:
+		case !l.barrier.IsExpiryDelayedAt(operation.ExpiryWaitTime):
 			l.serveOperation(operation)
 		case l.expiry.isFailing:
 			l.replyExpiryFailure(operation, l.turn.Region)

@@ -31,6 +31,8 @@ type holdExpiry struct {
 	// it is 0. isFailing means that the store has failed that batch.
 	missTime  cut.Timestamp
 	isFailing bool
+	// checkpoint is the expiry time at the last Barrier.AdvanceExpiryCheckpoint.
+	checkpoint cut.Timestamp
 }
 
 func (e *holdExpiry) handleTick(horizon int) {

@@ -74,6 +74,49 @@ func TestHoldThatCannotExpireCausesNoWrongAnswer(t *testing.T) {
 	}
 }
 
+// The store is healthy, but each expiry waits for it until the next holds are due.
+func TestRequestDoesNotWaitForHoldsThatComeDueAfterIt(t *testing.T) {
+	const holdCount, holdInterval, setupTime = 80, 100 * time.Millisecond, 60 * time.Second
+	for _, clusterVersion := range []version.Number{version.V4, version.V5} {
+		t.Run(fmt.Sprint(clusterVersion), func(t *testing.T) {
+			r := newClockRun(t, 2, func(modified *scenario) { modified.cluster.ClusterVersion = clusterVersion })
+			r.openAccounts()
+			f := &archiveFixture{apiFixture: apiFixture{r.simulation, t}}
+			f.confirmWrites(regionUS, `create_account: {id: "us.filler" currency: "USD"}`)
+			firstExpiryTime := r.now + setupTime
+			// Each hold has its own page, and the deadlines are in another order.
+			for number := range holdCount {
+				r.requireWrite(regionUS, pb.Reason_none, `{"create_hold": {"account_id": "us.payer", "id": %q, "to": "us.shop", "amount": 1, "timeout": "%.3fs"}}`,
+					r.newID(regionUS), (firstExpiryTime + time.Duration(number*31%holdCount)*holdInterval - r.now).Seconds())
+				f.writeFiller()
+			}
+			r.enableArchive(32<<10, r.random)
+			for region := range r.regions {
+				r.restartRegion(region, time.Second)
+			}
+			f.archiveHistory()
+			r.runFor(firstExpiryTime - 10*time.Second - r.now)
+			f.failStores(storeDown, regionUS, regionEU)
+			f.restartReplicas()
+			for _, target := range f.listReplicas(regionUS) {
+				target.process.host.GetLedger(0).Index.RetainedHolds = lookup.RetainedHolds{}
+				target.process.host.GetArchive().SetSize(256 << 10)
+			}
+			r.runFor(firstExpiryTime - r.now)
+			for _, home := range r.regions {
+				home.store.fault, home.store.minDelay = storeHealthy, 2*holdInterval
+			}
+			r.runFor(2 * time.Second)
+
+			require.NoError(t, server.ConvertError(r.callNode(r.drawServer(regionUS), &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.payer"})))
+			for _, region := range []int{regionUS, regionEU} {
+				require.Equal(t, "insufficient_funds", r.getOutcome(region, r.formatPayment("withdraw", region, 2000)), "region %d", region)
+			}
+			require.Less(t, r.now, firstExpiryTime+holdCount*holdInterval)
+		})
+	}
+}
+
 // The lookup by name asks eu.
 func TestCaptureExpiresAHoldThatWaitsForTheStore(t *testing.T) {
 	r := startOverdueHold(t, version.V5)

@@ -478,9 +478,8 @@ func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal 
 		refusal, shortfall := b.findRefusal(debit)
 		if refusal == pb.Reason_none {
 			debit.drawdown = nil
-		} else if b.barrier.MayHaveOverdueHold(debit.queue.key) || b.barrier.MayHaveOverduePeerHold(debit.ticket, debit.queue.key) {
-			b.renewTicket(debit) // The expiry may fund the debit.
-			break
+		} else if b.barrier.MayHaveOverdueHoldAt(debit.ticket, debit.queue.key) {
+			break // The expiry may fund the debit. A new ticket would also wait for later holds.
 		}
 		if refusal == pb.Reason_none || b.getDrawdown(debit) < shortfall {
 			return refusal, false
