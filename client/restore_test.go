@@ -15,6 +15,7 @@ import (
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func TestTokenOfALostWriteFailsOneRead(t *testing.T) {
@@ -165,6 +166,37 @@ func TestReplacementOfACallTokenDoesNotEnterTheClientToken(t *testing.T) {
 	_, err := ledger.GetAccount(t.Context(), "us.a", client.WithConsistencyToken(token.Format([]uint64{5})))
 	require.ErrorIs(t, err, client.ErrRestored)
 	require.Empty(t, ledger.GetConsistencyToken())
+}
+
+func TestClientTokenCoversALookupWithoutATokenAfterARestore(t *testing.T) {
+	paymentToken := token.Format([]uint64{testTimestamp + token.MinRestoreShift})
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
+		return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: pb.Status_confirmed, ConsistencyToken: paymentToken}}}
+	}})
+	require.NoError(t, ledger.MergeConsistencyToken(token.Format([]uint64{testTimestamp})))
+	_, err := ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(""))
+	require.NoError(t, err)
+	knownbugs.ExpectFailure(t, "lookup-omits-its-token", func(t require.TestingT) { require.Equal(t, paymentToken, ledger.GetConsistencyToken()) })
+}
+
+func TestMergeReportsADiscardedHistoryWithManyRegions(t *testing.T) {
+	for _, regionCount := range []int{15, 16} {
+		formatToken := func(historyID uint64) string {
+			components := make([]uint64, regionCount+1)
+			components[0], components[regionCount] = testTimestamp, historyID
+			return token.Format(components)
+		}
+		discarded, present := formatToken(testHistoryID), formatToken(testHistoryID+1)
+		for _, mergedTokens := range [][2]string{{discarded, present}, {present, discarded}, {formatToken(0), present}} {
+			ledger := openClient(t, client.Options{}, new(clienttest.Node))
+			require.NoError(t, ledger.MergeConsistencyToken(mergedTokens[0]))
+			require.ErrorIs(t, ledger.MergeConsistencyToken(mergedTokens[1]), client.ErrRestored)
+			require.Equal(t, present, ledger.GetConsistencyToken())
+			for _, text := range mergedTokens {
+				require.NoError(t, ledger.MergeConsistencyToken(text))
+			}
+		}
+	}
 }
 
 // The discarded history has had more restores than the present one, so its component is higher.

@@ -21,6 +21,8 @@ type sessionToken struct {
 	// mutex guards a change of historyID, and discarded, which is the maximum of the components from earlier histories.
 	mutex     sync.Mutex
 	discarded []uint64
+	// hasUnmarkedLoss means that discarded has risen unchecked, and that components has no room for a loss mark.
+	hasUnmarkedLoss atomic.Bool
 }
 
 // merge adds the token text. coversOwn means that a node has made it from t.
@@ -62,7 +64,12 @@ func (t *sessionToken) mergeOtherHistory(components []uint64, coversOwn bool) {
 	}
 	previous := token.Format(t.discarded)
 	t.discarded = token.Merge(t.discarded, older)
-	if _, index := token.FindHistoryID(t.loadComponents()); !coversOwn && token.Format(t.discarded) != previous && index+1 < token.MaxComponents {
+	if coversOwn || token.Format(t.discarded) == previous {
+		return
+	}
+	if _, index := token.FindHistoryID(t.loadComponents()); index+1 >= token.MaxComponents {
+		t.hasUnmarkedLoss.Store(true)
+	} else {
 		marked := make([]uint64, index+2)
 		marked[index+1] = token.MarkLoss(t.components[index+1].Load())
 		t.raiseComponents(marked)
@@ -104,12 +111,17 @@ func (c *Client) GetConsistencyToken() string {
 	return c.token.format()
 }
 
-// MergeConsistencyToken makes all later reads of this client see the writes that text covers.
+// MergeConsistencyToken makes all later reads of this client see the writes that text covers. With over 14 regions, it returns
+// [ErrRestored] once if a restore of all regions lies between text and the client's token, since no read can report that. The client
+// then has the later token.
 func (c *Client) MergeConsistencyToken(text string) error {
 	if c.options.DisableConsistencyToken {
 		return fmt.Errorf("%w: the client has the option DisableConsistencyToken", ErrInvalid)
 	}
-	return c.token.merge(text, false)
+	if err := c.token.merge(text, false); err != nil || !c.token.hasUnmarkedLoss.Swap(false) {
+		return err
+	}
+	return fmt.Errorf("%w: a restore of all regions may have lost the writes of the merged consistency token, or of the client's", ErrRestored)
 }
 
 // tokenChoice is the token that a call sends: the client's own, as of the time of sending, or a fixed text.
