@@ -62,14 +62,18 @@ func (l *Leader) fillStatus(peer int, status *wire.LinkStatus) {
 	status.IsExpiryFailing = l.barrier.IsExpiryDelayed && l.expiry.isFailing && l.turn.ClusterVersion >= version.V5
 }
 
-// rejectIfPeerExpiryFails reports whether it has failed a read of holds, which may include one that another region cannot expire.
+// rejectIfPeerExpiryFails reports whether it has failed a read of holds or held amounts, which may include a hold that another region cannot expire.
 func (l *Leader) rejectIfPeerExpiryFails(operation *call.Operation) bool {
-	if operation.Operation != wire.Operation_GET_HOLD && operation.Operation != wire.Operation_LIST_HOLDS {
+	if !showsHeldAmounts(operation.Operation) {
 		return false
 	}
-	key, found := l.ledger.Accounts.FindAccount([]byte(operation.Account))
 	for peer := range l.turn.RegionCount {
-		if found && l.links.IsReceiving(peer) && l.links.GetStatus(peer).GetIsExpiryFailing() && l.ledger.Accounts.HasHeldAmount(key, peer) {
+		hasHeldAmount := func(accountID string) bool {
+			key, found := l.ledger.Accounts.FindAccount([]byte(accountID))
+			return found && l.ledger.Accounts.HasHeldAmount(key, peer)
+		}
+		if l.links.IsReceiving(peer) && l.links.GetStatus(peer).GetIsExpiryFailing() &&
+			(hasHeldAmount(operation.Account) || slices.ContainsFunc(operation.Accounts, hasHeldAmount)) {
 			l.replyExpiryFailure(operation, peer)
 			return true
 		}

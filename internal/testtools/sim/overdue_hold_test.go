@@ -12,13 +12,14 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // startOverdueHold returns a run in which us.hold, for 900 of 1,000, is due, and the store of us is down. The replicas lack the hold, like
 // those that have just been upgraded from the last release.
-func startOverdueHold(t *testing.T, clusterVersion version.Number) *clockRun {
-	r := newClockRun(t, 2, func(modified *scenario) { modified.cluster.ClusterVersion = clusterVersion })
+func startOverdueHold(t *testing.T, clusterVersion version.Number, regionCount int) *clockRun {
+	r := newClockRun(t, regionCount, func(modified *scenario) { modified.cluster.ClusterVersion = clusterVersion })
 	r.openAccounts()
 	r.requireWrite(regionUS, pb.Reason_none,
 		`{"create_hold": {"account_id": "us.payer", "id": "us.hold", "to": "us.shop", "amount": 900, "timeout": "40s"}}`)
@@ -44,7 +45,7 @@ func startOverdueHold(t *testing.T, clusterVersion version.Number) *clockRun {
 func TestHoldThatCannotExpireCausesNoWrongAnswer(t *testing.T) {
 	for _, clusterVersion := range []version.Number{version.V4, version.V5} {
 		t.Run(fmt.Sprint(clusterVersion), func(t *testing.T) {
-			r := startOverdueHold(t, clusterVersion)
+			r := startOverdueHold(t, clusterVersion, 2)
 			retryable := []string{"DeadlineExceeded", "Unavailable"}
 			for _, region := range []int{regionUS, regionEU} {
 				require.Contains(t, retryable, r.getOutcome(region, r.formatPayment("withdraw", region, 200)), "region %d", region)
@@ -55,11 +56,13 @@ func TestHoldThatCannotExpireCausesNoWrongAnswer(t *testing.T) {
 			for _, operation := range []wire.Operation{wire.Operation_GET_ACCOUNT, wire.Operation_GET_HOLD, wire.Operation_LIST_HOLDS} {
 				request := &wire.Request{Operation: operation, Account: "us.payer", PageSize: 10, Terms: &wire.Terms{RelatedId: "us.hold"}}
 				require.ErrorContains(t, server.ConvertError(r.callNode(r.drawServer(regionUS), request)), "past its expire_time", operation)
-				if clusterVersion >= version.V5 && operation != wire.Operation_GET_ACCOUNT {
+				if clusterVersion >= version.V5 {
 					require.ErrorContains(t, server.ConvertError(r.callNode(r.drawServer(regionEU), proto.CloneOf(request))), "past its expire_time", operation)
 				}
 			}
 			if clusterVersion >= version.V5 {
+				require.ErrorContains(t, server.ConvertError(r.callNode(r.drawServer(regionEU), newSnapshotRequest("us.payer"))), "past its expire_time")
+				require.NoError(t, server.ConvertError(r.callNode(r.drawServer(regionEU), newSnapshotRequest("us.shop"))))
 				require.Equal(t, "insufficient_funds", r.getOutcome(regionEU, `{"withdraw": {"account_id": "us.shop", "id": "eu.other", "amount": 1}}`))
 			}
 
@@ -70,6 +73,27 @@ func TestHoldThatCannotExpireCausesNoWrongAnswer(t *testing.T) {
 			require.Equal(t, pb.HoldState_expired, r.callNode(r.drawServer(regionEU), request).GetHold().GetState())
 			require.Equal(t, "none", r.getOutcome(regionUS, localDebit))
 			require.Equal(t, "insufficient_funds", r.getOutcome(regionEU, r.formatPayment("withdraw", regionEU, 800)))
+		})
+	}
+}
+
+func TestRegionWithoutTheLinkStatusShowsNoOverdueHold(t *testing.T) {
+	for name, start := range map[string]func(t *testing.T) *clockRun{
+		"at version 4": func(t *testing.T) *clockRun { return startOverdueHold(t, version.V4, 2) },
+		"without a direct link": func(t *testing.T) *clockRun {
+			r := startOverdueHold(t, version.V5, 3)
+			for _, path := range r.listLinksBetween(r.regions[regionUS], r.regions[regionEU]) {
+				path.blocked++
+			}
+			r.runFor(5 * time.Second)
+			return r
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			request := &wire.Request{Operation: wire.Operation_GET_HOLD, Account: "us.payer", Terms: &wire.Terms{RelatedId: "us.hold"}}
+			hold := r.callNode(r.drawServer(regionEU), request).GetHold()
+			knownbugs.ExpectFailure(t, "overdue-hold-open-in-other-regions", func(t require.TestingT) { require.NotEqual(t, pb.HoldState_open, hold.GetState()) })
 		})
 	}
 }
@@ -119,7 +143,7 @@ func TestRequestDoesNotWaitForHoldsThatComeDueAfterIt(t *testing.T) {
 
 // The lookup by name asks eu.
 func TestCaptureExpiresAHoldThatWaitsForTheStore(t *testing.T) {
-	r := startOverdueHold(t, version.V5)
+	r := startOverdueHold(t, version.V5, 2)
 	r.requireWrite(regionUS, pb.Reason_hold_expired, `{"capture_hold": {"account_id": "us.payer", "id": "us.capture", "hold_id": "us.hold", "amount": 1}}`)
 	r.requireHoldState("us.hold", pb.HoldState_expired)
 }
