@@ -16,23 +16,25 @@ const (
 // retentionScan finds the open holds that RetainedHolds lacks, since they were posted before the first seal.
 type retentionScan struct {
 	next postings.OpenHold
-	// isIncomplete means that the current pass has skipped a hold because the store fails.
+	// isIncomplete means that the current pass has skipped a hold because the store fails, or, in the first pass, because it is deleted.
 	isIncomplete, isFinished bool
+	// hasAdded means that the current pass has added a hold.
+	hasAdded bool
 }
 
 // retentionCoverage tells whether the holds that the scan has added survive a restart.
 type retentionCoverage struct {
 	// hasPassed means that the scan has visited every open hold.
 	hasPassed bool
-	// addedCount counts the holds that the scan has added. startedCount is its value at the start of the last image, and imagedCount
+	// addedCount counts the passes that have added holds. startedCount is its value at the start of the last image, and imagedCount
 	// at the start of the last complete one.
 	addedCount, startedCount, imagedCount uint64
 }
 
-// IsScanned reports whether the scan has visited every open hold.
+// IsScanned reports whether the scan has visited every open hold. The first pass fetches none that is deleted already.
 func (r *RetainedHolds) IsScanned() bool { return r.coverage.hasPassed }
 
-// IsImaged reports whether the newest image has every hold that the scan has added.
+// IsImaged reports whether the newest image has every hold that a complete pass of the scan has added.
 func (r *RetainedHolds) IsImaged() bool { return r.coverage.imagedCount == r.coverage.addedCount }
 
 // ObserveImageStart is called before an image copies the first hold.
@@ -51,10 +53,18 @@ func (x *Index) HasRetentionStep() bool {
 func (x *Index) RunRetentionStep(openHolds *btree.BTreeG[postings.OpenHold]) (isPassOver bool, err error) {
 	scan, visitCount, readCount := &x.RetainedHolds.scan, 0, 0
 	isPassOver = true
+	var firstOffset uint64
+	if !x.RetainedHolds.IsScanned() {
+		firstOffset = x.history.GetOwnStreamEnd(x.history.Archive.DeletedCount)
+	}
 	openHolds.AscendGreaterOrEqual(scan.next, func(open postings.OpenHold) bool {
 		scan.next, visitCount = open, visitCount+1
 		isPassOver = visitCount <= holdsPerScanStep && readCount < holdReadsPerScanStep
 		if isPassOver && x.RetainedHolds.FindByOffset(open.Offset) == nil {
+			if open.Offset < firstOffset {
+				scan.isIncomplete = true
+				return true
+			}
 			readCount++
 			err = x.RunWithoutPeers(func() error { return x.retainOpenHold(open.Offset) })
 			if miss := archive.FindMiss(err); miss != nil && miss.IsFailing {
@@ -65,6 +75,9 @@ func (x *Index) RunRetentionStep(openHolds *btree.BTreeG[postings.OpenHold]) (is
 		return isPassOver
 	})
 	if isPassOver {
+		if scan.hasAdded {
+			x.RetainedHolds.coverage.addedCount++
+		}
 		*scan, x.RetainedHolds.coverage.hasPassed = retentionScan{isFinished: !scan.isIncomplete}, true
 	}
 	return isPassOver, err
@@ -119,7 +132,7 @@ func (x *Index) retainOpenHold(offset uint64) error {
 		}
 	}
 	if x.RetainedHolds.AddHold(collected.RetainedHolds.FindByOffset(offset)); x.RetainedHolds.FindByOffset(offset) != nil {
-		x.RetainedHolds.coverage.addedCount++
+		x.RetainedHolds.scan.hasAdded = true
 	}
 	return nil
 }

@@ -90,6 +90,24 @@ func TestHoldsAreInTheImageBeforeTheirSegmentIsDeleted(t *testing.T) {
 	require.Zero(t, c.GetAccount(US, Alice).Held)
 }
 
+func TestDeletionDoesNotWaitForHoldsThatAreDeletedAlready(t *testing.T) {
+	c := archiveEarlyHolds(t)
+	dropRetainedHolds(c)
+	target := c.GetShard(US)
+	isPassOver, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
+	require.NoError(t, err)
+	require.True(t, isPassOver && target.Index.RetainedHolds.IsScanned())
+
+	for target.Index.HasRetentionStep() {
+		require.True(t, target.Index.RetainedHolds.IsImaged())
+		require.NoError(t, c.RepeatAfterMisses(func() error {
+			_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
+			return err
+		}))
+	}
+	require.False(t, target.Index.RetainedHolds.IsImaged(), "the fetched holds need an image")
+}
+
 func TestEarlyHoldWithManyFollowUpsIsRetained(t *testing.T) {
 	const captureCount = 1100
 	c := &ArchivingCluster{Cluster: NewFundedCluster(t), T: t}
