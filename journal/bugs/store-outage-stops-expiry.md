@@ -17,13 +17,14 @@ probes, so their number no longer matters.
 A hold can still be missing, and then no answer may depend on it. Only the archive has its account. So from a failed expiry until the holds that were due then have expired, every account of the shard
 with a held amount in that region counts as affected (`shard/delayed_expiry.go`). Its debits are paid if they are covered, and otherwise wait. Reads of it and its holds in that region get a retryable error. The answer to a
 barrier tells the other regions, which then refuse no debit of such an account. Below cluster version 5 the shard answers no barrier instead, so they refuse none at all.
-From version 5, the link status makes them fail reads of that account's holds too. On real processes, a cluster of d572b19 was upgraded with its store down: covered debits timed out in both regions, and the holds expired once it was back.
+From version 5, the link status makes them fail reads of that account and its holds too. On real processes, a cluster of d572b19 was upgraded with its store down: covered debits timed out in both regions, and the holds expired once it was back.
 A capture looks its hold up by name, which another region can answer, and gets `hold_expired`.
 
 **What remains.** Two kinds of hold expire only once the store is back. One was deleted by d572b19, and its store failed before the first scan: no replica has it then. The other was reopened by a replay without a
-restatement, as below cluster version 5: the last release would take such a part in an image for the whole hold. Another region's `held` includes such a hold until the expiry arrives, as in a partition. Below cluster version 5, or without a direct link, it also shows the hold as open.
+restatement, as below cluster version 5: the last release would take such a part in an image for the whole hold. Below cluster version 5, or without a direct link, another region [shows it as open](overdue-hold-open-in-other-regions.md).
 
-**Cost.** The earlier holds take the same memory as later ones. One map lookup per open hold after a start, and one more image after the first seal. While an expiry waits for the store, accounts whose own holds are not due cannot be read in that region either.
+**Cost.** The earlier holds take the same memory as later ones. One map lookup per open hold after a start, and one more image after the first seal. While an expiry waits for the store, accounts whose own holds are not due cannot be read either.
+The second fix caused [slow-expiries-block-reads](slow-expiries-block-reads.md) and [hold-scan-stops-deletion](hold-scan-stops-deletion.md).
 
 **Tests.** `TestHoldFromBeforeTheArchiveExpiresWhileAllStoresAreDown`, `TestHoldsFromBeforeTheFirstSealAreRetained`, `TestHoldsThatWaitForTheStoreDelayNoOtherExpiry`, `TestRestatedHoldExpiresWhileTheStoreIsDown`,
 `TestHoldsAreInTheImageBeforeTheirSegmentIsDeleted`, `TestEarlyHoldWithManyFollowUpsIsRetained`, `TestHoldThatCannotExpireCausesNoWrongAnswer` and `TestCaptureExpiresAHoldThatWaitsForTheStore`.
