@@ -111,6 +111,12 @@ func selectReplayRegions(operator *admin.Operator, name string) (regions []int, 
 	if slices.ContainsFunc(regions, operator.Cluster.IsClosed) {
 		regions = slices.DeleteFunc(regions, func(region int) bool { return !operator.Cluster.IsClosed(region) })
 	}
+	for index, other := range operator.Cluster.Regions {
+		// Only one run orders the writes of several regions.
+		if len(regions) == 1 && index != regions[0] && operator.Cluster.IsClosed(regions[0]) && operator.Cluster.IsClosed(index) && !other.Restore.IsFenced() {
+			return nil, fmt.Errorf("region %s is closed too, and a replay of only %s could take the money of its earlier writes; omit --region", other.Name, name)
+		}
+	}
 	switch {
 	case len(regions) > 0:
 		return regions, nil

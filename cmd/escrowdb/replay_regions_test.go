@@ -29,3 +29,15 @@ func TestReplaySkipsRegionsThatMayBeDown(t *testing.T) {
 	operator.Cluster = cluster.NewOpenSuccessor(0)
 	requireSelection("", 0, 1)
 }
+
+func TestReplayOfOneOfSeveralClosedRegionsIsRefused(t *testing.T) {
+	cluster := configtest.NewCluster(1, 3, 3, "us", "eu", "sa").NewSuccessor()
+	cluster.MarkRestored(0)
+	cluster.MarkRestored(1)
+	operator := &admin.Operator{Cluster: cluster}
+	_, err := selectReplayRegions(operator, "us")
+	require.ErrorContains(t, err, "region eu is closed too")
+	regions, err := selectReplayRegions(operator, "")
+	require.NoError(t, err)
+	require.Equal(t, []int{0, 1}, regions)
+}
