@@ -187,7 +187,7 @@ func TestFailedWriteOfTheFileIsRepeated(t *testing.T) {
 
 func TestProcessesThatShareAFileKeepEachOthersChanges(t *testing.T) {
 	const changeCount = 20
-	first := newStoredReloader(t)
+	first, deadline := newStoredReloader(t), time.Now().Add(time.Minute)
 	var processes sync.WaitGroup
 	for index, r := range []*reloader{first, newReloader(first.path, first.current.Load(), 1, first.logger)} {
 		processes.Go(func() {
@@ -196,7 +196,11 @@ func TestProcessesThatShareAFileKeepEachOthersChanges(t *testing.T) {
 				next := current.NewSuccessor()
 				next.AddToken(fmt.Sprint("token-", index, "-", number), config.ScopeRead)
 				r.adoptCluster(next.RecordChanges(current, next, "admin", time.Now()))
-				if r.reloadFile(); r.alarm.Load() != nil {
+				// A poll that times out on the other process's lock leaves the change to the next one.
+				for r.reloadFile(); !r.lockFailureTime.IsZero() && time.Now().Before(deadline); {
+					r.reloadFile()
+				}
+				if r.alarm.Load() != nil {
 					t.Error(*r.alarm.Load())
 				}
 			}
