@@ -7,7 +7,7 @@
 - **Fix.** A shard's leader borrows what its accounts owe. If another region has unpaid advances, `open` first sets the state `repaying`, in which a region is still closed, but lends for that purpose. It opens the region once each
   debtor's leader has passed a barrier, and sees no share of a debtor there. A lost grant is charged to the region with the largest share.
 - **Rejected.** Borrowing during the replay. A lost transfer may need the rights for a moment, and bring them back with a later one, so the replay would stay `unfunded`. The restore's own grants had that defect, and now count as
-  reconstructed debits, for which a replay gets an advance. A later rebuild from the streams alone does not know them as such.
+  reconstructed debits, for which a replay gets an advance. Each stores the timestamp of its spending, so a later rebuild knows it too.
 - **Regression.** `open-skips-unreachable-debtor`: the first fix skipped a debtor that was open and did not answer, so the money was spent twice after all. `open` now waits for that too.
   `grant-in-net-change-repays-nothing`: only a posting triggered a repayment, so a grant that arrived in a net change could be spent until its backfill. From cluster version 5, a net change triggers it too.
 - **Cost.** `open` waits for the shards of every other region that was ever restored, unless it is fenced. A region that opens while another is fenced can still spend the money of that one's lost debits, whose advance is then repaid from later credits.

@@ -144,7 +144,7 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 			l.Audits.Totals.Add(record, account.GetCurrency(), 1)
 		}
 		if l.Restores.IsAffectedBy(record) {
-			l.Restores.ObservePosting(record)
+			l.Restores.ObservePosting(record, l.version)
 		}
 		if record.Kind >= postings.KindFreeze && l.History.Archive.CountSegments() > 0 {
 			l.History.Archive.RetainFreezeChange(record, postings.Link(l.History.GetArrivalCount()+1))

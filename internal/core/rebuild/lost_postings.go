@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,6 +34,7 @@ func (g *LostGrant) newPosting() postings.Posting {
 	amounts[g.Recipient] = g.Amount
 	return postings.Posting{
 		Kind: postings.KindGrant, Timestamp: g.Timestamp, Account: g.Account, Amount: g.Amount, Detail: postings.AppendShareList(nil, amounts[:]),
+		Derived: binary.LittleEndian.AppendUint64(nil, g.SpendTimestamp),
 	}
 }
 
@@ -144,7 +146,6 @@ func (r *Rebuilder) postLostGrants() error {
 		if err := r.postRepair(RepairGrant, postings.Name{}, cause.PayerID, posting); err != nil {
 			return err
 		}
-		l.Restores.AddReconstructedGrant(grant.Account, grant.Amount, grant.SpendTimestamp)
 	}
 	return nil
 }

@@ -99,10 +99,11 @@ func (j *jointLoss) newOpening(region int, balance int64, isShared bool) jointWr
 }
 
 func (j *jointLoss) newCapture(hold jointHold) jointWrite {
-	return jointWrite{hold.region, fmt.Sprintf(`capture_hold {account_id: %q hold_id: %q id: %q amount: %d}`, hold.payerID, hold.id, j.mintID(hold.region), hold.amount), func() {
-		j.balances[hold.payerID] -= hold.amount
+	captured := 1 + j.random.Int64N(hold.amount)
+	return jointWrite{hold.region, fmt.Sprintf(`capture_hold {account_id: %q hold_id: %q id: %q amount: %d}`, hold.payerID, hold.id, j.mintID(hold.region), captured), func() {
+		j.balances[hold.payerID] -= captured
 		j.held[hold.payerID] -= hold.amount
-		j.balances[hold.payeeID] += hold.amount
+		j.balances[hold.payeeID] += captured
 	}}
 }
 
@@ -120,7 +121,7 @@ func (j *jointLoss) drawWrite() jointWrite {
 	case draw == 3:
 		return jointWrite{region, "withdraw {" + fields + "}", func() { j.balances[accountID] -= amount }}
 	case draw < 6:
-		hold := jointHold{region, j.mintID(region), accountID, drawPayee(slices.Sorted(maps.Keys(j.balances))), 1 + amount/4}
+		hold := jointHold{region, j.mintID(region), accountID, drawPayee(slices.Sorted(maps.Keys(j.balances))), amount}
 		text := fmt.Sprintf(`create_hold {account_id: %q id: %q to: %q amount: %d}`, accountID, hold.id, hold.payeeID, hold.amount)
 		return jointWrite{region, text, func() { j.openHolds, j.held[accountID] = append(j.openHolds, hold), j.held[accountID]+hold.amount }}
 	case draw == 6 && len(j.openHolds) > 0 && slices.Contains(j.accountIDs, j.openHolds[0].payeeID):

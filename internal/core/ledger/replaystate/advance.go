@@ -1,6 +1,7 @@
 package replaystate
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -10,14 +11,19 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// addReconstructedDebit is called with each RolePartial posting of this region that takes its amount from the share.
+// addReconstructedDebit is called with each RolePartial posting that takes its amount from a share, below version.V5 only of this region.
 func (s *State) addReconstructedDebit(debit *postings.Posting) {
 	s.replay.Debits = append(s.replay.Debits, &wire.ReconstructedDebit{Account: uint32(debit.Account), Timestamp: debit.Timestamp, Amount: debit.Amount})
 }
 
-// AddReconstructedGrant records a grant of a restore, whose amount a surviving posting at spendTimestamp has spent in another region.
-func (s *State) AddReconstructedGrant(key postings.AccountKey, amount int64, spendTimestamp cut.Timestamp) {
-	s.addReconstructedDebit(&postings.Posting{Account: key, Timestamp: spendTimestamp, Amount: amount})
+// isReconstructedGrant reports whether a restore has posted record. Its Derived then has the timestamp of the surviving posting of another
+// region that has spent the amount.
+func isReconstructedGrant(record *postings.Record) bool {
+	return record.Kind == postings.KindGrant && record.Amount > 0 && len(record.Derived) == 8
+}
+
+func (s *State) addReconstructedGrant(grant *postings.Record) {
+	s.addReconstructedDebit(&postings.Posting{Account: grant.Account, Timestamp: binary.LittleEndian.Uint64(grant.Derived), Amount: grant.Amount})
 }
 
 // SumReconstructedDebits returns what restores have taken from an account for writes that follow timestamp.

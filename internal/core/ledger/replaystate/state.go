@@ -10,6 +10,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -23,6 +24,8 @@ type State struct {
 	// replay is nil unless the region was restored at cluster version 4 or later.
 	replay   *wire.ReplayState
 	advances advanceTable
+	// isRebuilding is set in a shard of a Rebuilder, which has no version yet. It is not stored.
+	isRebuilding bool
 }
 
 // NewState returns the state of a region that was never restored.
@@ -30,16 +33,20 @@ func NewState(region int, store *history.Store) State {
 	return State{region: region, history: store}
 }
 
-// ObservePosting updates the replicated state that follows from the postings of restores.
-func (s *State) ObservePosting(record *postings.Record) {
+// ObservePosting updates the replicated state that follows from the postings of restores. number is the version of the ledger.
+func (s *State) ObservePosting(record *postings.Record, number version.Number) {
 	if record.IsSummary() && record.Origin == s.region {
 		s.history.AddOwnSummary(record.Timestamp)
 	}
 	if s.replay != nil && record.Origin == s.region && (record.IsSummary() || record.Kind == postings.KindRecorded) {
 		s.updateSummarizedPeriods(&record.Posting)
 	}
-	if s.replay != nil && record.Origin == s.region && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
+	isCounted := record.Origin == s.region || number >= version.V5 || s.isRebuilding
+	if s.replay != nil && isCounted && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
 		s.addReconstructedDebit(&record.Posting)
+	}
+	if s.replay != nil && record.Origin == s.region && isReconstructedGrant(record) {
+		s.addReconstructedGrant(record)
 	}
 	s.advances.observePosting(&record.Posting, record.Origin == s.region)
 }
@@ -59,6 +66,7 @@ func (s *State) ObserveRefusal(record *postings.Record) {
 
 // EnableReplay makes a shard of a Rebuilder accept replays, which needs cluster version 4.
 func (s *State) EnableReplay(restoreTime time.Time) {
+	s.isRebuilding = true
 	s.replay = &wire.ReplayState{
 		RestoreTime: uint64(max(0, restoreTime.UnixNano())), Periods: s.replay.GetPeriods(), Debits: s.replay.GetDebits(), UnorderedUntil: s.replay.GetUnorderedUntil(),
 	}
@@ -255,7 +263,7 @@ func (s *State) IsEnabled() bool { return s.replay != nil }
 
 // IsAffectedBy reports whether the confirmed record needs ObservePosting.
 func (s *State) IsAffectedBy(record *postings.Record) bool {
-	return record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || len(s.advances.debts) > 0
+	return record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || len(s.advances.debts) > 0 || isReconstructedGrant(record)
 }
 
 // EncodeState stores s in state, which then refers to it.
