@@ -20,6 +20,6 @@
   - With `--fence`, the fenced region is not replayed, so nothing shows what it has spent. Restoring both works.
 - **Cost.** Two more replays. Each such advance is [unfunded](k05-advance-is-unfunded.md) until the clients' records are replayed.
 - **Evidence.** `TestReplayAfterAJointRestoreGivesEveryBalance` loses two or three regions, each stream at a round of its own, in two of three seeds restores again, replays, opens, captures every hold, and compares each balance with a model.
-  Of 800 seeds, none had a wrong balance, and 23 ended with [`ambiguous`](k06-replay-is-not-exact.md) writes after the second restore. An earlier run found [summarized-repair-pays-twice](summarized-repair-pays-twice.md).
+  Of 600 seeds, none had a wrong balance, and 12 ended with [`ambiguous`](k06-replay-is-not-exact.md) writes after the second restore. An earlier run found [summarized-repair-pays-twice](summarized-repair-pays-twice.md).
   It has no archive, freeze or refund, and posts on no account whose opening can be lost.
 - **Tests.** `TestRegionThatHasAppliedLostPostingsOfAnotherIsRestored` and `TestRestoreOfTwoRegionsConservesMoney`. `TestRegionThatHasUsedALostOpeningOrFreezeIsRestored` is expected to fail.

@@ -34,7 +34,7 @@ func (g *LostGrant) newPosting() postings.Posting {
 	amounts[g.Recipient] = g.Amount
 	return postings.Posting{
 		Kind: postings.KindGrant, Timestamp: g.Timestamp, Account: g.Account, Amount: g.Amount, Detail: postings.AppendShareList(nil, amounts[:]),
-		Derived: binary.LittleEndian.AppendUint64(nil, g.SpendTimestamp),
+		Derived: binary.LittleEndian.AppendUint64([]byte{0}, g.SpendTimestamp),
 	}
 }
 

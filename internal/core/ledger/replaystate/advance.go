@@ -16,14 +16,14 @@ func (s *State) addReconstructedDebit(debit *postings.Posting) {
 	s.replay.Debits = append(s.replay.Debits, &wire.ReconstructedDebit{Account: uint32(debit.Account), Timestamp: debit.Timestamp, Amount: debit.Amount})
 }
 
-// isReconstructedGrant reports whether a restore has posted record. Its Derived then has the timestamp of the surviving posting of another
-// region that has spent the amount.
+// isReconstructedGrant reports whether a restore has posted record. Its Derived then has a feed correction of 0, and the timestamp of the
+// surviving posting of another region that has spent the amount.
 func isReconstructedGrant(record *postings.Record) bool {
-	return record.Kind == postings.KindGrant && record.Amount > 0 && len(record.Derived) == 8
+	return record.Kind == postings.KindGrant && record.Amount > 0 && len(record.Derived) == 1+8
 }
 
 func (s *State) addReconstructedGrant(grant *postings.Record) {
-	s.addReconstructedDebit(&postings.Posting{Account: grant.Account, Timestamp: binary.LittleEndian.Uint64(grant.Derived), Amount: grant.Amount})
+	s.addReconstructedDebit(&postings.Posting{Account: grant.Account, Timestamp: binary.LittleEndian.Uint64(grant.Derived[1:]), Amount: grant.Amount})
 }
 
 // SumReconstructedDebits returns what restores have taken from an account for writes that follow timestamp.
