@@ -45,6 +45,8 @@ type repairer struct {
 	window  chunkWindow
 	// replicaIndex is that of the next chunk. It advances when one has failed.
 	replicaIndex int
+	// sourceRegion has sent the last chunk, and alone gets the first request for the next. The window fits only its link.
+	sourceRegion *int
 	// rebuilder repairs what the parity cannot, while the replica has the segment.
 	rebuilder rebuilder
 	mirror    *mirrorCalls
@@ -217,7 +219,8 @@ func (r *repairer) continueChunk(chunk *pendingChunk) (isPending bool) {
 	}
 	chunk.requestCount, chunk.requestTime, chunk.resendInterval = chunk.requestCount+1, r.turn.Now, r.window.getResendInterval()
 	for region, groups := range r.turn.Placement {
-		if nodes := groups[r.ledger.GetShard()]; region != r.turn.Region {
+		isAsked := r.sourceRegion == nil || region == *r.sourceRegion || chunk.requestCount > 1
+		if nodes := groups[r.ledger.GetShard()]; region != r.turn.Region && isAsked {
 			sendMessage(r.outbox, nodes[chunk.replicaIndex%len(nodes)], &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), Chunk: chunk.request})
 		}
 	}
@@ -261,7 +264,7 @@ func (r *repairer) tryServe(chunk *servedChunk) (isFinished bool) {
 	return archive.FindMiss(err) == nil || r.turn.Now >= chunk.deadline
 }
 
-func (r *repairer) receiveChunk(reply *wire.StreamChunk) {
+func (r *repairer) receiveChunk(region int, reply *wire.StreamChunk) {
 	index := slices.IndexFunc(r.chunks, func(chunk *pendingChunk) bool {
 		return chunk.request.Origin == reply.Origin && chunk.request.Offset == reply.Offset
 	})
@@ -269,7 +272,7 @@ func (r *repairer) receiveChunk(reply *wire.StreamChunk) {
 		return
 	}
 	chunk := r.chunks[index]
-	r.chunks = slices.Delete(r.chunks, index, index+1)
+	r.chunks, r.sourceRegion = slices.Delete(r.chunks, index, index+1), &region
 	if chunk.requestCount > 0 {
 		r.window.observeReply(len(reply.Data), r.turn.Now-chunk.startTime)
 	}

@@ -50,9 +50,39 @@ func TestRepairDoesNotFloodANarrowLink(t *testing.T) {
 			continue
 		}
 		if transmittedSize += int(bytesPerSecond * timing.TickInterval / time.Second); transmittedSize >= int(queue[0].Size) {
-			r.receiveChunk(&wire.StreamChunk{Offset: queue[0].Offset, Data: make([]byte, queue[0].Size)})
+			r.receiveChunk(1, &wire.StreamChunk{Offset: queue[0].Offset, Data: make([]byte, queue[0].Size)})
 			queue, queuedSize, transmittedSize = queue[1:], queuedSize-int(queue[0].Size), 0
 		}
 	}
 	require.Less(t, sentSize, 2*chunkCount*streamChunkSize)
+}
+
+func TestRepairAsksOnlyTheRegionThatAnswersFirst(t *testing.T) {
+	f, state := shardtest.NewFixture(t, 3, 1), ledgertest.NewArchivingCluster(t).GetShard(ledgertest.US).Ledger
+	w := Worker{repairer: repairer{turn: NewEnvironment(f.Turn), outbox: f.Outbox, ledger: state}}
+	takeAskedRegions := func() (regions []int) {
+		w.repairer.continueChunks()
+		for region, groups := range f.Turn.Placement {
+			if envelope := f.Outbox.GetEnvelope(groups[state.GetShard()][0], false); len(envelope.SegmentUploads) > 0 {
+				regions, envelope.SegmentUploads = append(regions, region), nil
+			}
+		}
+		return regions
+	}
+	fetch := &streamFetch{data: make([]byte, 3*streamChunkSize)}
+	for offset := 0; offset < len(fetch.data); offset += streamChunkSize {
+		w.repairer.fetchChunk(0, uint64(offset), fetch.data[offset:][:streamChunkSize], fetch)
+	}
+	sendReply := func(region int, offset uint64) {
+		reply := &wire.SegmentUpload{IsReply: true, Chunk: &wire.StreamChunk{Offset: offset, Data: make([]byte, streamChunkSize)}}
+		w.ReceiveChunk(f.Turn.Placement[region][state.GetShard()][0], reply)
+	}
+	require.Equal(t, []int{1, 2}, takeAskedRegions())
+	sendReply(2, 0)
+	sendReply(1, 0)
+	require.Equal(t, []int{2}, takeAskedRegions())
+	f.Turn.Now += timing.RemoteResendInterval
+	require.Equal(t, []int{1, 2}, takeAskedRegions(), "a repeated request goes to every region")
+	sendReply(1, streamChunkSize)
+	require.Equal(t, []int{1}, takeAskedRegions())
 }

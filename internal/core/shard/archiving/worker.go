@@ -151,7 +151,7 @@ func (w *Worker) startUpload() {
 // ReceiveChunk takes a message with a Chunk from another region.
 func (w *Worker) ReceiveChunk(from config.NodeID, message *wire.SegmentUpload) {
 	if message.IsReply {
-		w.repairer.receiveChunk(message.Chunk)
+		w.repairer.receiveChunk(from.Region(), message.Chunk)
 	} else {
 		w.repairer.serveChunk(from, message.Chunk)
 	}
