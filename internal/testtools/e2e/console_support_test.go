@@ -110,6 +110,16 @@ func TestConsoleExplainsPayments(t *testing.T) {
 		b.waitForSentence("#account-message", "Account "+missingID+" does not exist.")
 	})
 
+	t.Run("refunds continue after a short page", func(t *testing.T) {
+		b := openNodeConsole(t, c, "account="+payer)
+		runInBrowser(b, chromedp.Evaluate[bool](`((original) => {
+			window.fetch = (url, options) => original(String(url).replace('/refunds?page_size=1000', '/refunds?page_size=1'), options);
+			return true;
+		})(window.fetch)`))
+		b.findPayment(payer, "us.order")
+		b.waitForSentence("#refunds-summary", "Refunded: $17.50 of $45.00")
+	})
+
 	t.Run("entries, holds and refunds are text with links, kept in the URL", func(t *testing.T) {
 		b := openNodeConsole(t, c, "account="+payer)
 		b.waitForText("#account-details", `^available\$772\.50held\$150\.00`)

@@ -120,11 +120,18 @@ function describeHold(hold, initialAmount) {
 async function loadRefunds(payment, apiPrefix) {
   if (payment.status !== 'confirmed' || !['transfer', 'capture'].includes(payment.kind)) return {summary: '', refunds: []};
   try {
+    const path = `${getPaymentPath(apiPrefix, payment.account_id, payment.id)}/refunds?page_size=${maxRefundCount}`;
     /** @type {{refunds: Payment[], next_page_token: string}} */
-    const page = await callApi(`${getPaymentPath(apiPrefix, payment.account_id, payment.id)}/refunds?page_size=${maxRefundCount}`);
+    let page = await callApi(path);
+    // A page of archived refunds may be short although more follow.
+    while (page.next_page_token && page.refunds.length < maxRefundCount) {
+      /** @type {{refunds: Payment[], next_page_token: string}} */
+      const nextPage = await callApi(`${path}&page_token=${encodeURIComponent(page.next_page_token)}`);
+      page = {...nextPage, refunds: [...page.refunds, ...nextPage.refunds]};
+    }
     const sum = page.refunds.reduce((total, refund) => total + BigInt(refund.amount), 0n);
     const [refunded, amount] = [String(sum), payment.amount].map((value) => formatMoney(value, payment.currency));
-    const summary = page.next_page_token ? `The first ${maxRefundCount} refunds: ${refunded} of ${amount}` : `Refunded: ${refunded} of ${amount}`;
+    const summary = page.next_page_token ? `The first ${page.refunds.length} refunds: ${refunded} of ${amount}` : `Refunded: ${refunded} of ${amount}`;
     return {summary: sum === 0n ? 'No refunds' : summary, refunds: page.refunds};
   } catch (error) {
     return {summary: `The refunds cannot be read: ${describeError(error)}`, refunds: []};
