@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/storage/archive/archivetest"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // testSegment has two parity groups of streams. Its checksums of those cross a page boundary.
@@ -110,6 +111,38 @@ func TestEachObjectIsRepairedFromParity(t *testing.T) {
 		require.True(t, repair.HasWritten())
 		require.True(t, slices.Equal(expected, s.store.Objects[id.GetName()]), "object %s", id.GetName())
 	}
+}
+
+// unreadableStore fails the reads of one object until that is replaced.
+type unreadableStore struct {
+	*archivetest.Store
+	unreadableName string
+}
+
+func (s *unreadableStore) GetRange(name string, offset, length int, done func(data []byte, err error)) {
+	s.Store.GetRange(name, offset, length, func(data []byte, err error) {
+		if name == s.unreadableName {
+			data, err = nil, errors.New("500 InternalError")
+		}
+		done(data, err)
+	})
+}
+
+func (s *unreadableStore) PutObject(name string, data []byte, done func(err error)) {
+	if s.Store.PutObject(name, data, done); name == s.unreadableName {
+		s.unreadableName = ""
+	}
+}
+
+func TestObjectWhoseReadsKeepFailingIsRepaired(t *testing.T) {
+	s := newTestSegment(t)
+	id := s.getObject(SectionLocal, 0)
+	repair := StartRepair(&unreadableStore{s.store, id.GetName()}, s.Segment, id, nil)
+	s.runUntil(func() bool {
+		isFinished, _ := repair.Tick(s.now)
+		return isFinished
+	})
+	knownbugs.ExpectFailure(t, "unreadable-object-never-repaired", func(t require.TestingT) { require.True(t, repair.HasWritten()) })
 }
 
 func TestStreamsAreRepairedFromAPeerWhoseBytesMatch(t *testing.T) {

@@ -271,6 +271,35 @@ func TestConcurrentReadsCompleteWithACacheOfOnePage(t *testing.T) {
 	require.Less(t, c.Stores[ledgertest.US].RoundCount, accountCount, "the openings of a snapshot are fetched together")
 }
 
+// ClearCache stands for the other snapshots, which evict the openings that an attempt has fetched.
+func TestRetryOfASnapshotContinuesItsScan(t *testing.T) {
+	c := ledgertest.NewArchivingCluster(t)
+	snapshot := &wire.Request{Position: &wire.Position{Cut: []uint64{math.MaxUint64, math.MaxUint64}, ArrivalCount: math.MaxUint32}}
+	for index := range 200 {
+		opening := ledgertest.NewOpening(ledgertest.FindIDOnShard(fmt.Sprintf("us.account-%d-", index), c.GetShard(ledgertest.US).GetShard()))
+		opening.Annotation = annotation.Encode(strings.Repeat("r", 200), nil)
+		c.RequireConfirmed(ledgertest.US, opening)
+		snapshot.Accounts = append(snapshot.Accounts, string(opening.AccountID))
+		if ledgertest.AddDeposits(c, 3); index%20 == 19 {
+			c.ArchiveHistory(ledgertest.US)
+		}
+	}
+	r := newArchivedReader(c)
+	r.ticksPerRound = int(200 * time.Millisecond / timing.TickInterval)
+	serveAttempt := func(timeout time.Duration) []*wire.Response {
+		c.ClearCache(ledgertest.US)
+		return r.serveRequests(r.reader.ReplyWithSnapshot, timeout, snapshot)
+	}
+	startTime := r.Turn.Now
+	require.Len(t, serveAttempt(time.Minute)[0].Accounts, len(snapshot.Accounts))
+	timeout := (r.Turn.Now - startTime) / 2
+	var responses []*wire.Response
+	for range 10 {
+		responses = append(responses, serveAttempt(timeout)...)
+	}
+	knownbugs.ExpectFailure(t, "concurrent-batch-gets-livelock", func(t require.TestingT) { require.NotEmpty(t, responses) })
+}
+
 func TestPageOfEntriesEndsBeforeItsTimeout(t *testing.T) {
 	c := ledgertest.NewArchivingCluster(t)
 	for range 60 {
