@@ -11,7 +11,7 @@ import (
 // It is nil for a refusal that no amount explains. A replay has no limit, since its state at the refusal is lost, but may have a
 // postings.EncodeSummarizedTimestamp.
 func (l *Ledger) encodeAmountLimit(write *Write, result *Result) []byte {
-	if write.Answer != nil && write.Kind.IsSummable() && len(l.Restores.FindSummarizedPeriod(write.Answer.Timestamp).GetNameDigest()) > 0 {
+	if write.Answer != nil && write.Kind.HasRefusalsInDigest() && len(l.Restores.FindSummarizedPeriod(write.Answer.Timestamp).GetNameDigest()) > 0 {
 		return postings.EncodeSummarizedTimestamp(write.Answer.Timestamp)
 	}
 	if l.version < version.V4 || write.Answer != nil {

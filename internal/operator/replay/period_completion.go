@@ -96,6 +96,11 @@ func listCandidateNames(cluster *config.Cluster, writes []*Write, histories map[
 		if !mayRemainInPeriod(cluster, write, period) || !period.digest.MayContain(name) {
 			continue
 		}
+		// A write that was confirmed after the period may be the retry of a refusal whose answer was lost.
+		mayBeRefusal := write.message.Answer.GetStatus() != pb.Status_confirmed || write.message.Answer.GetTimestamp() > period.Until
+		if scopedName := postings.NewAccountScopedName([]byte(write.Account), name); mayBeRefusal && period.digest.MayContain(&scopedName) {
+			names = append(names, scopedName)
+		}
 		// Only a confirmed follow-up leaves the name of its hold.
 		if names = append(names, *name); hold.id != "" && write.message.Answer.GetStatus() != pb.Status_refused && !histories[hold].dependsOn(write) {
 			names = append(names, *convertToName(hold.id))

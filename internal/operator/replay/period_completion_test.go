@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func (f *ledgerFixture) isRestricted() bool {
@@ -190,4 +191,30 @@ func TestSummarizedReplayOfHoldsAndRefusalsRestrictsNoShard(t *testing.T) {
 			require.Equal(t, reference.probeHold(), f.probeHold())
 		})
 	}
+}
+
+func TestUnansweredLineDoesNotStandForARefusalOnAnotherAccount(t *testing.T) {
+	f, refusal := newLedgerFixture(t), newCapture("order", 400, 0)
+	steps := []*pb.Operation{newHold(300), refusal, newAdjustment("a-raise-whose-record-has-room-for-the-digest", 400, 0)}
+	f.loseSteps(steps, holdLoss{summaryEnd: len(steps), lossStart: len(steps)})
+	f.dropLines("order")
+	f.addLine(newDeposit(ledgertest.NearPayee, "order", 1), nil)
+	require.Contains(t, f.replayRecord(), "unanswered us.order")
+	require.True(t, f.mayHideName("order"))
+	f.addLine(refusal, nil)
+	f.replayRecord()
+	require.False(t, f.isRestricted())
+}
+
+// Only a refusal stores the ID of its account.
+func TestUnansweredLineDoesNotStandForAVoidOnAnotherAccount(t *testing.T) {
+	f, otherVoid := newLedgerFixture(t), newVoid("a-void-whose-record-has-room-for-the-digest", false)
+	f.loseSteps([]*pb.Operation{newHold(300), otherVoid}, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
+	f.dropLines("a-void-whose-record-has-room-for-the-digest")
+	require.True(t, f.isRestricted())
+	otherVoid.GetVoidHold().AccountId = ledgertest.NearPayee
+	f.addLine(otherVoid, nil)
+	f.replayRecord()
+	reason := f.executeOperation(newCapture("late", 300, 0)).Reason
+	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_closed, reason) })
 }

@@ -30,7 +30,7 @@ func (p *Posting) IsTimeOrderedFreeze() bool {
 
 // GetLiftedFreezes returns the freezes that p lifts.
 func (p *Posting) GetLiftedFreezes() []Freeze {
-	if !p.Kind.ChangesFreezes() {
+	if !p.Kind.ChangesFreezes() || p.IsRefused() {
 		return nil
 	}
 	return DecodeFreezeList(p.Derived)

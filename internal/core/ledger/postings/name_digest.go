@@ -69,10 +69,13 @@ func (d *NameDigest) Clone() *NameDigest {
 // that keep their record in a net change.
 func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 	switch {
-	case !posting.Kind.IsSummable() || posting.IsTombstone() || posting.isReplayCommandRefusal():
+	case posting.IsTombstone() || posting.isReplayCommandRefusal():
 		return
-	case posting.IsRefused():
+	case posting.IsRefused() && posting.Kind.HasRefusalsInDigest():
 		d.addName(&posting.PaymentName, posting.Timestamp, sign)
+		d.addName(new(NewAccountScopedName(posting.AccountID, &posting.PaymentName)), posting.Timestamp, sign)
+		return
+	case !posting.Kind.IsSummable():
 		return
 	case posting.Role == RoleAdvance:
 		d.AdvanceCount += sign

@@ -1,7 +1,10 @@
 package postings
 
 import (
+	"encoding/binary"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/core/cut"
 )
@@ -16,6 +19,15 @@ const (
 
 func (p *Posting) isReplayCommandRefusal() bool {
 	return p.IsRefused() && (strings.HasPrefix(p.PaymentName.String(), InferredExpiryPrefix) || p.CompletesPeriod())
+}
+
+// HasRefusalsInDigest reports whether a NameDigest has the refusals of kind k. A net change has no record of any refusal.
+func (k Kind) HasRefusalsInDigest() bool { return k != KindOpening && k != KindHint }
+
+// NewAccountScopedName returns the second name of a refusal in a NameDigest, which tells it from a write with name on another account.
+// It is no valid name of a write, and has no time order.
+func NewAccountScopedName(accountID []byte, name *Name) Name {
+	return Name{Text: binary.LittleEndian.AppendUint64([]byte{'/'}, MixHash(name.ComputeHash(), xxhash.Sum64(accountID)))}
 }
 
 // CompletesPeriod reports whether the name of the refusal p has PeriodCompletionPrefix.
