@@ -22,6 +22,7 @@ const (
 type bucketOpener struct {
 	getCluster           func() *config.Cluster
 	region               int
+	nodeName             string
 	credentialsDirectory string
 
 	mutex   sync.Mutex
@@ -57,6 +58,7 @@ func (o *bucketOpener) openBucket(ctx context.Context) (*objectstore.Bucket, err
 	if opened, err = objectstore.OpenArchive(ctx, cluster, o.region, key); err != nil {
 		return nil, err
 	}
+	opened.NodeName = o.nodeName
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.archive, o.opened = cluster.Archive, opened

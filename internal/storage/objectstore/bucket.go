@@ -27,6 +27,9 @@ const metadataDisabledVariable = "AWS_EC2_METADATA_DISABLED"
 
 // Bucket is the part of an object store below a prefix. Its methods block, and may be called concurrently.
 type Bucket struct {
+	// NodeName is set before the first request if a node uses the bucket; see NodeMarkerPrefix.
+	NodeName string
+
 	objects *blob.Bucket
 	prefix  string
 	key     []byte
@@ -95,6 +98,9 @@ func (b *Bucket) PutObject(ctx context.Context, name string, data []byte) error 
 	if err := b.writeObject(ctx, name, newObjectCipher(b.key, name).encryptObject(data)); err != nil {
 		return err
 	}
+	if err := b.createNodeMarker(); err != nil {
+		return err
+	}
 	return b.directory.syncObject(name)
 }
 
@@ -153,6 +159,8 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	if err != nil {
 		return nil, fmt.Errorf("object %s: %w", name, err)
 	}
+	// A store that was emptied has lost its markers. A read must also succeed in a full or read-only one.
+	_ = b.createNodeMarker()
 	return data, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/credentials"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/operator/provision"
+	"woodhaven.example/escrowdb/internal/storage/objectstore"
 )
 
 // archiveDirectoryName has a dot, unlike any node's name.
@@ -52,15 +53,18 @@ func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error 
 	return os.MkdirAll(location.Path, 0o700)
 }
 
-// createArchivePrefixes creates each region's directory in the default archive. A restore needs that, and the nodes create it only
+// createArchivePrefixes creates each region's directory and markers in the default archive. A restore needs those, and the nodes create them only
 // some time after their start.
 func (c *Cluster) createArchivePrefixes() error {
 	if c.configuration.Archive == nil {
 		return nil
 	}
 	for _, region := range c.configuration.Regions {
-		if err := os.MkdirAll(filepath.Join(GetArchiveDirectory(c.directory), c.configuration.ID, region.Name), 0o700); err != nil {
-			return err
+		for _, node := range region.Nodes {
+			path := filepath.Join(GetArchiveDirectory(c.directory), c.configuration.ID, region.Name, objectstore.NodeMarkerPrefix+node.Name)
+			if err := os.MkdirAll(path, 0o700); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

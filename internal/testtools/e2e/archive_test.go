@@ -197,12 +197,30 @@ func TestRestoreAcceptsAStoreWithoutObjects(t *testing.T) {
 	// `escrowdb dev` creates the regions' directories in its default store. In any other, the nodes must.
 	store := t.TempDir()
 	c.requireSuccess(t, "cluster", "archive", "--local-history", "1GiB", "--archive", "file://"+store)
-	waitUntil(t, "the store has the directory of us", func() bool {
-		paths, err := filepath.Glob(filepath.Join(store, "*", "us"))
-		return err == nil && len(paths) == 1
-	})
+	waitUntil(t, "two nodes of us have used the store", func() bool { return len(listNodeMarkers(t, store)) >= 2 })
 	c.applyRegionFault(t, "kill", "us")
 	c.waitForOutput(t, "0 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
+}
+
+func TestRestoreRefusesADirectoryThatOnlyOneNodeHasUsed(t *testing.T) {
+	c, store := startRecordingCluster(t), t.TempDir()
+	c.requireSuccess(t, "cluster", "archive", "--local-history", "1GiB", "--archive", "file://"+store)
+	waitUntil(t, "all nodes of us have used the store", func() bool { return len(listNodeMarkers(t, store)) == config.ReplicaCount })
+	c.applyRegionFault(t, "kill", "us")
+	// That leaves what us-1 creates below the mount point if it runs without the mount.
+	markers := listNodeMarkers(t, store)
+	for _, marker := range markers[1:] {
+		require.NoError(t, os.Remove(marker))
+	}
+	require.Regexp(t, "is not mounted.*only us-1 has used", c.requireFailure(t, "restore", "us", "--accept-data-loss"))
+	require.NoError(t, os.Mkdir(markers[1], 0o700))
+	c.waitForOutput(t, "0 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
+}
+
+func listNodeMarkers(t *testing.T, store string) []string {
+	paths, err := filepath.Glob(filepath.Join(store, "*", "us", objectstore.NodeMarkerPrefix+"*"))
+	require.NoError(t, err)
+	return paths
 }
 
 func TestRestoreWithFullHistoryBringsBackALostSegment(t *testing.T) {
