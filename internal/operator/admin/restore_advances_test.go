@@ -11,6 +11,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func TestOpeningWaitsForAnOpenRestoredRegionThatDoesNotAnswer(t *testing.T) {
@@ -20,5 +21,8 @@ func TestOpeningWaitsForAnOpenRestoredRegionThatDoesNotAnswer(t *testing.T) {
 	}}}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	require.ErrorContains(t, operator.repayAdvances(ctx, []int{0}), "of region eu, which may have unpaid advances, has no leader")
+	err := operator.repayAdvances(ctx, []int{0})
+	require.ErrorContains(t, err, "of region eu, which may have unpaid advances, has no leader")
+	// The wait is safe, but needless if eu has no advances, which only eu can tell.
+	knownbugs.ExpectFailure(t, "open-waits-for-restored-regions", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -16,9 +16,10 @@ import (
 )
 
 // eu holds all of an account and captures 40, and us withdraws the other 60. Both are lost, and us is restored first, with eu fenced.
-func TestReplayBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T) {
+// If it is opened meanwhile, a new withdrawal takes all 100 instead.
+func TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T) {
 	t.Parallel()
-	countUnfunded := func(t *testing.T, replaysWhileFenced bool) int {
+	countUnfunded := func(t *testing.T, replaysWhileFenced, opensWhileFenced bool) int {
 		run, f, loss := startTwoRegionLoss(t)
 		var record []byte
 		recordWrite := func(region int, text string) {
@@ -50,11 +51,17 @@ func TestReplayBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T
 		recordWrite(regionUS, `create_account {id: "us.b" currency: "USD" opening_balance: 100}`)
 		recordWrite(regionEU, `create_hold {account_id: "us.b" id: "eu.hold" to: "us.a" amount: 100 timeout {seconds: 900}}`)
 		recordWrite(regionEU, `capture_hold {account_id: "us.b" id: "eu.capture" hold_id: "eu.hold" amount: 40}`)
-		recordWrite(regionUS, `withdraw {account_id: "us.b" id: "us.cash" amount: 60}`)
+		if !opensWhileFenced {
+			recordWrite(regionUS, `withdraw {account_id: "us.b" id: "us.cash" amount: 60}`)
+		}
 		run.cutPowerOfRegions(regionUS, regionEU)
 		loss.changeIsolation(-1)
 		if restoreRegion(regionUS, regionEU); replaysWhileFenced {
 			require.Empty(t, replayRecord(regionUS).Problems)
+		}
+		if opensWhileFenced {
+			f.openRegion(regionUS)
+			recordWrite(regionUS, `withdraw {account_id: "us.b" id: "us.new" amount: 100}`)
 		}
 		restoreRegion(regionEU)
 		f.waitUntilRecovered()
@@ -62,7 +69,9 @@ func TestReplayBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T
 		require.Len(t, report.Problems, report.Counts[pb.ReplayOutcome_unfunded.String()])
 		return len(report.Problems)
 	}
-	require.Zero(t, countUnfunded(t, false))
-	unfundedCount := countUnfunded(t, true)
-	knownbugs.ExpectFailure(t, "replay-of-one-region-starves-another", func(t require.TestingT) { require.Zero(t, unfundedCount) })
+	require.Zero(t, countUnfunded(t, false, false))
+	for _, opensWhileFenced := range []bool{false, true} {
+		unfundedCount := countUnfunded(t, true, opensWhileFenced)
+		knownbugs.ExpectFailure(t, "replay-of-one-region-starves-another", func(t require.TestingT) { require.Zero(t, unfundedCount) })
+	}
 }
