@@ -14,6 +14,10 @@
 - **Cost.** A record that lacks such a line needs `open --accept-unreplayed`, and holds in the same buckets stay released until the line is replayed. So does a complete one if the search gives up, which takes
   four or more remaining names in one of the 128 buckets, and hundreds of other unanswered lines there. Each refusal in a restored region is decoded once more.
 - **Open.** A period has no buckets if it was summed below cluster version 5, includes an earlier summary, or is too short. Nothing then tells that a line is missing, as for [a lost write](k04-unreplicated-writes-need-replay.md).
-  The digest has no accounts, so an unanswered line also stands for a missing refusal with the same ID on another account of the shard. It omits refused freezes, unfreezes and rights changes.
+  An unanswered line still stands for a missing hold, adjustment or void with the same IDs on another account of the shard, since those postings have only the account's key, which the command does not know.
+  After `open --accept-unreplayed`, a freeze, unfreeze or rights change is decided as usual, also if it repeats a missing refusal. The digest can only exclude an ID, so rejecting these would keep operators from freezing accounts.
+- **Later fixes.** An unanswered line also stood for a missing refusal with its ID on another account. A refusal now adds a second name, derived from its account's ID. That costs the search over half of its reach: beside 10,000 other
+  unanswered lines it completed 50 unanswered refusals, but not 100, and before it completed 150, but not 300. The digest also omitted refused freezes, unfreezes and rights changes, so `open` did not notice a missing one.
 - **Tests.** `TestShardIsRestrictedExactlyWhileTheRecordLacksASummarizedWrite` draws histories, missing lines and a second restore; 1,500 seeds passed. The other tests in `period_completion_test.go`,
-  and `TestSummarizedVoidAndRefusalWithoutALineAreNotDecidedAnew` in the simulator. `TestHoldStaysClosedIfASummaryWithoutADigestHasItsVoid` is expected to fail.
+  and `TestSummarizedVoidAndRefusalWithoutALineAreNotDecidedAnew` and `TestSummarizedRefusalOfAnyKindNeedsALine` in the simulator.
+  `TestHoldStaysClosedIfASummaryWithoutADigestHasItsVoid`, `TestUnansweredLineDoesNotStandForAVoidOnAnotherAccount` and `TestRestrictedShardDoesNotDecideARefusedUnfreezeAnew` are expected to fail.
