@@ -132,25 +132,32 @@ func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut)
 	if err != nil {
 		return nil, err
 	}
-	buildRecords := func(names *postings.NameDigest, isDense, spreadsInflows bool) ([]byte, error) {
+	buildRecords := func(names *postings.NameDigest, isDense bool, spread totalsSpread) ([]byte, error) {
 		postings := g.listPostings()
 		// A gap of only markers hides no write. A summary would make the state of every open hold unknown.
 		if g.totals.Floor > lastCut.Vector[g.origin] {
 			if postings, err = g.addTotals(postings, openings, nextCut, names, isDense); err != nil {
 				return nil, err
 			}
-			if spreadsInflows {
+			if spread >= spreadOnlyInflows {
 				postings = spreadInflows(postings, openings)
+			}
+			if spread == spreadInflowsAndDebts {
+				postings = spreadDebts(postings)
 			}
 		}
 		layout := replacementLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
 		return layout.buildRecords(kept, g.netChange.RangeEnd)
 	}
 	for _, names := range g.listNameDigests() {
-		for _, spreadsInflows := range []bool{false, true} {
+		spreads := []totalsSpread{spreadNothing, spreadOnlyInflows}
+		if names != nil && len(names.DebtChanges) > 0 {
+			spreads = append(spreads, spreadInflowsAndDebts)
+		}
+		for _, spread := range spreads {
 			for _, isDense := range []bool{false, true} {
 				var records []byte
-				if records, err = buildRecords(names, isDense, spreadsInflows); !errors.Is(err, errGapTooShort) {
+				if records, err = buildRecords(names, isDense, spread); !errors.Is(err, errGapTooShort) {
 					return records, err
 				}
 			}
@@ -263,6 +270,35 @@ func (g *Gap) addTotals(postingList []postings.Posting, openings OpeningTable, n
 	maps.DeleteFunc(detail.Inflows, func(_ money.Currency, inflow money.Sum) bool { return inflow == money.Sum{} })
 	postingList[index].Detail = detail.EncodeFields()
 	return postingList, nil
+}
+
+// totalsSpread says which of a gap's totals leave its first summary.
+type totalsSpread int
+
+const (
+	spreadNothing totalsSpread = iota
+	spreadOnlyInflows
+	spreadInflowsAndDebts
+)
+
+// spreadDebts moves each debt from the first summary's digest to that of a further summary without an amount, which is shorter than the
+// posting of an advance or a repayment.
+func spreadDebts(postingList []postings.Posting) []postings.Posting {
+	index := slices.IndexFunc(postingList, func(posting postings.Posting) bool { return posting.IsSummary() })
+	if index < 0 {
+		return postingList
+	}
+	first := &postingList[index]
+	detail, further := first.GetSummaryDetail(), []postings.Posting(nil)
+	for _, key := range slices.Sorted(maps.Keys(detail.Names.DebtChanges)) {
+		debt := postings.SummaryDetail{Names: &postings.NameDigest{DebtChanges: map[postings.AccountKey]int64{key: detail.Names.DebtChanges[key]}}}
+		further = append(further, postings.Posting{Kind: postings.KindSummaryCredit, Timestamp: first.Timestamp, Account: first.Account, Detail: debt.EncodeFields()})
+	}
+	if detail.Names.DebtChanges = nil; first.IsExternal() {
+		detail.PaymentCount-- // Its kind implies one payment.
+	}
+	first.Detail = detail.EncodeFields()
+	return slices.Insert(postingList, index+1, further...)
 }
 
 // spreadInflows moves each inflow from the first summary to one in its currency, or to a further one without an amount. The spaces

@@ -10,6 +10,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
 // loseFunding leaves the payer with a debt of 900, which three lost deposits of 400 repay.
@@ -54,5 +55,39 @@ func TestDebtOfAnAdvanceSurvivesASummary(t *testing.T) {
 				f.RestoreRegion(f.GetStreamLengths())
 			}
 		})
+	}
+}
+
+// Each space between two openings has room for the debts of only a few accounts.
+func TestDebtsOfManyAdvancesSurviveASummaryWithOpenings(t *testing.T) {
+	const debtorCount, debt = 200, 900_000
+	for _, backfilledCount := range []int{0, 7} {
+		f := newLedgerFixture(t)
+		getAccountID := func(prefix string, index int) string { return ledgertest.FindIDOnShard(fmt.Sprintf("us.%s-%d-", prefix, index), 0) }
+		for index := range debtorCount {
+			f.recordOperations(newOpening(getAccountID("debtor", index), 0))
+		}
+		f.Replicate()
+		replica := f.GetReplica(ledgertest.US, ledgertest.Payer)
+		for index := range debtorCount {
+			accountID := getAccountID("debtor", index)
+			f.recordOperations(newOpening(getAccountID("new", index), 0))
+			timestamp := f.recordOperations(newDeposit(accountID, "a-deposit-whose-record-has-room-for-a-summary", 5)).Timestamp
+			for _, posting := range []postings.Posting{
+				{Kind: postings.KindDeposit, Role: postings.RoleAdvance, Amount: debt, PaymentName: postings.NewName([]byte("restore-advance"))},
+				{Kind: postings.KindGrant, Amount: debt + 5, Detail: postings.AppendShareList(nil, []int64{0, debt + 5})},
+			} {
+				posting.Account, posting.Timestamp = f.GetKey(ledgertest.US, accountID), timestamp
+				require.NoError(t, replica.AppendPosting(&posting))
+			}
+		}
+		f.RestoreFromNetChanges(f.SendAsNetChanges(), backfilledCount)
+		for index := range debtorCount {
+			key := f.GetKey(ledgertest.US, getAccountID("debtor", index))
+			require.EqualValues(t, debt, f.GetReplica(ledgertest.US, ledgertest.Payer).Restores.GetDebt(key), "debtor %d", index)
+		}
+		require.True(t, f.isRestricted())
+		require.Empty(t, f.replayRecord())
+		require.False(t, f.isRestricted())
 	}
 }

@@ -18,7 +18,7 @@ type SummaryDetail struct {
 	// each KindSummaryDeposit and KindSummaryWithdrawal implies: one payment, and its amount.
 	PaymentCount int64
 	Inflows      map[money.Currency]money.Sum
-	// Names describes the lost writes of all accounts. At most one summary of a replacement has it.
+	// Names describes the lost writes of all accounts. One summary of a replacement has it, and further ones may have its DebtChanges.
 	Names *NameDigest
 }
 
