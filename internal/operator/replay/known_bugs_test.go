@@ -79,7 +79,7 @@ func TestRepaymentInASummaryWithoutADigestIsNotRepeated(t *testing.T) {
 func TestWriteWhoseFundingTheRecordLacksIsListed(t *testing.T) {
 	f := newLedgerFixture(t)
 	f.loseSteps([]*pb.Operation{
-		newDeposit(ledgertest.Payer, "salary", 500), newWithdrawal("cash", 600), newTransfer(ledgertest.Payer, "order", ledgertest.FarPayee, 900),
+		newDeposit(ledgertest.Payer, "salary", 500), newWithdrawal("rent", 600), newTransfer(ledgertest.Payer, "order", ledgertest.FarPayee, 900),
 	}, holdLoss{keepsCredits: true})
 	f.dropLines("salary")
 	problems := f.replayRecord()

@@ -63,7 +63,9 @@ func TestDebtsOfManyAdvancesSurviveASummaryWithOpenings(t *testing.T) {
 	const debtorCount, debt = 200, 900_000
 	for _, backfilledCount := range []int{0, 7} {
 		f := newLedgerFixture(t)
-		getAccountID := func(prefix string, index int) string { return ledgertest.FindIDOnShard(fmt.Sprintf("us.%s-%d-", prefix, index), 0) }
+		getAccountID := func(prefix string, index int) string {
+			return ledgertest.FindIDOnShard(fmt.Sprintf("us.%s-%d-", prefix, index), 0)
+		}
 		for index := range debtorCount {
 			f.recordOperations(newOpening(getAccountID("debtor", index), 0))
 		}
