@@ -5,7 +5,7 @@
 - **Cause.** Only one run orders the writes of several regions.
 - **Fix.** The command refuses `--region` for a closed region while another one is closed and not fenced.
 - **Cost.** The closed regions must be up at the same time.
-- **Open.** A fenced region's writes are replayed after its own restore. With `restore us --fence eu` and a replay before that of `eu`, real processes gave the same symptom. They did not with one replay after both restores,
+- **Open.** A fenced region's writes are replayed after its own restore. With `restore us --fence eu` and a replay before that of `eu`, real processes gave the same symptom (`fenced-regions-writes-unfunded`). They did not with one replay after both restores,
   and a deposit of 60, a replay and a withdrawal of 60 repaired it. A new write after `open us` can take that money for good.
   No fix exists for the opening: the survivors are the same as if `eu` had written nothing, and `--fence` exists to serve without it. Refusing or deferring the replay of `us` only leaves more money to such new writes.
   The replay alone could be funded by an advance, if the ledger knew the first timestamps of other regions' replayed debits. No posting has those, and that change of the format was not tried.

@@ -7,5 +7,8 @@
 - **Fix.** The [name digest](k01-accept-unreplayed-pays-twice.md) now has their number, and their sum by account. The rebuild adds those sums to the debts, and expects no replay of them.
 - **Rejected.** Carrying them verbatim would make a receiver apply a posting that moves money outside the sums, which no other kept record does.
 - **Cost.** A few bytes of a net change per account with an advance.
-- **Open.** A period has no digest if it was summed below cluster version 5, includes an earlier summary, or is too short for about 30 bytes. Nothing then tells whether a debt was repaid. Cancelling it instead would create money if it was not.
-- **Tests.** `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestRepaymentInASummaryWithoutADigestIsNotRepeated` is expected to fail.
+- **Second fix.** A model that tested the first found `many-advances-drop-digest`: the debts of 400 accounts fitted no space between the openings of a long period. The restore dropped the digest, and withdrew all 400 repayments again.
+  If the debts do not fit into one summary, each now gets a further one without an amount.
+- **Open.** A period has no digest if it was summed below cluster version 5, includes an earlier summary, or is too short for about 30 bytes, and as many per account with an advance. Nothing then tells whether a debt was repaid. Cancelling it instead would create money if it was not.
+- **Tests.** `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestDebtsOfManyAdvancesSurviveASummaryWithOpenings` covers the second fix.
+  `TestRepaymentInASummaryWithoutADigestIsNotRepeated` is expected to fail.
