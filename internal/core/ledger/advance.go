@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -22,11 +23,36 @@ func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, timestamp 
 	if shortfall <= 0 || unfunded > l.Restores.SumReconstructedDebits(key, timestamp)-l.Restores.GetDebt(key) {
 		return false, nil
 	}
+	return true, l.postAdvance(key, shortfall)
+}
+
+func (l *Ledger) postAdvance(key postings.AccountKey, amount int64) error {
 	l.clock++
-	return true, l.AppendPosting(&postings.Posting{
-		Kind: postings.KindDeposit, Role: postings.RoleAdvance, Timestamp: l.clock, Account: key, Amount: shortfall,
+	return l.AppendPosting(&postings.Posting{
+		Kind: postings.KindDeposit, Role: postings.RoleAdvance, Timestamp: l.clock, Account: key, Amount: amount,
 		PaymentName: postings.NewName(fmt.Appendf(nil, "restore-advance-%d", l.clock)),
 	})
+}
+
+// coversEndedHold reports whether a void or capture has ended the hold of write, and its account can pay both its debt and the captures.
+func (l *Ledger) coversEndedHold(write *Write) bool {
+	settlement := write.Answer.Settlement
+	return settlement != nil && settlement.Closure.IsEnded() && len(write.Payees) > 0 &&
+		settlement.Captured <= new(l.Accounts.GetAccount(write.Account)).GetAvailable().Clamp()-l.Restores.GetDebt(write.Account)
+}
+
+// replayEndedHold is replayWrite for a lost hold that satisfies coversEndedHold. It advances what the local share lacks, since a later debit of
+// another region, replayed earlier, may have taken what the hold released. The replay of the hold's follow-ups repays that part.
+func (l *Ledger) replayEndedHold(write Write) (pb.ReplayOutcome, error) {
+	answer := *write.Answer
+	answer.ReconcilesHold, answer.Settlement = false, nil
+	write.Answer, write.Reserve = &answer, 0
+	if shortfall := write.Amount - l.Accounts.GetShare(write.Account, l.options.Region); shortfall > 0 {
+		if err := l.postAdvance(write.Account, shortfall); err != nil {
+			return 0, err
+		}
+	}
+	return l.replayWrite(&write)
 }
 
 // RepayAdvances withdraws the debts of the changed accounts, as far as their local shares reach.

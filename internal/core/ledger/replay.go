@@ -153,6 +153,8 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&first.Posting))
 	case !l.Restores.IsEnabled():
 		return pb.ReplayOutcome_invalid, l.addResult(Result{Outcome: NotReplayed})
+	case answer.ReconcilesHold && l.version >= version.V5 && exists && !found && !isSummarized && !isAmbiguous && l.coversEndedHold(write):
+		return l.replayEndedHold(*write)
 	case answer.ReconcilesHold && l.version >= version.V5:
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: pb.Reason_hold_not_found})
 	case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():

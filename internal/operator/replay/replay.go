@@ -80,6 +80,9 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	if err == nil {
 		problems, err = holds.recordSummarizedReplays(ctx, cluster, problems, unanswered, report.Counts, send)
 	}
+	if err == nil {
+		problems, err = holds.sendEndedHolds(ctx, cluster, answered, problems, report.Counts, send)
+	}
 	if err != nil {
 		return nil, err
 	}

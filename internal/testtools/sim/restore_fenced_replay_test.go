@@ -67,11 +67,17 @@ func TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T)
 		f.waitUntilRecovered()
 		report := replayRecord(regionUS, regionEU)
 		require.Len(t, report.Problems, report.Counts[pb.ReplayOutcome_unfunded.String()])
+		require.Equal(t, 4, report.Counts["applied"]+report.Counts["skipped"]+report.Counts["unfunded"], "%v", report.Counts)
+		require.Len(t, replayRecord(regionUS, regionEU).Problems, len(report.Problems))
+		f.setConfiguration(f.cluster.NewRepayingSuccessor([]int{regionUS, regionEU}))
+		f.runFor(5 * time.Second)
+		loss.waitForEqualAudits()
+		require.Equal(t, "0", loss.requireAccount(regionSA, "us.b").Balance)
+		require.Equal(t, len(report.Problems) == 0, loss.requireAccount(regionSA, "us.a").Balance == "40")
 		return len(report.Problems)
 	}
 	require.Zero(t, countUnfunded(t, false, false))
-	for _, opensWhileFenced := range []bool{false, true} {
-		unfundedCount := countUnfunded(t, true, opensWhileFenced)
-		knownbugs.ExpectFailure(t, "replay-of-one-region-starves-another", func(t require.TestingT) { require.Zero(t, unfundedCount) })
-	}
+	require.Zero(t, countUnfunded(t, true, false))
+	unfundedCount := countUnfunded(t, true, true)
+	knownbugs.ExpectFailure(t, "replay-of-one-region-starves-another", func(t require.TestingT) { require.Zero(t, unfundedCount) })
 }
