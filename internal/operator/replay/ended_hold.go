@@ -8,20 +8,23 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 )
 
-// isClosedSinceFence reports whether region was fenced, and all regions that have been restored since are closed. An open one could spend the
+// isClosedSinceFence reports whether region has been restored since a fence, and all such regions are restored and closed. An open one could spend the
 // money that repays an advance for its lost grant.
 func isClosedSinceFence(cluster *config.Cluster, region int) bool {
-	fenceVersion := cluster.Regions[region].Restore.DownVersion
+	var fenceVersion uint64
+	for _, other := range cluster.Regions {
+		fenceVersion = max(fenceVersion, other.Restore.DownVersion)
+	}
 	for other := range cluster.Regions {
-		if cluster.Regions[other].Restore.Version >= fenceVersion && !cluster.IsClosed(other) {
+		if cluster.Regions[other].Restore.Version >= fenceVersion && (!cluster.IsClosed(other) || cluster.Regions[other].Restore.IsFenced()) {
 			return false
 		}
 	}
-	return fenceVersion != 0
+	return fenceVersion != 0 && cluster.Regions[region].Restore.Version >= fenceVersion
 }
 
 // sendEndedHolds is sendWrites for the unfunded writes of problems, after sendEndedHold for the holds among them. That is only for a region
-// that satisfies isClosedSinceFence, whose replay may follow that of other regions' later writes. It returns the remaining problems.
+// that satisfies isClosedSinceFence, whose writes may be replayed after later ones of other regions. It returns the remaining problems.
 func (h unclosedHolds) sendEndedHolds(
 	ctx context.Context, cluster *config.Cluster, answered []*Write, problems []Problem, counts map[string]int, send SendFunc,
 ) ([]Problem, error) {
@@ -65,7 +68,7 @@ func (h unclosedHolds) sendEndedHolds(
 		if counts[pb.ReplayOutcome_skipped.String()] -= appliedCount; counts[pb.ReplayOutcome_skipped.String()] <= 0 {
 			delete(counts, pb.ReplayOutcome_skipped.String())
 		}
-		problems = append(others, undecided...)
+		problems = slices.Concat(others, undecided)
 	}
 }
 
