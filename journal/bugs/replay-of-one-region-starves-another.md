@@ -5,8 +5,12 @@
 - **Cause.** Only one run orders the writes of several regions.
 - **Fix.** The command refuses `--region` for a closed region while another one is closed and not fenced.
 - **Cost.** The closed regions must be up at the same time.
-- **Open.** A fenced region's writes are replayed after its own restore. With `restore us --fence eu` and a replay before that of `eu`, real processes gave the same symptom (`fenced-regions-writes-unfunded`). They did not with one replay after both restores,
-  and a deposit of 60, a replay and a withdrawal of 60 repaired it. A new write after `open us` can take that money for good.
-  No fix exists for the opening: the survivors are the same as if `eu` had written nothing, and `--fence` exists to serve without it. Refusing or deferring the replay of `us` only leaves more money to such new writes.
-  The replay alone could be funded by an advance, if the ledger knew the first timestamps of other regions' replayed debits. No posting has those, and that change of the format was not tried.
-- **Tests.** `TestReplayOfOneOfSeveralClosedRegionsIsRefused`. `TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded` is expected to fail.
+- **Second fix.** A fenced region's writes are replayed after its own restore, so `restore us --fence eu` and a replay before that of `eu` gave the same symptom (`fenced-regions-writes-unfunded`).
+  The command now sends an unfunded hold again with its settlement, if a void or final capture has ended it. If the account can pay the captures, the ledger advances the rest, which the follow-ups release and repay.
+  It does so only while all regions restored since the fence are closed, since an open one could spend the money that repays the advance.
+  With 150 random holds and withdrawals of two regions on real processes, one seed left 6 payers with wrong balances before, and none of 6 seeds left any after.
+- **Failed attempt.** Doing that only for the fenced region left a hold of the other unfunded, which had needed the fenced region's rights.
+- **Open.** Other writes that needed the money only for a while can stay `unfunded`: a hold that expired, or transfers that came back. An advance for them needs the first timestamps of other regions' replayed debits,
+  which no posting has; that change of the format was not tried. A deposit, a replay and a withdrawal repair it.
+  A new write after `open us` can take the money for good. No fix exists for that: the survivors are the same as if `eu` had written nothing, and `--fence` exists to serve without it.
+- **Tests.** `TestReplayOfOneOfSeveralClosedRegionsIsRefused`, `TestEndedHoldGetsAnAdvanceOnlyIfItsCapturesAreCovered` and `TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded`, whose case with an opening is expected to fail.
