@@ -15,7 +15,6 @@ import (
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/token"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func TestTokenOfALostWriteFailsOneRead(t *testing.T) {
@@ -124,7 +123,9 @@ func TestCallWithItsOwnTokenKeepsTheLossInTheClientToken(t *testing.T) {
 	markedToken := token.Format([]uint64{testTimestamp + token.MinRestoreShift, 0, 3})
 	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
 		responseToken := map[string]string{"": writeToken, lostToken: markedToken}[b.GetConsistencyToken()]
-		if o.GetGetPayment() != nil {
+		if o.GetGetPayment() != nil && b.GetConsistencyToken() == lostToken {
+			return clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", []uint64{testTimestamp + token.MinRestoreShift}))
+		} else if o.GetGetPayment() != nil {
 			return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: pb.Status_confirmed, ConsistencyToken: responseToken}}}
 		}
 		return clienttest.NewWriteResult(&pb.WriteResponse{Status: pb.Status_confirmed, ConsistencyToken: responseToken})
@@ -176,7 +177,47 @@ func TestClientTokenCoversALookupWithoutATokenAfterARestore(t *testing.T) {
 	require.NoError(t, ledger.MergeConsistencyToken(token.Format([]uint64{testTimestamp})))
 	_, err := ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(""))
 	require.NoError(t, err)
-	knownbugs.ExpectFailure(t, "lookup-omits-its-token", func(t require.TestingT) { require.Equal(t, paymentToken, ledger.GetConsistencyToken()) })
+	require.Equal(t, paymentToken, ledger.GetConsistencyToken())
+}
+
+func TestClientTokenCoversALookupOnceItsLossIsReported(t *testing.T) {
+	const restoredTimestamp = testTimestamp + token.MinRestoreShift
+	var lookupTokens []string
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
+		if o.GetGetPayment() != nil {
+			lookupTokens = append(lookupTokens, b.GetConsistencyToken())
+		}
+		if b.GetConsistencyToken() != "" {
+			return clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", []uint64{restoredTimestamp}))
+		}
+		return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: pb.Status_confirmed, ConsistencyToken: token.Format([]uint64{restoredTimestamp + 9})}}}
+	}})
+	require.NoError(t, ledger.MergeConsistencyToken(token.Format([]uint64{testTimestamp, testTimestamp})))
+	payment, err := ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(""))
+	require.NoError(t, err)
+	require.Equal(t, pb.Status_confirmed, payment.GetStatus())
+	require.Equal(t, []string{"", token.Format([]uint64{testTimestamp})}, lookupTokens)
+	_, err = ledger.GetAccount(t.Context(), "us.a")
+	require.ErrorIs(t, err, client.ErrRestored)
+	require.Equal(t, token.Format([]uint64{restoredTimestamp + 9, testTimestamp}), ledger.GetConsistencyToken())
+}
+
+func TestClientTokenCoversALookupButNotItsCallToken(t *testing.T) {
+	paymentComponents := []uint64{testTimestamp}
+	var lookupCount atomic.Int64
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, _ *operation) *result {
+		lookupCount.Add(1)
+		sent, _ := token.Parse(b.GetConsistencyToken())
+		return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: pb.Status_confirmed, ConsistencyToken: token.Format(token.Merge(sent, paymentComponents))}}}
+	}})
+	callToken := token.Format([]uint64{testTimestamp + 1, testTimestamp})
+	payment, err := ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(callToken))
+	require.NoError(t, err)
+	require.Equal(t, callToken, payment.GetConsistencyToken())
+	require.Equal(t, token.Format(paymentComponents), ledger.GetConsistencyToken())
+	_, err = ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(token.Format(paymentComponents)))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, lookupCount.Load(), "a lookup that the client's token covers is not repeated")
 }
 
 func TestMergeReportsADiscardedHistoryWithManyRegions(t *testing.T) {

@@ -219,11 +219,17 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 	if err := c.recordToken(pending, result); errors.Is(err, errTokenNeedsNode) || errors.Is(err, errClientTokenNeedsNode) {
 		c.repeatWithCallToken(pending, errors.Is(err, errClientTokenNeedsNode))
 		return
+	} else if errors.Is(err, errLookupRepeated) {
+		return
 	} else if err != nil {
 		// Confirming the write without its token could give a stale read later.
 		c.abandonOperation(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
 		return
 	}
+	c.completeWithResult(pending, cmp.Or(pending.call.token.lookupResult, result))
+}
+
+func (c *Client) completeWithResult(pending *operation, result *pb.Result) {
 	result.Tag = pending.callerTag
 	c.completeOperation(pending, result, nil)
 }
@@ -233,6 +239,11 @@ func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
 	// A node rejects every read with the client's token too, so that needs to cover no write.
 	if pending.call.token.sendsClientToken && errors.Is(failure, ErrInvalid) {
 		c.repeatWithCallToken(pending, false)
+		return
+	}
+	// The node has rejected the client's token, which the caller has not asked to send. The next read with it reports that.
+	if pending.call.token.paymentToken != "" && (errors.Is(failure, ErrInvalid) || token.FindReplacement(failure.message) != "") {
+		c.deferLookupToken(pending)
 		return
 	}
 	c.token.replaceLostToken(failure, pending.call.token)

@@ -23,6 +23,8 @@ type sessionToken struct {
 	discarded []uint64
 	// hasUnmarkedLoss means that discarded has risen unchecked, and that components has no room for a loss mark.
 	hasUnmarkedLoss atomic.Bool
+	// deferred has the tokens of payments that lookups have found, and that would hide a loss in components.
+	deferred atomic.Pointer[sessionToken]
 }
 
 // merge adds the token text. coversOwn means that a node has made it from t.
@@ -81,6 +83,9 @@ func (t *sessionToken) mergeOtherHistory(components []uint64, coversOwn bool) {
 func (t *sessionToken) replaceLostToken(failure *attemptError, sent tokenChoice) {
 	if !sent.isFixed && errors.Is(failure, ErrRestored) {
 		_ = t.merge(token.FindReplacement(failure.message), true) // The caller gets failure in either case.
+		if deferred := t.deferred.Load(); deferred != nil && token.FindReplacement(failure.message) != "" {
+			_ = t.merge(deferred.format(), true)
+		}
 	}
 }
 
@@ -132,6 +137,9 @@ type tokenChoice struct {
 	isCheckedByNode bool
 	// sendsClientToken makes a write send the client's token instead of text.
 	sendsClientToken bool
+	// lookupResult is the caller's result of a lookup that recordLookupToken repeats. paymentToken is the payment's own token, once known.
+	lookupResult *pb.Result
+	paymentToken string
 }
 
 func (c *Client) resolveToken(choice tokenChoice) string {
@@ -147,6 +155,9 @@ func (o *operation) getToken() tokenChoice {
 	if o.writeID != "" && !o.call.token.isCheckedByNode {
 		return tokenChoice{isFixed: o.call.token.isFixed && !o.call.token.sendsClientToken}
 	}
+	if o.call.token.lookupResult != nil {
+		return tokenChoice{isFixed: true, text: o.call.token.text} // Repeated lookups with one token share a batch.
+	}
 	return o.call.token
 }
 
@@ -158,10 +169,11 @@ func (c *Client) recordToken(pending *operation, result *pb.Result) error {
 	}
 	write, payment := result.GetWrite(), result.GetPayment()
 	text := cmp.Or(write.GetConsistencyToken(), payment.GetConsistencyToken())
-	// A node merges the token of a lookup into the payment's.
-	hasCallToken := payment != nil && pending.call.token.text != ""
-	if text != "" && !hasCallToken && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
-		if err := c.mergeResponseToken(text, pending.call.token, write != nil); err != nil {
+	if text != "" && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
+		if payment != nil && pending.call.token.isFixed {
+			return c.recordLookupToken(pending, result)
+		}
+		if err := c.mergeResponseToken(text, pending.call.token); err != nil {
 			return err
 		}
 	}
@@ -178,18 +190,15 @@ func (c *Client) recordToken(pending *operation, result *pb.Result) error {
 }
 
 // mergeResponseToken merges text, the token of a call's response, into the client's. If the call has not sent that, and a restore lies
-// between the two, their maximum could hide a lost write. A node must then merge those of a write, and that of a lookup is omitted.
-func (c *Client) mergeResponseToken(text string, choice tokenChoice, isWrite bool) error {
+// between the two, their maximum could hide a lost write. A node must then merge them.
+func (c *Client) mergeResponseToken(text string, choice tokenChoice) error {
 	switch {
 	case choice.sendsClientToken:
 		return cmp.Or(c.token.merge(text, true), errTokenNeedsNode)
 	case choice.isFixed:
 		components, err := parseToken(text)
 		if own := c.token.loadComponents(); err == nil && slices.Max(own) != 0 && isSeparatedByRestore(own, components) {
-			if isWrite {
-				return errClientTokenNeedsNode
-			}
-			return nil
+			return errClientTokenNeedsNode
 		}
 	}
 	return c.token.merge(text, !choice.isFixed)
@@ -208,11 +217,15 @@ func isSeparatedByRestore(sent, written []uint64) bool {
 		return true
 	}
 	for index := range min(len(sent), len(written)) {
-		if sent[index] != 0 && written[index] > sent[index] && written[index]-sent[index] >= token.MinRestoreShift/2 {
+		if isComponentSeparatedByRestore(sent[index], written[index]) {
 			return true
 		}
 	}
 	return false
+}
+
+func isComponentSeparatedByRestore(sent, written uint64) bool {
+	return sent != 0 && written > sent && written-sent >= token.MinRestoreShift/2
 }
 
 // repeatWithCallToken sends the decided write pending again, now with the token of its call, or first with the client's if

@@ -1,4 +1,4 @@
-# The SDK's token does not cover a payment that a lookup with its own token has found (open)
+# The SDK's token does not cover a payment that a lookup with its own token has found
 
 **Found by** a model that did not write the code, reading the fix of [write-hides-lost-token](write-hides-lost-token.md), which caused it. A test with a mock node shows it.
 
@@ -7,9 +7,11 @@ With a token other than "", the payment's never enters the client's, since the n
 
 **Cause.** The maximum of both tokens would hide a lost write in the client's, which is worse.
 
-**Considered, and not built.** The SDK cannot set a loss mark, whose index it knows only from a history ID. Repeating the lookup with the client's token would make a call that sends none wait for a cut-off region,
-and would report the loss to a caller that did not ask.
+**Fix.** The SDK repeats the lookup (`client/lookup_token.go`). If the call had a token, and the client's does not cover the response's, the repetition has none, which gives the payment's own.
+If that would replace components from before a restore, another repetition sends just those, so that it waits for no other region. If the node accepts them, the SDK merges the payment's token.
+If it reports a loss, the call still returns the payment. The client's token stays, so every read with it fails, and the payment's enters it when one has.
 
-**Workaround.** Use the `consistency_token` of the returned payment, or omit the option.
+**Cost.** A lookup with its own token can take a second round trip, and a third after a restore. A token that the application exports while it has a loss covers the payment only through that error:
+the replacement that another client gets does not.
 
-**Test.** `TestClientTokenCoversALookupWithoutATokenAfterARestore` is expected to fail.
+**Tests.** `TestClientTokenCoversALookupWithoutATokenAfterARestore`, `TestClientTokenCoversALookupOnceItsLossIsReported` and `TestClientTokenCoversALookupButNotItsCallToken`.

@@ -9,7 +9,7 @@
 - **Also fixed.** The replacement for a call's own token entered the SDK client's, and could hide its loss. After two restores of all regions, the SDK kept a higher component of the discarded history, and
   failed every read. It now keeps only the newest history's components, and sets the mark if no node has checked those that it drops.
 - **A call with its own token.** Its response entered the SDK client's token unchecked, and hid a loss there (found by reading). If a restore lies between the two, the SDK now repeats the write with
-  the client's token, and omits the token of a lookup.
+  the client's token.
 - **Over 14 regions,** the 16 components leave no room for the mark. A longer token is impossible: released SDKs reject it, fail the confirmed write, and send nothing that tells them from other gRPC clients.
   The write returns a **marked component** instead. It lies in the middle of the restore's gap, so it is lost, above the lost write's, and below every valid one. Its offset has the new write's timestamp, for the replacement.
   A flag in the low bits would not do: the writes in flight would outrank every replacement. The timestamp is rounded up, so those clusters plan one more cut after their last posting.
