@@ -1,11 +1,15 @@
-# An archived object whose reads keep failing is never repaired (open)
+# An archived object whose reads keep failing is never repaired
 
 **Found by** a model that did not write the code, testing the archive. A mock store answered 500 to every read of one object. The region's feed timed out for 90 s, and the alarm said only that the store is down.
 With 404 instead, the object was repaired. d572b19 has the bug too. By reading, EIO from a directory store has the same effect.
 
 **Cause.** `archive.IsDamage` accepts only a bad checksum and a missing object. Any other error counts as an outage, so no repair starts, and one that has started ends.
 
-**Not attempted,** for lack of time to test it. Restore points, uploads and the mirror use `IsDamage` too, and must not take a transient error for a loss. So only the repair should change: it could rewrite an object whose read fails
-before and after successful reads of its parity group.
+**Fix.** Any failed read that follows a successful one starts a repair too. That reads the rest of the parity group, and then the object again. Only if the others succeed and the object fails again does it rewrite that,
+with the same bytes. `IsDamage` is unchanged, so restore points, uploads and the mirror take no such error for a loss. The script's feed now completes after one repair.
 
-**Test.** `TestObjectWhoseReadsKeepFailingIsRepaired` is expected to fail.
+**Cost.** An outage queues a repair, whose reads fail until the store is back.
+
+**What remains.** Such an object is repaired only from its parity, so not while another of its group is damaged or unreadable.
+
+**Test.** `TestObjectWhoseReadsKeepFailingIsRepaired`.

@@ -317,14 +317,16 @@ const maxDamagedObjects = 64
 
 // ObserveRead records the result of a request for an object.
 func (c *Cache) ObserveRead(id ObjectID, err error) {
+	// Only a repair can tell an unreadable object from an outage, of which it gets the first failure.
+	needsRepair := IsDamage(err) || err != nil && !c.isFailing
 	c.isFailing = err != nil && !IsDamage(err)
-	if IsDamage(err) && id.Section != 0 && len(c.damaged) < maxDamagedObjects && !slices.Contains(c.damaged, id) {
+	if needsRepair && id.Section != 0 && len(c.damaged) < maxDamagedObjects && !slices.Contains(c.damaged, id) {
 		c.damaged = append(c.damaged, id)
 	}
 	c.onFetch(id.GetName(), err)
 }
 
-// TakeDamage returns the objects of a shard that reads have found damaged or missing since the last call.
+// TakeDamage returns the objects of a shard that reads have found damaged, missing or unreadable since the last call.
 func (c *Cache) TakeDamage(shard int) (taken []ObjectID) {
 	c.damaged = slices.DeleteFunc(c.damaged, func(id ObjectID) bool {
 		if id.Shard == shard {

@@ -57,6 +57,8 @@ type Repair struct {
 	upload       *Upload
 	isFinished   bool
 	err          error
+	// isUnreadable means that the object's read has failed with an error that may be an outage of the store.
+	isUnreadable bool
 
 	// FetchMirror may be set right after StartRepair.
 	FetchMirror MirrorFetcher
@@ -70,10 +72,10 @@ type Repair struct {
 func StartRepair(store Store, segment Segment, id ObjectID, fetchStreams StreamFetcher) *Repair {
 	r := &Repair{store: store, segment: segment, id: id, fetchStreams: fetchStreams}
 	segment.readPages(store, id, 0, pagesPerObject, func(_ []byte, err error) {
-		if IsDamage(err) {
+		if r.isUnreadable = err != nil && !IsDamage(err); err != nil {
 			r.addObjects(make([]byte, segment.GetPayloadSize(id)), r.listOtherMembers())
 		} else {
-			r.finishRepair(err)
+			r.finishRepair(nil)
 		}
 	})
 	return r
@@ -106,7 +108,17 @@ func (r *Repair) listOtherMembers() []ObjectID {
 }
 
 func (r *Repair) addObjects(sum []byte, members []ObjectID) {
-	if len(members) == 0 {
+	if len(members) == 0 && r.isUnreadable {
+		// The store has served the rest of the parity group, so a second failure is not an outage.
+		r.segment.readPages(r.store, r.id, 0, pagesPerObject, func(_ []byte, err error) {
+			if err != nil {
+				r.writeObject(sum)
+			} else {
+				r.finishRepair(nil)
+			}
+		})
+		return
+	} else if len(members) == 0 {
 		r.writeObject(sum)
 		return
 	}
@@ -115,6 +127,8 @@ func (r *Repair) addObjects(sum []byte, members []ObjectID) {
 		case err == nil:
 			subtle.XORBytes(sum, sum, payload)
 			r.addObjects(sum, members[1:])
+		case r.isUnreadable:
+			r.finishRepair(fmt.Errorf("read %s: %w", members[0].GetName(), err))
 		case IsDamage(err) && r.id.Section == SectionStreams:
 			r.fetchFromPeer()
 		case IsDamage(err) && r.id.Section.isMirrored() && r.FetchMirror != nil:

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/storage/archive/archivetest"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // testSegment has two parity groups of streams. Its checksums of those cross a page boundary.
@@ -137,12 +136,14 @@ func (s *unreadableStore) PutObject(name string, data []byte, done func(err erro
 func TestObjectWhoseReadsKeepFailingIsRepaired(t *testing.T) {
 	s := newTestSegment(t)
 	id := s.getObject(SectionLocal, 0)
+	expected := slices.Clone(s.store.Objects[id.GetName()])
 	repair := StartRepair(&unreadableStore{s.store, id.GetName()}, s.Segment, id, nil)
 	s.runUntil(func() bool {
 		isFinished, _ := repair.Tick(s.now)
 		return isFinished
 	})
-	knownbugs.ExpectFailure(t, "unreadable-object-never-repaired", func(t require.TestingT) { require.True(t, repair.HasWritten()) })
+	require.True(t, repair.HasWritten())
+	require.True(t, slices.Equal(expected, s.store.Objects[id.GetName()]))
 }
 
 func TestStreamsAreRepairedFromAPeerWhoseBytesMatch(t *testing.T) {
