@@ -91,7 +91,8 @@ func (x *Index) retainOpenHold(offset uint64) error {
 		return err
 	}
 	name, expiryBase := record.PaymentName.String(), record.GetSequence()
-	if record.Kind == postings.KindAdjustment {
+	isAdjusted := record.Kind == postings.KindAdjustment
+	if isAdjusted {
 		name = string(record.GetRelatedName())
 	}
 	var collected Index
@@ -104,6 +105,11 @@ func (x *Index) retainOpenHold(offset uint64) error {
 		return isPlain
 	}
 	found, err := x.FindPayment(x.accounts.GetAccountID(key), x.region, []byte(name), &record)
+	if isAdjusted && !x.RetainedHolds.IsScanned() && archive.FindMiss(err) != nil {
+		// The offset is that of a local adjustment, but the hold's own posting needs the store, so a later pass fetches it.
+		x.RetainedHolds.scan.isIncomplete = true
+		return nil
+	}
 	if !found || record.Kind != postings.KindHold {
 		return err
 	}

@@ -108,6 +108,23 @@ func TestDeletionDoesNotWaitForHoldsThatAreDeletedAlready(t *testing.T) {
 	require.False(t, target.Index.RetainedHolds.IsImaged(), "the fetched holds need an image")
 }
 
+func TestDeletionDoesNotWaitForDeletedHoldsWithALocalExtension(t *testing.T) {
+	c := archiveEarlyHolds(t)
+	c.RequireResult(NewWrite(postings.KindAdjustment, Alice, "extend", 10, postings.AppendAdjustmentDetail(nil, "hold-1", HoldTimeout)))
+	c.ClearCache(US)
+	dropRetainedHolds(c)
+	target := c.GetShard(US)
+	isPassOver, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
+	require.NoError(t, err)
+	require.True(t, isPassOver && target.Index.RetainedHolds.IsScanned())
+
+	runRetentionScan(t, c)
+	c.ClearCache(US)
+	c.Stores[US].IsDown = true
+	expireHolds(t, c)
+	require.Zero(t, c.GetAccount(US, Alice).Held)
+}
+
 func TestEarlyHoldWithManyFollowUpsIsRetained(t *testing.T) {
 	const captureCount = 1100
 	c := &ArchivingCluster{Cluster: NewFundedCluster(t), T: t}
