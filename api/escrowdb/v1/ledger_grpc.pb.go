@@ -92,6 +92,7 @@ type LedgerClient interface {
 	// Lifts one freeze.
 	UnfreezeAccount(ctx context.Context, in *UnfreezeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Lists an account's entries for a period in timestamp order, with balances. statement.csv returns all pages as CSV.
+	// A page may be short although more follow.
 	GetStatement(ctx context.Context, in *GetStatementRequest, opts ...grpc.CallOption) (*Statement, error)
 	// Returns an account's balance at a time.
 	GetBalance(ctx context.Context, in *GetBalanceRequest, opts ...grpc.CallOption) (*Balance, error)
@@ -100,6 +101,7 @@ type LedgerClient interface {
 	// Returns the outcome of a payment, in any region.
 	GetPayment(ctx context.Context, in *GetPaymentRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Lists the confirmed refunds of a payment: by payee in the payment's order, and then oldest first.
+	// A page may be short although more follow.
 	ListRefunds(ctx context.Context, in *ListRefundsRequest, opts ...grpc.CallOption) (*ListRefundsResponse, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
 	ListEntries(ctx context.Context, in *ListEntriesRequest, opts ...grpc.CallOption) (*ListEntriesResponse, error)
@@ -486,6 +488,7 @@ type LedgerServer interface {
 	// Lifts one freeze.
 	UnfreezeAccount(context.Context, *UnfreezeRequest) (*WriteResponse, error)
 	// Lists an account's entries for a period in timestamp order, with balances. statement.csv returns all pages as CSV.
+	// A page may be short although more follow.
 	GetStatement(context.Context, *GetStatementRequest) (*Statement, error)
 	// Returns an account's balance at a time.
 	GetBalance(context.Context, *GetBalanceRequest) (*Balance, error)
@@ -494,6 +497,7 @@ type LedgerServer interface {
 	// Returns the outcome of a payment, in any region.
 	GetPayment(context.Context, *GetPaymentRequest) (*Payment, error)
 	// Lists the confirmed refunds of a payment: by payee in the payment's order, and then oldest first.
+	// A page may be short although more follow.
 	ListRefunds(context.Context, *ListRefundsRequest) (*ListRefundsResponse, error)
 	// Lists the changes to an account's balance, in this region's order of arrival.
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
