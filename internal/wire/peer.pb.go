@@ -2882,8 +2882,10 @@ type LinkStatus struct {
 	AnsweringMask uint32 `protobuf:"varint,13,opt,name=answering_mask,json=answeringMask,proto3" json:"answering_mask,omitempty"`
 	// A hold of the sender is due, but its expiry needs archived history that cannot be read. Cluster version 5.
 	IsExpiryFailing bool `protobuf:"varint,14,opt,name=is_expiry_failing,json=isExpiryFailing,proto3" json:"is_expiry_failing,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Regions whose recent status to the sender has is_expiry_failing. Cluster version 5.
+	ExpiryFailingMask uint32 `protobuf:"varint,15,opt,name=expiry_failing_mask,json=expiryFailingMask,proto3" json:"expiry_failing_mask,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -3026,6 +3028,13 @@ func (x *LinkStatus) GetIsExpiryFailing() bool {
 		return x.IsExpiryFailing
 	}
 	return false
+}
+
+func (x *LinkStatus) GetExpiryFailingMask() uint32 {
+	if x != nil {
+		return x.ExpiryFailingMask
+	}
+	return 0
 }
 
 type CatchUpStatus struct {
@@ -3922,7 +3931,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xb2\x05\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xe2\x05\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -3943,7 +3952,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x125\n" +
 	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIds\x12%\n" +
 	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMask\x12*\n" +
-	"\x11is_expiry_failing\x18\x0e \x01(\bR\x0fisExpiryFailingB\x11\n" +
+	"\x11is_expiry_failing\x18\x0e \x01(\bR\x0fisExpiryFailing\x12.\n" +
+	"\x13expiry_failing_mask\x18\x0f \x01(\rR\x11expiryFailingMaskB\x11\n" +
 	"\x0f_queue_delay_ms\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +

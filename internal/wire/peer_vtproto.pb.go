@@ -2695,6 +2695,11 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ExpiryFailingMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryFailingMask))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.IsExpiryFailing {
 		i--
 		if m.IsExpiryFailing {
@@ -4457,6 +4462,9 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.IsExpiryFailing {
 		n += 2
+	}
+	if m.ExpiryFailingMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryFailingMask))
 	}
 	if m.UnreadableMask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadableMask))
@@ -11656,6 +11664,25 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExpiryFailing = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryFailingMask", wireType)
+			}
+			m.ExpiryFailingMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryFailingMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableMask", wireType)
@@ -19900,6 +19927,25 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExpiryFailing = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryFailingMask", wireType)
+			}
+			m.ExpiryFailingMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryFailingMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableMask", wireType)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -60,6 +61,24 @@ func (l *Leader) replyExpiryFailure(operation *call.Operation, region int) {
 func (l *Leader) fillStatus(peer int, status *wire.LinkStatus) {
 	l.replication.FillStatus(peer, status)
 	status.IsExpiryFailing = l.barrier.IsExpiryDelayed && l.expiry.isFailing && l.turn.ClusterVersion >= version.V5
+	for region := range l.turn.RegionCount {
+		if l.links.IsReceiving(region) && l.links.GetStatus(region).GetIsExpiryFailing() && l.turn.ClusterVersion >= version.V5 {
+			status.ExpiryFailingMask |= 1 << region
+		}
+	}
+}
+
+// isPeerExpiryFailing reports whether the expiry of peer fails, by its status or, if none arrives, by that of a third region.
+func (l *Leader) isPeerExpiryFailing(peer int) bool {
+	if l.links.IsReceiving(peer) {
+		return l.links.GetStatus(peer).GetIsExpiryFailing()
+	}
+	for relay := range l.turn.RegionCount {
+		if link.HasRegion(l.links.GetStatus(relay).GetExpiryFailingMask(), peer) && l.links.IsReceiving(relay) {
+			return true
+		}
+	}
+	return false
 }
 
 // rejectIfPeerExpiryFails reports whether it has failed a read of holds or held amounts, which may include a hold that another region cannot expire.
@@ -72,7 +91,7 @@ func (l *Leader) rejectIfPeerExpiryFails(operation *call.Operation) bool {
 			key, found := l.ledger.Accounts.FindAccount([]byte(accountID))
 			return found && l.ledger.Accounts.HasHeldAmount(key, peer)
 		}
-		if l.links.IsReceiving(peer) && l.links.GetStatus(peer).GetIsExpiryFailing() &&
+		if peer != l.turn.Region && l.isPeerExpiryFailing(peer) &&
 			(hasHeldAmount(operation.Account) || slices.ContainsFunc(operation.Accounts, hasHeldAmount)) {
 			l.replyExpiryFailure(operation, peer)
 			return true

@@ -32,7 +32,9 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the leader of shard %d differs from another replica, and no third replica has confirmed it", l.shard)
 		return
 	}
-	if showsHeldAmounts(operation.Operation) && l.deferUntilExpiry(operation) || l.rejectIfPeerExpiryFails(operation) {
+	// A snapshot's position must follow the expiry, or its cut would undo that.
+	needsExpiry := showsHeldAmounts(operation.Operation) || operation.Operation == wire.Operation_GET_POSITION
+	if needsExpiry && l.deferUntilExpiry(operation) || l.rejectIfPeerExpiryFails(operation) {
 		return
 	}
 	switch operation.Operation {

@@ -12,13 +12,13 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// startOverdueHold returns a run in which us.hold, for 900 of 1,000, is due, and the store of us is down. The replicas lack the hold, like
-// those that have just been upgraded from the last release.
-func startOverdueHold(t *testing.T, clusterVersion version.Number, regionCount int) *clockRun {
+// startArchivedHold returns a run in which us.hold, for 900 of 1,000, is archived, and the time at which that is due.
+func startArchivedHold(t *testing.T, clusterVersion version.Number, regionCount int) (*clockRun, *archiveFixture, time.Duration) {
 	r := newClockRun(t, regionCount, func(modified *scenario) { modified.cluster.ClusterVersion = clusterVersion })
 	r.openAccounts()
 	r.requireWrite(regionUS, pb.Reason_none,
@@ -31,6 +31,13 @@ func startOverdueHold(t *testing.T, clusterVersion version.Number, regionCount i
 	f := &archiveFixture{apiFixture: apiFixture{r.simulation, t}}
 	f.confirmWrites(regionUS, `create_account: {id: "us.filler" currency: "USD"}`)
 	f.archiveHistory()
+	return r, f, expiryTime
+}
+
+// startOverdueHold returns a run in which us.hold, for 900 of 1,000, is due, and the store of us is down. The replicas lack the hold, like
+// those that have just been upgraded from the last release.
+func startOverdueHold(t *testing.T, clusterVersion version.Number, regionCount int) *clockRun {
+	r, f, expiryTime := startArchivedHold(t, clusterVersion, regionCount)
 	f.failStores(storeDown, regionUS)
 	f.restartReplicas() // That empties the caches.
 	for _, target := range f.listReplicas(regionUS) {
@@ -78,24 +85,58 @@ func TestHoldThatCannotExpireCausesNoWrongAnswer(t *testing.T) {
 }
 
 func TestRegionWithoutTheLinkStatusShowsNoOverdueHold(t *testing.T) {
-	for name, start := range map[string]func(t *testing.T) *clockRun{
-		"at version 4": func(t *testing.T) *clockRun { return startOverdueHold(t, version.V4, 2) },
-		"without a direct link": func(t *testing.T) *clockRun {
-			r := startOverdueHold(t, version.V5, 3)
-			for _, path := range r.listLinksBetween(r.regions[regionUS], r.regions[regionEU]) {
+	readHold := func(r *clockRun) *wire.Response {
+		return r.callNode(r.drawServer(regionEU), &wire.Request{Operation: wire.Operation_GET_HOLD, Account: "us.payer", Terms: &wire.Terms{RelatedId: "us.hold"}})
+	}
+	t.Run("at version 4", func(t *testing.T) {
+		hold := readHold(startOverdueHold(t, version.V4, 2)).GetHold()
+		knownbugs.ExpectFailure(t, "overdue-hold-open-in-other-regions", func(t require.TestingT) { require.NotEqual(t, pb.HoldState_open, hold.GetState()) })
+	})
+	t.Run("without a direct link", func(t *testing.T) {
+		r := startOverdueHold(t, version.V5, 3)
+		for _, path := range r.listLinksBetween(r.regions[regionUS], r.regions[regionEU]) {
+			path.blocked++
+		}
+		r.runFor(5 * time.Second)
+		require.ErrorContains(t, server.ConvertError(readHold(r)), "past its expire_time")
+		require.NoError(t, server.ConvertError(r.callNode(r.drawServer(regionEU), newSnapshotRequest("us.shop"))))
+
+		r.regions[regionUS].store.fault = storeHealthy
+		r.runFor(5 * time.Second)
+		require.Equal(t, pb.HoldState_expired, readHold(r).GetHold().GetState())
+	})
+	t.Run("in a partition", func(t *testing.T) {
+		r := startOverdueHold(t, version.V5, 3)
+		for _, other := range r.regions[regionUS+1:] {
+			for _, path := range r.listLinksBetween(r.regions[regionUS], other) {
 				path.blocked++
 			}
-			r.runFor(5 * time.Second)
-			return r
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := start(t)
-			request := &wire.Request{Operation: wire.Operation_GET_HOLD, Account: "us.payer", Terms: &wire.Terms{RelatedId: "us.hold"}}
-			hold := r.callNode(r.drawServer(regionEU), request).GetHold()
-			knownbugs.ExpectFailure(t, "overdue-hold-open-in-other-regions", func(t require.TestingT) { require.NotEqual(t, pb.HoldState_open, hold.GetState()) })
-		})
+		}
+		r.runFor(5 * time.Second)
+		require.NoError(t, server.ConvertError(readHold(r)))
+	})
+}
+
+// The leader cannot know yet whether the store will answer.
+func TestReadsWhileAnExpiryWaitsForASlowStore(t *testing.T) {
+	r, f, expiryTime := startArchivedHold(t, version.V5, 2)
+	r.regions[regionUS].store.minDelay = 3 * time.Second
+	f.restartReplicas() // That empties the caches.
+	r.runFor(expiryTime - time.Second - r.now)
+	for _, target := range f.listReplicas(regionUS) {
+		target.process.host.GetLedger(0).Index.RetainedHolds = lookup.RetainedHolds{}
 	}
+	r.runFor(2 * time.Second)
+	hold := r.callNode(r.drawServer(regionEU), &wire.Request{Operation: wire.Operation_GET_HOLD, Account: "us.payer", Terms: &wire.Terms{RelatedId: "us.hold"}}).GetHold()
+	knownbugs.ExpectFailure(t, "overdue-hold-open-in-other-regions", func(t require.TestingT) { require.NotEqual(t, pb.HoldState_open, hold.GetState()) })
+
+	require.Equal(t, 1, f.getLeaderLedger(regionUS).Holds.CountOpenHolds())
+	r.regions[regionUS].store.minDelay = 0
+	var snapshot *wire.Response
+	r.sendRequest(r.drawServer(regionUS), newSnapshotRequest("us.payer"), time.Minute, func(_ checker.Attempt, response *wire.Response) { snapshot = response })
+	r.runUntil(time.Hour, func() bool { return snapshot != nil })
+	require.NoError(t, server.ConvertError(snapshot))
+	require.Equal(t, "0", snapshot.Accounts[0].GetHeld())
 }
 
 // The store is healthy, but each expiry waits for it until the next holds are due.
