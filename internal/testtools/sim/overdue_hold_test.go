@@ -174,6 +174,7 @@ func TestRequestDoesNotWaitForHoldsThatComeDueAfterIt(t *testing.T) {
 			r.runFor(2 * time.Second)
 
 			require.NoError(t, server.ConvertError(r.callNode(r.drawServer(regionUS), &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.payer"})))
+			require.NoError(t, server.ConvertError(r.callNode(r.drawServer(regionEU), &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.payer"})))
 			for _, region := range []int{regionUS, regionEU} {
 				require.Equal(t, "insufficient_funds", r.getOutcome(region, r.formatPayment("withdraw", region, 2000)), "region %d", region)
 			}
