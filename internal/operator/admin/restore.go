@@ -126,7 +126,7 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 	if r.ReadObject != nil {
 		count, err := planner.LoadRestorePoints()
 		if err != nil {
-			return nil, fmt.Errorf("%w; if that store is lost, pass --full-history", err)
+			return nil, fmt.Errorf("%w; the restoring machines need the store of every restored region. Only if that store is lost, pass --full-history", err)
 		}
 		r.Logger.Printf("%d of %d shards start from a restore point", count, len(r.Regions)*r.Cluster.ShardCount)
 	}
