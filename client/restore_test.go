@@ -15,6 +15,7 @@ import (
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func TestTokenOfALostWriteFailsOneRead(t *testing.T) {
@@ -183,7 +184,7 @@ func TestClientTokenCoversALookupWithoutATokenAfterARestore(t *testing.T) {
 func TestClientTokenCoversALookupOnceItsLossIsReported(t *testing.T) {
 	const restoredTimestamp = testTimestamp + token.MinRestoreShift
 	var lookupTokens []string
-	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
+	handleOperation := func(b *batch, o *operation) *result {
 		if o.GetGetPayment() != nil {
 			lookupTokens = append(lookupTokens, b.GetConsistencyToken())
 		}
@@ -191,15 +192,22 @@ func TestClientTokenCoversALookupOnceItsLossIsReported(t *testing.T) {
 			return clienttest.NewErrorResult(codes.FailedPrecondition, token.FormatLostMessage("us", []uint64{restoredTimestamp}))
 		}
 		return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: pb.Status_confirmed, ConsistencyToken: token.Format([]uint64{restoredTimestamp + 9})}}}
-	}})
+	}
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: handleOperation})
 	require.NoError(t, ledger.MergeConsistencyToken(token.Format([]uint64{testTimestamp, testTimestamp})))
 	payment, err := ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(""))
 	require.NoError(t, err)
 	require.Equal(t, pb.Status_confirmed, payment.GetStatus())
 	require.Equal(t, []string{"", token.Format([]uint64{testTimestamp})}, lookupTokens)
+	other := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: handleOperation})
+	require.NoError(t, other.MergeConsistencyToken(ledger.GetConsistencyToken()))
 	_, err = ledger.GetAccount(t.Context(), "us.a")
 	require.ErrorIs(t, err, client.ErrRestored)
 	require.Equal(t, token.Format([]uint64{restoredTimestamp + 9, testTimestamp}), ledger.GetConsistencyToken())
+
+	_, err = other.GetAccount(t.Context(), "us.a")
+	require.ErrorIs(t, err, client.ErrRestored)
+	knownbugs.ExpectFailure(t, "lookup-omits-its-token", func(t require.TestingT) { require.Equal(t, ledger.GetConsistencyToken(), other.GetConsistencyToken()) })
 }
 
 func TestClientTokenCoversALookupButNotItsCallToken(t *testing.T) {

@@ -7,7 +7,7 @@ and a store of 50 ms, the nodes deleted no segment for 170 s after the upgrade.
 
 **Fix.** The first pass skips such holds, and deletion waits only for that pass and its image. Later passes fetch them, and ask for an image at their end, not after each hold. The script's first deletion now comes after 2 s.
 
-**Second fix.** The first pass still fetched a deleted hold whose last extension was in the local history (found by a model that did not write the fix, with 4,000 such holds).
+**Second fix.** The first pass still fetched a deleted hold whose last extension was in the local history (found by a model that did not write the fix, with 4,000 such holds, as `extended-holds-stop-deletion`).
 It now also skips an extended hold whose lookup by name needs the store.
 
 **Cost.** The fetches start 2 s later.

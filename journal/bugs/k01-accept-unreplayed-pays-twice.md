@@ -35,5 +35,5 @@ that, unless it gets `--accept-unreplayed`. Below version 5 the rule of the earl
 takes hardly any plain ID. Without a digest it takes only IDs with the suffix, the SDK's excluded, until the replay is complete. A retry that an earlier release has already executed again keeps its first
 execution unreplayed, until the operator records that under another ID.
 
-**Tests.** In the simulator, `TestUnreplayedPaymentsAreNeitherRepeatedNorDenied`, `TestRestrictedShardRejectsOnlyTheUnreplayedIDs` and `TestSummaryOfAnEarlierVersionAdmitsOnlyTheSuffixOfTheRestore`.
+**Tests.** In the simulator, `TestUnreplayedPaymentsAreNeitherRepeatedNorDenied`, `TestRestrictedShardRejectsOnlyTheUnreplayedIDs` and `TestSummaryOfAnEarlierVersionAdmitsOnlyTheSuffixOfTheRestore`, which expects a failure for the rejected new IDs.
 Also `TestSummarizedIDFromAFastClockIsNotTakenForNew` and `TestRelayedNetChangeHasTheNameDigestOfItsRange`. The second script retried every 503 until it gave up, so it was rerun as a copy that stops at this unknown outcome.

@@ -11,7 +11,9 @@ With a token other than "", the payment's never enters the client's, since the n
 If that would replace components from before a restore, another repetition sends just those, so that it waits for no other region. If the node accepts them, the SDK merges the payment's token.
 If it reports a loss, the call still returns the payment. The client's token stays, so every read with it fails, and the payment's enters it when one has.
 
-**Cost.** A lookup with its own token can take a second round trip, and a third after a restore. A token that the application exports while it has a loss covers the payment only through that error:
+**Cost.** A lookup with its own token can take a second round trip, and a third after a restore.
+
+**Open.** A token that the application exports while it has a loss covers the payment only through that error:
 the replacement that another client gets does not.
 
-**Tests.** `TestClientTokenCoversALookupWithoutATokenAfterARestore`, `TestClientTokenCoversALookupOnceItsLossIsReported` and `TestClientTokenCoversALookupButNotItsCallToken`.
+**Tests.** `TestClientTokenCoversALookupWithoutATokenAfterARestore`, `TestClientTokenCoversALookupOnceItsLossIsReported` and `TestClientTokenCoversALookupButNotItsCallToken`. The second expects a failure for the open case.

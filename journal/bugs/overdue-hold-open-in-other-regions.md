@@ -11,7 +11,7 @@ Each also passes that state on, for a region without a direct link. A region in 
 
 **Cost.** No region can read those accounts until the store is back. Payments go on.
 
-**Open.** Version 4 has no field for that state, and the wire does not change below version 5. The status also says nothing until the store has failed a read, which takes 10 s if it is silent.
+**Open.** Version 4 has no field for that state, and the wire does not change below version 5. The status also says nothing until the store has failed a read, which takes 10 s if it is silent (reproduced as `overdue-hold-shown-with-silent-store`).
 
 **Failed attempt.** Reporting every expiry that waits for the store made the other regions fail their reads for as long as archived holds came due beside a healthy store, like
 [slow-expiries-block-reads](slow-expiries-block-reads.md). `TestRequestDoesNotWaitForHoldsThatComeDueAfterIt` shows that. Failing every read of an overdue hold would stop reads in each partition, and `held` has no deadline to compare.

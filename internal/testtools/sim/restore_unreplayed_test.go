@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -199,6 +200,8 @@ func TestSummaryOfAnEarlierVersionAdmitsOnlyTheSuffixOfTheRestore(t *testing.T) 
 		_, result := f.executeWrite(formatUnitDeposit(id))
 		require.Contains(t, result.GetError().GetMessage(), suffix)
 	}
+	_, result := f.executeWrite(formatUnitDeposit(f.mintOrderedID(regionUS)))
+	knownbugs.ExpectFailure(t, "k01-accept-unreplayed-pays-twice", func(t require.TestingT) { require.Nil(t, result.GetError()) })
 	f.confirmWrite(formatUnitDeposit("us.new" + suffix))
 	f.requireReplay(pb.ReplayOutcome_recorded, summarized)
 	f.confirmWrites(regionUS, formatUnitDeposit("us.summarized"), formatUnitDeposit("us.new"))
