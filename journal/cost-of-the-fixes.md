@@ -29,5 +29,18 @@ After the later fixes, `d572b19` and `19f76a5` ran in the same way, again withou
 `peak` shows no cost. The median of `bulk` is 12% lower, at the same CPU time per payment. That was not profiled. The likely cause is that the [write-ahead log](bugs/k16-damaged-last-frame.md) now writes
 every byte twice, and all nodes share one disk.
 
+`d572b19` and `486b00e`, whose payee table verifies its entries, ran in the same way without a violation. The rates of these runs were not kept.
+
+| Workload | Figure | `d572b19` | `486b00e` |
+| --- | --- | --- | --- |
+| `peak`, 60,000/s | `p50_ms` | 4.1, 4.2, 4.2 | 4.1, 4.8, 4.1 |
+| | `cpu_us_per_payment` | 255, 244, 242 | 252, 248, 246 |
+| | `disk_bytes_per_payment` | 4,680, 4,850, 4,480 | 5,950, 5,520, 5,840 |
+| `bulk` | `p99_ms` | 858, 178, 229 | 517, 607, 591 |
+| | `cpu_us_per_payment` | 42.6, 32.4, 31.0 | 34.7, 35.7, 38.2 |
+| | `disk_bytes_per_payment` | 3,670, 3,230, 3,220 | 4,240, 4,200, 4,670 |
+
+The medians of the CPU time lie within the ranges of `d572b19`. Those of the bytes written are 25% and 31% higher.
+
 These workloads have no fault, and few refusals. The costs elsewhere are in each bug's file, and the largest is that of
 [provable refusals](bugs/overdrawn-account-never-refuses.md). One-core machines and large clusters were not measured again.
