@@ -144,6 +144,7 @@ func TestConfigurationIsExchangedOverASlowLink(t *testing.T) {
 		node.HandleUnary = func(ctx context.Context, request any) (any, error) {
 			if isSlow.Load() && index == 2 {
 				<-ctx.Done()
+				return nil, ctx.Err() // Headers could still reach a client whose timer is late.
 			}
 			// The headers of a response arrive long before its end.
 			if isSlow.Load() && (grpc.SendHeader(ctx, nil) != nil || !timing.WaitFor(ctx, callTimeout+100*time.Millisecond)) {
