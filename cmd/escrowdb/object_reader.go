@@ -10,6 +10,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/objectstore"
 )
 
@@ -40,10 +41,10 @@ func (f *keyFlags) newObjectReader(ctx context.Context, cluster *config.Cluster)
 		readContext, cancel := context.WithTimeout(ctx, objectReadTimeout)
 		defer cancel()
 		data, err := bucket.GetRange(readContext, name, offset, length)
-		if errors.Is(err, os.ErrNotExist) {
-			// Nor must an unmounted store pass for one without restore points.
-			if prefixErr := bucket.CheckPrefix(); prefixErr != nil {
-				err = fmt.Errorf("%w: %w", backup.ErrUnknownStore, prefixErr)
+		if errors.Is(err, os.ErrNotExist) || archive.IsSlotObject(name) {
+			// Nor must an unmounted store pass for one without restore points, or with older ones.
+			if prefixErr := bucket.CheckPrefix(cluster.Regions[region].Nodes); prefixErr != nil {
+				return nil, fmt.Errorf("%w: %w", backup.ErrUnknownStore, prefixErr)
 			}
 		}
 		return data, err

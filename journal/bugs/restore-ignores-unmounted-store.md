@@ -9,9 +9,13 @@
 - **Rejected.** Creating the directory at a node's start would also create it on a replacement host that lacks the mount.
 - **Cost.** A region of an earlier release that has never uploaded an object needs `--full-history`.
 - **Second fix.** A host on which a node had once run without the mount had that directory on its own disk, and passed the check. With such a builder, a restore exited with 0 and kept none of 4,000 deposits, of which the store had about 3,000.
-  Each node now leaves an empty directory `used-by-NAME` there when it is ready, and at each upload or read. A directory with exactly one of those counts as unmounted.
-  That costs a `mkdir` per request to a directory store. A shared store that only one upgraded node has used is refused too, and the error says how to mark it.
-- **Open.** A host's own directory passes if it has no marker, since only an earlier release has written it, or two, since two nodes have run on that host. The first has the same files as a small shared store of that release,
-  which must pass, so nothing in it tells them apart.
+  Each node now leaves an empty directory `used-by-NAME` there when it is ready, and at each upload or read. A directory with exactly one of those counted as unmounted.
+  That costs a `mkdir` per request to a directory store.
+- **Third fix.** A host's own directory still passed with no marker, after an earlier release had run there, or with two, after two nodes had. The first has the same files as a small shared store
+  of that release, so the restore cannot know, and now stops. A directory passes only with the markers of the region's nodes of three zones, or with `confirmed-by-operator`, which the error names.
+  Zones are failure domains, so no host is in three. The check also precedes every read of a restore point, since a directory with an outdated one at each position has no missing object.
+- **Its cost.** The restore of a store that only an earlier release has used, or that one of three zones has never marked, needs one `mkdir`. Without it, a return of all regions to a backup replays the
+  backup's whole history. A directory that nodes of three zones have shared is the region's store by every test, also if they ran on one machine.
 - **Tests.** `TestRestoreStartsAtRestorePoints` and the restore on nodes now also try an empty mount point. `TestRestoreAcceptsAStoreWithoutObjects` covers a new store.
-  `TestRestoreRefusesADirectoryThatOnlyOneNodeHasUsed` and `TestDirectoryPassesTheCheckOnceASecondNodeUsesIt` cover the markers. `TestDirectoryThatOneNodeOfAnEarlierReleaseHasUsedFailsTheCheck` is expected to fail.
+  `TestRestoreRefusesADirectoryThatOnlyOneNodeHasUsed` restores with one marker, two, none and the confirmation. `TestDirectoryPassesTheCheckOnceNodesOfThreeZonesUseIt`,
+  `TestDirectoryThatSeveralNodesOfOneHostHaveUsedFailsTheCheck`, `TestDirectoryThatOneNodeOfAnEarlierReleaseHasUsedFailsTheCheck` and `TestObjectReaderRefusesARestorePointOfAnUnmarkedDirectory` cover the check.

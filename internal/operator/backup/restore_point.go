@@ -18,8 +18,8 @@ import (
 // ObjectReader is objectstore.Bucket.GetRange for the object store of region. It may be called concurrently.
 type ObjectReader func(region int, name string, offset, length int) ([]byte, error)
 
-// ErrUnknownStore is returned by an ObjectReader whose store shows no sign of its region, and so may be an empty mount point.
-var ErrUnknownStore = errors.New("the store is not mounted, or the region has never used it")
+// ErrUnknownStore is returned by an ObjectReader whose store is not shown to be its region's, and so may be a host's own directory.
+var ErrUnknownStore = errors.New("the store is not mounted, or too few nodes of the region have marked it")
 
 // blockingStore implements archive.BlockingStore without changing the object store: a repaired object stays in memory.
 type blockingStore struct {

@@ -30,8 +30,11 @@ func ReadFirstPage(store Store, location Location, done func(payload []byte, err
 	})
 }
 
+// IsSlotObject reports whether the object name belongs to a slot.
+func IsSlotObject(name string) bool { return strings.Contains(name, "/slot-") }
+
 // IsEmptySlot reports whether err, the result of a read of the object name, means only that nothing has been uploaded to its slot, or to
 // its position in a mirror.
 func IsEmptySlot(name string, err error) bool {
-	return errors.Is(err, os.ErrNotExist) && (strings.Contains(name, "/slot-") || strings.HasPrefix(name, mirrorPrefix))
+	return errors.Is(err, os.ErrNotExist) && (IsSlotObject(name) || strings.HasPrefix(name, mirrorPrefix))
 }

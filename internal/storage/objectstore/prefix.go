@@ -7,11 +7,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 // NodeMarkerPrefix precedes a node's name in that of an empty directory, which shows that the node has used a directory store. A host's own
-// directory below an empty mount point has only one.
+// directory below an empty mount point has only those of the nodes that have run on it. Earlier releases have left no markers.
 const NodeMarkerPrefix = "used-by-"
+
+// confirmationMarker is the directory with which an operator confirms that a store with too few markers of nodes is the shared one.
+const confirmationMarker = "confirmed-by-operator"
 
 // CreatePrefix durably creates the subdirectory of the bucket's objects, which its first object would create too, and the marker of
 // NodeName in it. It does nothing in S3.
@@ -42,9 +47,10 @@ func (b *Bucket) createNodeMarker() error {
 	return b.directory.syncObject(b.prefix)
 }
 
-// CheckPrefix returns an error if a directory lacks that subdirectory, or if just one node has used it, as at the mount point of an unmounted
-// store. Earlier releases have left no markers. The error never wraps os.ErrNotExist.
-func (b *Bucket) CheckPrefix() error {
+// CheckPrefix returns an error unless a directory has that subdirectory, with confirmationMarker or with the markers of nodes of
+// config.ReplicaCount zones. Any other may be a host's own, below the mount point of an unmounted store. nodes are those of the bucket's region.
+// The error never wraps os.ErrNotExist.
+func (b *Bucket) CheckPrefix(nodes []config.Node) error {
 	if b.directory == "" {
 		return nil
 	}
@@ -52,11 +58,28 @@ func (b *Bucket) CheckPrefix() error {
 	entries, err := os.ReadDir(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s has no directory %s", b.directory, b.prefix)
+	} else if err != nil {
+		return err
 	}
-	markers := slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return !strings.HasPrefix(entry.Name(), NodeMarkerPrefix) })
-	if err == nil && len(markers) == 1 {
-		return fmt.Errorf("only %s has used %s; if that is the shared store, create the directory %soperator in it",
-			strings.TrimPrefix(markers[0].Name(), NodeMarkerPrefix), path, NodeMarkerPrefix)
+	hasEntry := func(name string) bool {
+		return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == name })
 	}
-	return err
+	var names []string
+	zones := map[string]bool{}
+	for _, node := range nodes {
+		if !node.Witness && hasEntry(NodeMarkerPrefix+node.Name) {
+			names, zones[node.Zone] = append(names, node.Name), true
+		}
+	}
+	if len(zones) >= config.ReplicaCount || hasEntry(confirmationMarker) {
+		return nil
+	}
+	usage := "no node of this release has used"
+	if len(names) == 1 {
+		usage = "only " + names[0] + " has used"
+	} else if len(names) > 1 {
+		usage = "only " + strings.Join(names, ", ") + " have used"
+	}
+	return fmt.Errorf("%s %s, expected nodes of %d zones; check the mount, and only if that is the shared store, create the directory %s",
+		usage, path, config.ReplicaCount, filepath.Join(path, confirmationMarker))
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -197,7 +198,7 @@ func TestRestoreAcceptsAStoreWithoutObjects(t *testing.T) {
 	// `escrowdb dev` creates the regions' directories in its default store. In any other, the nodes must.
 	store := t.TempDir()
 	c.requireSuccess(t, "cluster", "archive", "--local-history", "1GiB", "--archive", "file://"+store)
-	waitUntil(t, "two nodes of us have used the store", func() bool { return len(listNodeMarkers(t, store)) >= 2 })
+	waitUntil(t, "all nodes of us have used the store", func() bool { return len(listNodeMarkers(t, store)) == config.ReplicaCount })
 	c.applyRegionFault(t, "kill", "us")
 	c.waitForOutput(t, "0 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
 }
@@ -214,6 +215,11 @@ func TestRestoreRefusesADirectoryThatOnlyOneNodeHasUsed(t *testing.T) {
 	}
 	require.Regexp(t, "is not mounted.*only us-1 has used", c.requireFailure(t, "restore", "us", "--accept-data-loss"))
 	require.NoError(t, os.Mkdir(markers[1], 0o700))
+	require.Regexp(t, "is not mounted.*only us-1, us-2 have used", c.requireFailure(t, "restore", "us", "--accept-data-loss"))
+	// An earlier release leaves no marker.
+	require.NoError(t, errors.Join(os.Remove(markers[0]), os.Remove(markers[1])))
+	require.Regexp(t, "is not mounted.*no node of this release has used", c.requireFailure(t, "restore", "us", "--accept-data-loss"))
+	require.NoError(t, os.Mkdir(filepath.Join(filepath.Dir(markers[0]), "confirmed-by-operator"), 0o700))
 	c.waitForOutput(t, "0 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
 }
 
