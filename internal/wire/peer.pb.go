@@ -2884,6 +2884,8 @@ type LinkStatus struct {
 	IsExpiryFailing bool `protobuf:"varint,14,opt,name=is_expiry_failing,json=isExpiryFailing,proto3" json:"is_expiry_failing,omitempty"`
 	// Regions whose recent status to the sender has is_expiry_failing. Cluster version 5.
 	ExpiryFailingMask uint32 `protobuf:"varint,15,opt,name=expiry_failing_mask,json=expiryFailingMask,proto3" json:"expiry_failing_mask,omitempty"`
+	// Regions with a due hold whose expiry waits for the archive: the sender, and those whose recent status to it says so. Cluster version 5.
+	ExpiryDelayedMask uint32 `protobuf:"varint,16,opt,name=expiry_delayed_mask,json=expiryDelayedMask,proto3" json:"expiry_delayed_mask,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3033,6 +3035,13 @@ func (x *LinkStatus) GetIsExpiryFailing() bool {
 func (x *LinkStatus) GetExpiryFailingMask() uint32 {
 	if x != nil {
 		return x.ExpiryFailingMask
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetExpiryDelayedMask() uint32 {
+	if x != nil {
+		return x.ExpiryDelayedMask
 	}
 	return 0
 }
@@ -3931,7 +3940,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xe2\x05\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x92\x06\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -3953,7 +3962,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIds\x12%\n" +
 	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMask\x12*\n" +
 	"\x11is_expiry_failing\x18\x0e \x01(\bR\x0fisExpiryFailing\x12.\n" +
-	"\x13expiry_failing_mask\x18\x0f \x01(\rR\x11expiryFailingMaskB\x11\n" +
+	"\x13expiry_failing_mask\x18\x0f \x01(\rR\x11expiryFailingMask\x12.\n" +
+	"\x13expiry_delayed_mask\x18\x10 \x01(\rR\x11expiryDelayedMaskB\x11\n" +
 	"\x0f_queue_delay_ms\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +

@@ -2695,6 +2695,13 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ExpiryDelayedMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryDelayedMask))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ExpiryFailingMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryFailingMask))
 		i--
@@ -4465,6 +4472,9 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.ExpiryFailingMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryFailingMask))
+	}
+	if m.ExpiryDelayedMask != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryDelayedMask))
 	}
 	if m.UnreadableMask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadableMask))
@@ -11679,6 +11689,25 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryFailingMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryDelayedMask", wireType)
+			}
+			m.ExpiryDelayedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryDelayedMask |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19942,6 +19971,25 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryFailingMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryDelayedMask", wireType)
+			}
+			m.ExpiryDelayedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryDelayedMask |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

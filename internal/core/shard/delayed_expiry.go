@@ -65,6 +65,9 @@ func (l *Leader) fillStatus(peer int, status *wire.LinkStatus) {
 		if l.links.IsReceiving(region) && l.links.GetStatus(region).GetIsExpiryFailing() && l.turn.ClusterVersion >= version.V5 {
 			status.ExpiryFailingMask |= 1 << region
 		}
+		if l.reportsExpiryDelay(region) && l.turn.ClusterVersion >= version.V5 {
+			status.ExpiryDelayedMask |= 1 << region
+		}
 	}
 }
 
@@ -87,17 +90,21 @@ func (l *Leader) rejectIfPeerExpiryFails(operation *call.Operation) bool {
 		return false
 	}
 	for peer := range l.turn.RegionCount {
-		hasHeldAmount := func(accountID string) bool {
-			key, found := l.ledger.Accounts.FindAccount([]byte(accountID))
-			return found && l.ledger.Accounts.HasHeldAmount(key, peer)
-		}
-		if peer != l.turn.Region && l.isPeerExpiryFailing(peer) &&
-			(hasHeldAmount(operation.Account) || slices.ContainsFunc(operation.Accounts, hasHeldAmount)) {
+		if peer != l.turn.Region && l.isPeerExpiryFailing(peer) && l.readsHeldAmount(operation, peer) {
 			l.replyExpiryFailure(operation, peer)
 			return true
 		}
 	}
 	return false
+}
+
+// readsHeldAmount reports whether an account of operation has a held amount in region.
+func (l *Leader) readsHeldAmount(operation *call.Operation, region int) bool {
+	hasHeldAmount := func(accountID string) bool {
+		key, found := l.ledger.Accounts.FindAccount([]byte(accountID))
+		return found && l.ledger.Accounts.HasHeldAmount(key, region)
+	}
+	return hasHeldAmount(operation.Account) || slices.ContainsFunc(operation.Accounts, hasHeldAmount)
 }
 
 // showsHeldAmounts reports whether the answer to operation has the state of a hold, or an account's held amount.

@@ -73,6 +73,8 @@ type Leader struct {
 	proposed []*call.Operation
 	// expiryWaiters lists the operations of deferUntilExpiry.
 	expiryWaiters []*call.Operation
+	// peerExpiryWaiters lists those of deferUntilPeerExpiry.
+	peerExpiryWaiters []peerExpiryWaiter
 	noticeTime    time.Duration
 	sweepTimer    timing.Timer
 	hasEnded      bool
@@ -178,6 +180,7 @@ func (l *Leader) handleTick() {
 	l.checkHistoryCapacity()
 	l.expiry.handleTick(l.archiving.GetHorizon())
 	l.updateExpiryDelay()
+	l.pollPeerExpiryWaiters()
 	l.freezes.handleTick()
 	l.reader.Tick()
 }

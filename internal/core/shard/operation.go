@@ -34,7 +34,7 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	}
 	// A snapshot's position must follow the expiry, or its cut would undo that.
 	needsExpiry := showsHeldAmounts(operation.Operation) || operation.Operation == wire.Operation_GET_POSITION
-	if needsExpiry && l.deferUntilExpiry(operation) || l.rejectIfPeerExpiryFails(operation) {
+	if needsExpiry && l.deferUntilExpiry(operation) || l.rejectIfPeerExpiryFails(operation) || needsExpiry && l.deferUntilPeerExpiry(operation) {
 		return
 	}
 	switch operation.Operation {

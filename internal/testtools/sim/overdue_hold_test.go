@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,24 +120,62 @@ func TestRegionWithoutTheLinkStatusShowsNoOverdueHold(t *testing.T) {
 
 // The leader cannot know yet whether the store will answer.
 func TestReadsWhileAnExpiryWaitsForASlowStore(t *testing.T) {
-	r, f, expiryTime := startArchivedHold(t, version.V5, 2)
-	r.regions[regionUS].store.minDelay = 3 * time.Second
-	f.restartReplicas() // That empties the caches.
-	r.runFor(expiryTime - time.Second - r.now)
-	for _, target := range f.listReplicas(regionUS) {
-		target.process.host.GetLedger(0).Index.RetainedHolds = lookup.RetainedHolds{}
+	blockLinksFromUS := func(r *clockRun, regions ...int) {
+		for _, region := range regions {
+			for _, path := range r.listLinksBetween(r.regions[regionUS], r.regions[region]) {
+				path.blocked++
+			}
+		}
 	}
-	r.runFor(2 * time.Second)
-	hold := r.callNode(r.drawServer(regionEU), &wire.Request{Operation: wire.Operation_GET_HOLD, Account: "us.payer", Terms: &wire.Terms{RelatedId: "us.hold"}}).GetHold()
-	knownbugs.ExpectFailure(t, "overdue-hold-open-in-other-regions", func(t require.TestingT) { require.NotEqual(t, pb.HoldState_open, hold.GetState()) })
-
-	require.Equal(t, 1, f.getLeaderLedger(regionUS).Holds.CountOpenHolds())
-	r.regions[regionUS].store.minDelay = 0
-	var snapshot *wire.Response
-	r.sendRequest(r.drawServer(regionUS), newSnapshotRequest("us.payer"), time.Minute, func(_ checker.Attempt, response *wire.Response) { snapshot = response })
-	r.runUntil(time.Hour, func() bool { return snapshot != nil })
-	require.NoError(t, server.ConvertError(snapshot))
-	require.Equal(t, "0", snapshot.Accounts[0].GetHeld())
+	// startReads returns the responses to reads in us and eu, which are nil until they arrive.
+	startReads := func(t *testing.T, blockedRegions ...int) (*clockRun, []*wire.Response) {
+		r, f, expiryTime := startArchivedHold(t, version.V5, 3)
+		r.regions[regionUS].store.minDelay = 3 * time.Second
+		f.restartReplicas() // That empties the caches.
+		blockLinksFromUS(r, blockedRegions...)
+		r.runFor(expiryTime - time.Second - r.now)
+		for _, target := range f.listReplicas(regionUS) {
+			target.process.host.GetLedger(0).Index.RetainedHolds = lookup.RetainedHolds{}
+		}
+		r.runFor(2 * time.Second)
+		require.NoError(t, server.ConvertError(r.callNode(r.drawServer(regionEU), newSnapshotRequest("us.shop"))))
+		require.Equal(t, 1, f.getLeaderLedger(regionUS).Holds.CountOpenHolds())
+		responses := make([]*wire.Response, 6)
+		for index := range responses {
+			request := []*wire.Request{
+				{Operation: wire.Operation_GET_HOLD, Account: "us.payer", Terms: &wire.Terms{RelatedId: "us.hold"}},
+				{Operation: wire.Operation_GET_ACCOUNT, Account: "us.payer"},
+				newSnapshotRequest("us.payer"),
+			}[index%3]
+			r.sendRequest(r.drawServer([]int{regionUS, regionEU}[index/3]), request, time.Minute,
+				func(_ checker.Attempt, response *wire.Response) { responses[index] = response })
+		}
+		return r, responses
+	}
+	for name, blockedRegions := range map[string][]int{"with a direct link": nil, "without a direct link": {regionEU}} {
+		t.Run(name, func(t *testing.T) {
+			r, responses := startReads(t, blockedRegions...)
+			r.regions[regionUS].store.minDelay = 0
+			r.runUntil(time.Hour, func() bool { return !slices.Contains(responses, nil) })
+			for index, response := range responses {
+				require.NoError(t, server.ConvertError(response), "read %d", index)
+				if index%3 == 0 {
+					require.Equal(t, pb.HoldState_expired, response.GetHold().GetState(), "read %d", index)
+				} else {
+					require.Equal(t, "0", response.Accounts[0].GetHeld(), "read %d", index)
+				}
+			}
+		})
+	}
+	t.Run("in a partition that starts meanwhile", func(t *testing.T) {
+		r, responses := startReads(t)
+		blockLinksFromUS(r, regionEU, regionEU+1)
+		r.runFor(3 * time.Second)
+		for _, response := range responses[3:] {
+			require.NotNil(t, response)
+			require.NoError(t, server.ConvertError(response))
+		}
+	})
 }
 
 // The store is healthy, but each expiry waits for it until the next holds are due.

@@ -289,6 +289,11 @@ func (b *Barrier) MayHaveOverduePeerHold(ticket Ticket, key postings.AccountKey)
 	return false
 }
 
+// IsPeerExpiryPending reports whether the shard may lack the expiry of a hold that was due in peer at the barrier of ticket, and peer is reachable.
+func (b *Barrier) IsPeerExpiryPending(ticket Ticket, peer int) bool {
+	return b.peers[peer].undelayedNonce < ticket.nonce && !b.links.IsUnreachable(peer, ticket.time)
+}
+
 // maxUncoveredAnswers bounds the answers kept for a peer whose cuts do not arrive.
 const maxUncoveredAnswers = 1024
 
