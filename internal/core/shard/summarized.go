@@ -64,11 +64,18 @@ func (l *Leader) rejectIfSummarized(operation *call.Operation) bool {
 	return failure != nil
 }
 
+// mayHideRefusal reports whether a summary may include an unreplayed refusal with the name and the account of write.
+func (l *Leader) mayHideRefusal(write *postings.Posting) bool {
+	scopedName, restores := postings.NewAccountScopedName(write.AccountID, &write.PaymentName), &l.ledger.Restores
+	return write.Kind.HasRefusalsInDigest() && (restores.HasUncountedSummary() || restores.MayHideName(&scopedName, 0))
+}
+
 // findSummarizedDependency returns a failure if operation may repeat a summarized write, or follows a hold that such writes may have changed.
 func (l *Leader) findSummarizedDependency(operation *call.Operation) (*wire.Response, error) {
-	kind := l.buildWrite(operation).Kind
-	if !kind.IsSummable() {
-		return nil, nil // It keeps its record in a summarized period.
+	write := l.buildWrite(operation)
+	kind := write.Kind
+	if !kind.IsSummable() && !l.mayHideRefusal(&write.Posting) {
+		return nil, nil // If it was confirmed, it keeps its record in a summarized period.
 	}
 	var first postings.Record
 	found, err := l.findPayment(operation.Account, operation.PaymentId, &first)

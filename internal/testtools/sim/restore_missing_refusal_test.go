@@ -1,13 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -60,12 +61,43 @@ func TestSummarizedRefusalOfAnyKindNeedsALine(t *testing.T) {
 func TestRestrictedShardDoesNotDecideARefusedUnfreezeAnew(t *testing.T) {
 	t.Parallel()
 	f := startReplayFixture(t)
-	refusal, _ := f.executeWrite(absentFreezeUnfreeze)
-	require.Equal(t, pb.Reason_freeze_not_found, refusal.answer.GetReason())
-	freeze, padding := f.confirmWrite(`freeze_account {account_id: "us.a" id: "us.review"}`), f.confirmWrite(paddingDeposit)
+	texts := []string{
+		absentFreezeUnfreeze, `freeze_account {account_id: "us.late" id: "us.early-freeze"}`,
+		`set_rights_regions {account_id: "us.late" id: "us.early-change" rights_regions: "us"}`,
+	}
+	var refusals []*replayedWrite
+	for _, text := range texts {
+		refusal, _ := f.executeWrite(text)
+		require.Equal(t, pb.Status_refused, refusal.answer.GetStatus(), text)
+		refusals = append(refusals, refusal)
+	}
+	const freezeText = `freeze_account {account_id: "us.a" id: "us.review"}`
+	opening := f.confirmWrite(`create_account {id: "us.late" currency: "USD"}`)
+	freeze, padding := f.confirmWrite(freezeText), f.confirmWrite(paddingDeposit)
 	f.summarizeAndRestore()
-	require.Empty(t, f.replayLines(freeze, padding))
+	require.Empty(t, f.replayLines(opening, freeze, padding))
 	f.openRegion(regionUS)
-	retry, _ := f.executeWrite(absentFreezeUnfreeze)
-	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.NotEqual(t, pb.Status_confirmed, retry.answer.GetStatus()) })
+	for _, text := range texts {
+		f.requireUnknownOutcome(text)
+	}
+	// The digest excludes a new ID, and that of a refusal on another account.
+	f.confirmWrites(regionUS, freezeText, `freeze_account {account_id: "us.a" id: "us.new"}`, `freeze_account {account_id: "us.b" id: "us.refused"}`)
+
+	require.Empty(t, f.replayLines(refusals...))
+	for index, text := range texts {
+		retry, _ := f.executeWrite(text)
+		require.Equal(t, refusals[index].answer.GetReason(), retry.answer.GetReason(), text)
+	}
+}
+
+func TestRestrictedShardWithoutADigestAcceptsAFreezeWithTheSuffix(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixtureAt(t, version.V4)
+	f.executeWrite(absentFreezeUnfreeze)
+	f.confirmWrite(`freeze_account {account_id: "us.a" id: "us.review"}`)
+	f.confirmWrite(paddingDeposit)
+	f.summarizeAndRestore()
+	f.openRegion(regionUS)
+	f.requireUnknownOutcome(absentFreezeUnfreeze)
+	f.confirmWrite(fmt.Sprintf(`freeze_account {account_id: "us.b" id: "us.new-%d"}`, f.cluster.Regions[regionUS].Restore.GetID()))
 }
