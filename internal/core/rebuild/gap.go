@@ -28,6 +28,8 @@ type Gap struct {
 	start  stream.Cursor
 	sums   map[netchange.Cell]money.Sum
 	totals netchange.Totals
+	// omitsDigest means that the result of BuildReplacement has no NameDigest.
+	omitsDigest bool
 }
 
 // NewGap returns the gap of the whole range of a complete net change.
@@ -158,12 +160,22 @@ func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut)
 			for _, isDense := range []bool{false, true} {
 				var records []byte
 				if records, err = buildRecords(names, isDense, spread); !errors.Is(err, errGapTooShort) {
+					g.omitsDigest = names == nil
 					return records, err
 				}
 			}
 		}
 	}
 	return nil, err
+}
+
+// GetUnknownAdvanceBound returns the gap's last timestamp if the result of BuildReplacement may sum an advance or a repayment like any
+// payment, so that a rebuild would derive wrong debts. Otherwise it returns 0.
+func (g *Gap) GetUnknownAdvanceBound() cut.Timestamp {
+	if names := g.totals.Names; !g.omitsDigest || g.totals.PaymentCount == 0 || (names != nil && !names.HasAdvances()) {
+		return 0
+	}
+	return g.totals.Floor
 }
 
 // listPostings returns postings with the gap's effect on the accounts. The origin's own accounts come last, in the order of

@@ -82,6 +82,8 @@ type GatheredShard struct {
 type ReplacementStart struct {
 	Origin int
 	Offset uint64
+	// UnknownAdvanceBound is the result of rebuild.Gap.GetUnknownAdvanceBound.
+	UnknownAdvanceBound cut.Timestamp
 }
 
 func (s *GatheredShard) addWarning(warning string) {
@@ -278,12 +280,16 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	if err != nil {
 		return err
 	}
-	replacement, err := g.Archive.buildReplacement(nearest.Shard, nearest.Origin, netChange, openings, &nextCut)
+	gap, err := g.Archive.newGap(nearest.Shard, nearest.Origin, netChange)
+	if err != nil {
+		return err
+	}
+	replacement, err := gap.BuildReplacement(openings, &streams[nearest.Origin].Marker, &nextCut)
 	if err != nil {
 		return err
 	}
 	gathered := &g.shards[nearest.Shard]
-	gathered.ReplacementStarts = append(gathered.ReplacementStarts, ReplacementStart{nearest.Origin, streams[nearest.Origin].End.Offset})
+	gathered.ReplacementStarts = append(gathered.ReplacementStarts, ReplacementStart{nearest.Origin, streams[nearest.Origin].End.Offset, gap.GetUnknownAdvanceBound()})
 	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
 		data, replacement = replacement, nil
 		return data, nil
@@ -353,8 +359,8 @@ func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) 
 	}
 }
 
-// buildReplacement returns the records from the end of a stream to that of netChange, which starts within the stream.
-func (a *Archive) buildReplacement(shard, origin int, netChange *netchange.NetChange, openings rebuild.OpeningTable, nextCut *cut.Cut) ([]byte, error) {
+// newGap returns the gap from the end of a stream to that of netChange, which starts within the stream.
+func (a *Archive) newGap(shard, origin int, netChange *netchange.NetChange) (*rebuild.Gap, error) {
 	regionCount := len(a.Shards[shard].Streams)
 	gap, err := rebuild.NewGap(origin, regionCount, netChange)
 	overlap := history.StreamSummary{End: netChange.RangeStart}
@@ -364,8 +370,5 @@ func (a *Archive) buildReplacement(shard, origin int, netChange *netchange.NetCh
 	if err == nil && overlap.End != a.Shards[shard].Streams[origin].End {
 		err = stream.ErrFork
 	}
-	if err != nil {
-		return nil, err
-	}
-	return gap.BuildReplacement(openings, &a.Shards[shard].Streams[origin].Marker, nextCut)
+	return gap, err
 }

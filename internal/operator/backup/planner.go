@@ -42,7 +42,7 @@ type Planner struct {
 	Builder Builder
 	// Regions are rebuilt, DownRegions are only fenced, and PeerRegions survive.
 	Regions, DownRegions, PeerRegions []int
-	// AcceptsFailedChecks lists the failures of rebuild.ListFailures in the report, instead of returning ErrCheckFailed.
+	// AcceptsFailedChecks lists the causes of ErrCheckFailed and ErrUnknownAdvances in the report, instead of returning those.
 	AcceptsFailedChecks bool
 	// Gathered describes the streams after GatherStreams. Warnings names each copy in a backup or salvaged disk that differs from them.
 	Gathered Manifest
@@ -321,6 +321,10 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 	if err := p.checkDownRegions(fence); err != nil {
 		return nil, err
 	}
+	unknownAdvances := p.listUnknownAdvances(fence)
+	if len(unknownAdvances) > 0 && !p.AcceptsFailedChecks {
+		return nil, fmt.Errorf("%w: %s", ErrUnknownAdvances, strings.Join(unknownAdvances, "; "))
+	}
 	if err := p.extendStreams(func(other int) RegionPlan { return p.newRegionPlan(fence, other, restoreTime) }); err != nil {
 		return nil, p.explainFailure(fence, err)
 	}
@@ -333,7 +337,7 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 	report := &RegionReport{
 		Region: settings.Name, CompleteUntil: convertTimestamp(plan.Floor.Vector[region]), HistoryUntil: convertTimestamp(plan.Floor.Vector[region]),
 		EarlierLostPeriods: []LostPeriod{}, Repairs: []rebuild.Repair{}, SummarizedPeriods: []SummarizedPeriod{},
-		FailedChecks: listFailedChecks(shards),
+		FailedChecks: append(listFailedChecks(shards), unknownAdvances...),
 	}
 	// Nothing that survives shows whether the replay of an earlier restore does.
 	for _, period := range settings.Restore.LostPeriods[:max(0, len(settings.Restore.LostPeriods)-1)] {
