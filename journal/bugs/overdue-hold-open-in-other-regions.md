@@ -1,4 +1,4 @@
-# Other regions show a hold as open that its region cannot expire (open below version 5, and until the store has failed a read)
+# Other regions show a hold as open that its region cannot expire (open below version 5)
 
 **Found by** a model that did not write the fix of [store-outage-stops-expiry](store-outage-stops-expiry.md), reading it. While the expiry waited for the store, the other regions' `held` and `available` included the hold.
 
@@ -9,11 +9,16 @@ Each also passes that state on, for a region without a direct link. A region in 
 
 **Also fixed.** A `batchGet` in the hold's own region chose its cut before it waited for the expiry, and so still showed the held amount. It now waits first.
 
-**Cost.** No region can read those accounts until the store is back. Payments go on.
+**Second fix.** The status said nothing until the store had failed a read, which takes 10 s if it is silent (reproduced as `overdue-hold-shown-with-silent-store`). It now also says that an expiry
+waits for the store. A read of such an account in another region then waits for a barrier, as a refusal does: until it has the expiries of the holds that were due at its arrival, the store has failed, or
+the hold's region is unreachable (`shard/peer_expiry.go`). No read of the script shows the hold now.
 
-**Open.** Version 4 has no field for that state, and the wire does not change below version 5. The status also says nothing until the store has failed a read, which takes 10 s if it is silent (reproduced as `overdue-hold-shown-with-silent-store`).
+**Cost.** No region can read those accounts until the store is back. Payments go on. While expiries wait for a healthy store, those reads take a round trip between the regions, and up to two rounds of fetches.
+A new leader of a shard with deleted history and open holds reports a delay in its first status, so reads within about 100 ms after that take the round trip too.
 
-**Failed attempt.** Reporting every expiry that waits for the store made the other regions fail their reads for as long as archived holds came due beside a healthy store, like
+**Open.** Version 4 has no field for that state, and the wire does not change below version 5.
+
+**Failed attempt.** Failing the reads whenever an expiry waited for the store made them fail for as long as archived holds came due beside a healthy store, like
 [slow-expiries-block-reads](slow-expiries-block-reads.md). `TestRequestDoesNotWaitForHoldsThatComeDueAfterIt` shows that. Failing every read of an overdue hold would stop reads in each partition, and `held` has no deadline to compare.
 
-**Tests.** `TestHoldThatCannotExpireCausesNoWrongAnswer`, `TestRegionWithoutTheLinkStatusShowsNoOverdueHold` and `TestReadsWhileAnExpiryWaitsForASlowStore`. The last two expect a failure for the open cases.
+**Tests.** `TestHoldThatCannotExpireCausesNoWrongAnswer`, `TestReadsWhileAnExpiryWaitsForASlowStore` and `TestRegionWithoutTheLinkStatusShowsNoOverdueHold`. The last expects a failure at version 4.

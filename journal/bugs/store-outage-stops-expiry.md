@@ -21,7 +21,7 @@ From version 5, the link status makes them fail reads of that account and its ho
 A capture looks its hold up by name, which another region can answer, and gets `hold_expired`.
 
 **What remains.** Two kinds of hold expire only once the store is back. One was deleted by d572b19, and its store failed before the first scan: no replica has it then. The other was reopened by a replay without a
-restatement, as below cluster version 5: the last release would take such a part in an image for the whole hold. Below cluster version 5, or until the store has failed a read, another region [shows it as open](overdue-hold-open-in-other-regions.md).
+restatement, as below cluster version 5: the last release would take such a part in an image for the whole hold. Below cluster version 5, another region [shows it as open](overdue-hold-open-in-other-regions.md).
 
 **Cost.** The earlier holds take the same memory as later ones. One map lookup per open hold after a start, and one more image after the first seal. While an expiry waits for the store, accounts whose own holds are not due cannot be read either.
 The second fix caused [slow-expiries-block-reads](slow-expiries-block-reads.md) and [hold-scan-stops-deletion](hold-scan-stops-deletion.md).

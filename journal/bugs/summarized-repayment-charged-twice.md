@@ -1,4 +1,4 @@
-# A second restore charged an advance again (open without a digest)
+# A second restore charged an advance again (open after `--accept-failed-checks`)
 
 - **Found by** a model that did not write the code, testing restores.
 - **Symptom.** A restore added an advance of 900, and the replay repaid it. A second restore had that repayment only in a summary, and withdrew 900 again. `open` was refused for good, since no client has a line of a repayment.
@@ -9,6 +9,11 @@
 - **Cost.** A few bytes of a net change per account with an advance.
 - **Second fix.** A model that tested the first found `many-advances-drop-digest`: the debts of 400 accounts fitted no space between the openings of a long period. The restore dropped the digest, and withdrew all 400 repayments again.
   If the debts do not fit into one summary, each now gets a further one without an amount.
-- **Open.** A period has no digest if it was summed below cluster version 5, includes an earlier summary, or is too short for about 30 bytes, and as many per account with an advance. Nothing then tells whether a debt was repaid. Cancelling it instead would create money if it was not.
+- **Third fix.** A period has no digest if it was summed below cluster version 5, includes an earlier summary, or is too short for about 30 bytes, and as many per account with an advance. Nothing then tells whether a debt was repaid. Cancelling it instead would create money if it was not.
+  So the restore now stops before the fence if it would replace such a period that has payments and follows the start of an earlier restore's lost period. A digest that only lacks space, and has no advance, stops nothing.
+  On real processes, d572b19 made the first restore and the summary, and the second restore stopped with that error.
+- **Cost of that.** It also stops if the earlier restore had no advance, which no surviving record proves: the advance itself may be in the summary.
+- **Open.** `--accept-failed-checks` continues, and lists the period in the report. The repayment is then withdrawn again, or the advance never. A net change has only each account's sum, which is the same for a repayment and
+  a client's withdrawal, and no record has a line of a repayment.
 - **Tests.** `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestDebtsOfManyAdvancesSurviveASummaryWithOpenings` covers the second fix.
-  `TestRepaymentInASummaryWithoutADigestIsNotRepeated` is expected to fail.
+  `TestRestoreStopsIfASummaryMayHideAnAdvance` covers the third. `TestRepaymentInASummaryWithoutADigestIsNotRepeated` rebuilds despite it, and is expected to fail.
