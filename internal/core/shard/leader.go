@@ -75,9 +75,9 @@ type Leader struct {
 	expiryWaiters []*call.Operation
 	// peerExpiryWaiters lists those of deferUntilPeerExpiry.
 	peerExpiryWaiters []peerExpiryWaiter
-	noticeTime    time.Duration
-	sweepTimer    timing.Timer
-	hasEnded      bool
+	noticeTime        time.Duration
+	sweepTimer        timing.Timer
+	hasEnded          bool
 	// isHistoryFull is set by checkHistoryCapacity.
 	isHistoryFull bool
 	// isDisputed is Replica.isDisputed.
