@@ -12,7 +12,7 @@ import (
 // newIDSuffix is known to be new.
 func NewSummarizedFailure(id, newIDSuffix string) *wire.Response {
 	return wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("id %q may be among the writes that a restore kept only as summaries, and not all of "+
-		"those were replayed: replay the rest. A new payment needs a time-ordered ID (the SDK's, a UUIDv7 with hyphens or a ULID), or if that "+
+		"those were replayed: replay the rest. A new write needs a time-ordered ID (the SDK's, a UUIDv7 with hyphens or a ULID), or if that "+
 		"gets this error too, an ID that ends with %q", id, newIDSuffix))
 }
 
