@@ -14,7 +14,16 @@ Two idle clusters, which together fill a core, shared it with 160 busy processes
 
 So the probes prolong the overload only where the path between the regions is limited by its number of messages. Starved nodes alone sent up to three probes a second each, and relayed nothing. One-core nodes under a payment load were not tested.
 
-**Why it is open.** A longer interval between probes, or none through a hop that is silent itself, would reduce them. Either delays the relay for a link that stays broken after a heal, and a debit is refused for good after 1.5 s of silence.
-That risks a wrong answer on a real network to shorten an outage of an emulated one, so neither was built.
+**Failed attempts.** In the simulator, one queue carried all messages between three idle regions, at four times their usual rate, and nearly stopped for 10 s.
 
-**Test.** None: the simulator's links have no limit on messages, and a timed test would have to starve its own machine.
+| Build | Time until the queue was empty |
+| --- | --- |
+| Unchanged | 25.3 s |
+| The queue drops probes and relayed messages | 13.7 s |
+| The first interval between probes follows the measured round trip, without its limit of 300 ms | 25.2 s |
+| The interval doubles up to 16 s instead of 2 s | 22.7 s |
+
+**Why it is open.** Neither attempt helps much. Both delay the relay for a link that stays broken after a heal, and a debit is refused for good after 1.5 s of silence. So would sending no probe through a hop that is silent itself,
+which was not built. That risks a wrong answer on a real network to shorten an outage of an emulated one.
+
+**Test.** `TestRelayProbesDoNotProlongTheOverloadOfASharedProxy` is expected to fail. After a stall of 5 s, its queue is empty after 13 s, against 6.6 s without probes.
