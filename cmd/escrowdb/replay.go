@@ -38,7 +38,7 @@ func newReplayCommand() *cobra.Command {
 
 A write that survived is skipped, one from a summarized period is recorded without effect, and a lost one gets the effect that
 it was confirmed with. Pass the files of all clients together. The command needs an admin token, and can be run again. It
-exits with 1 if a write needs attention. Afterwards, run "escrowdb open".`,
+exits with 1 if a write or an unpaid advance needs attention. Afterwards, run "escrowdb open".`,
 		Args: requireArguments(func(count int) bool { return count > 0 }),
 		RunE: func(command *cobra.Command, paths []string) error {
 			report, err := replayFiles(command.Context(), &flags, paths, log.New(command.ErrOrStderr(), "", 0))
@@ -147,11 +147,18 @@ func printReplayReport(output io.Writer, flags *apiFlags, report *replay.Report)
 		counts.addRow(outcome, report.Counts[outcome])
 	}
 	for _, problem := range report.Problems {
-		problems.addRow(fmt.Sprintf("%s:%d", problem.File, problem.Line), problem.Account, problem.ID, problem.Outcome, problem.Message)
+		line := "-"
+		if problem.Line > 0 {
+			line = fmt.Sprintf("%s:%d", problem.File, problem.Line)
+		}
+		problems.addRow(line, problem.Account, problem.ID, problem.Outcome, problem.Message)
 	}
 	err := flags.printOutput(output, report, counts, problems)
 	if err == nil && len(report.Problems) > 0 {
-		err = fmt.Errorf("the replay is complete, except for the %d listed writes", len(report.Problems))
+		err = fmt.Errorf("the replay is complete, except for the %d listed writes", len(report.Problems)-report.Counts[replay.UnpaidAdvance])
+		if count := report.Counts[replay.UnpaidAdvance]; count > 0 {
+			err = fmt.Errorf("%w and %d unpaid advances", err, count)
+		}
 	}
 	return err
 }

@@ -528,11 +528,14 @@ type Replay struct {
 	// These three need cluster version 5.
 	HoldSettlement *v1.HoldSettlement `protobuf:"bytes,12,opt,name=hold_settlement,json=holdSettlement,proto3" json:"hold_settlement,omitempty"`
 	// The write has no answer, and is only looked up.
-	IsUnanswered       bool   `protobuf:"varint,13,opt,name=is_unanswered,json=isUnanswered,proto3" json:"is_unanswered,omitempty"`
-	ListsPeriodDigests bool   `protobuf:"varint,14,opt,name=lists_period_digests,json=listsPeriodDigests,proto3" json:"lists_period_digests,omitempty"`
-	TokenName          string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	IsUnanswered       bool `protobuf:"varint,13,opt,name=is_unanswered,json=isUnanswered,proto3" json:"is_unanswered,omitempty"`
+	ListsPeriodDigests bool `protobuf:"varint,14,opt,name=lists_period_digests,json=listsPeriodDigests,proto3" json:"lists_period_digests,omitempty"`
+	// These two need cluster version 5, and are as in escrowdb.v1.AnsweredWrite.
+	ReplayedRegions []string `protobuf:"bytes,15,rep,name=replayed_regions,json=replayedRegions,proto3" json:"replayed_regions,omitempty"`
+	ReturningAmount int64    `protobuf:"varint,16,opt,name=returning_amount,json=returningAmount,proto3" json:"returning_amount,omitempty"`
+	TokenName       string   `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Replay) Reset() {
@@ -633,6 +636,20 @@ func (x *Replay) GetListsPeriodDigests() bool {
 		return x.ListsPeriodDigests
 	}
 	return false
+}
+
+func (x *Replay) GetReplayedRegions() []string {
+	if x != nil {
+		return x.ReplayedRegions
+	}
+	return nil
+}
+
+func (x *Replay) GetReturningAmount() int64 {
+	if x != nil {
+		return x.ReturningAmount
+	}
+	return 0
 }
 
 func (x *Replay) GetTokenName() string {
@@ -1286,11 +1303,12 @@ type Response struct {
 	FoundPostings []*FoundPosting `protobuf:"bytes,80,rep,name=found_postings,json=foundPostings,proto3" json:"found_postings,omitempty"`
 	// For Replay.lists_period_digests.
 	PeriodDigests *v1.PeriodDigestList `protobuf:"bytes,95,opt,name=period_digests,json=periodDigests,proto3" json:"period_digests,omitempty"`
-	// These three are as in escrowdb.v1.ReplayResult.
-	SurvivingTimestamp *uint64      `protobuf:"fixed64,96,opt,name=surviving_timestamp,json=survivingTimestamp,proto3,oneof" json:"surviving_timestamp,omitempty"`
-	IsHoldReleased     *bool        `protobuf:"varint,97,opt,name=is_hold_released,json=isHoldReleased,proto3,oneof" json:"is_hold_released,omitempty"`
-	PaymentChecksum    *uint64      `protobuf:"fixed64,98,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
-	Listing            *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	// These four are as in escrowdb.v1.ReplayResult.
+	SurvivingTimestamp *uint64               `protobuf:"fixed64,96,opt,name=surviving_timestamp,json=survivingTimestamp,proto3,oneof" json:"surviving_timestamp,omitempty"`
+	IsHoldReleased     *bool                 `protobuf:"varint,97,opt,name=is_hold_released,json=isHoldReleased,proto3,oneof" json:"is_hold_released,omitempty"`
+	PaymentChecksum    *uint64               `protobuf:"fixed64,98,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
+	UnpaidAdvances     *v1.UnpaidAdvanceList `protobuf:"bytes,99,opt,name=unpaid_advances,json=unpaidAdvances,proto3" json:"unpaid_advances,omitempty"`
+	Listing            *ListingPage          `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
@@ -1539,6 +1557,13 @@ func (x *Response) GetPaymentChecksum() uint64 {
 		return *x.PaymentChecksum
 	}
 	return 0
+}
+
+func (x *Response) GetUnpaidAdvances() *v1.UnpaidAdvanceList {
+	if x != nil {
+		return x.UnpaidAdvances
+	}
+	return nil
 }
 
 func (x *Response) GetListing() *ListingPage {
@@ -2163,7 +2188,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x124\n" +
 	"\tkey_query\x18P \x01(\v2\x17.escrowdb.wire.KeyQueryR\bkeyQuery\x12.\n" +
 	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
-	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\x85\x04\n" +
+	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xdb\x04\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -2174,7 +2199,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHold\x12D\n" +
 	"\x0fhold_settlement\x18\f \x01(\v2\x1b.escrowdb.v1.HoldSettlementR\x0eholdSettlement\x12#\n" +
 	"\ris_unanswered\x18\r \x01(\bR\fisUnanswered\x120\n" +
-	"\x14lists_period_digests\x18\x0e \x01(\bR\x12listsPeriodDigests\x12\x1d\n" +
+	"\x14lists_period_digests\x18\x0e \x01(\bR\x12listsPeriodDigests\x12)\n" +
+	"\x10replayed_regions\x18\x0f \x03(\tR\x0freplayedRegions\x12)\n" +
+	"\x10returning_amount\x18\x10 \x01(\x03R\x0freturningAmount\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenNameB\x11\n" +
 	"\x0f_hold_remaining\"\x8c\x01\n" +
@@ -2228,7 +2255,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xe6\f\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xaf\r\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2261,7 +2288,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eperiod_digests\x18_ \x01(\v2\x1d.escrowdb.v1.PeriodDigestListR\rperiodDigests\x124\n" +
 	"\x13surviving_timestamp\x18` \x01(\x06H\x00R\x12survivingTimestamp\x88\x01\x01\x12-\n" +
 	"\x10is_hold_released\x18a \x01(\bH\x01R\x0eisHoldReleased\x88\x01\x01\x12.\n" +
-	"\x10payment_checksum\x18b \x01(\x06H\x02R\x0fpaymentChecksum\x88\x01\x01\x124\n" +
+	"\x10payment_checksum\x18b \x01(\x06H\x02R\x0fpaymentChecksum\x88\x01\x01\x12G\n" +
+	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
@@ -2428,8 +2456,9 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.ReadStreamResponse)(nil), // 33: escrowdb.v1.ReadStreamResponse
 	(v1.ReplayOutcome)(0),         // 34: escrowdb.v1.ReplayOutcome
 	(*v1.PeriodDigestList)(nil),   // 35: escrowdb.v1.PeriodDigestList
-	(*v1.Freeze)(nil),             // 36: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 37: escrowdb.v1.PlacementHint
+	(*v1.UnpaidAdvanceList)(nil),  // 36: escrowdb.v1.UnpaidAdvanceList
+	(*v1.Freeze)(nil),             // 37: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 38: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -2473,15 +2502,16 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	34, // 38: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
 	19, // 39: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
 	35, // 40: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	10, // 41: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	36, // 42: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	37, // 43: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	16, // 44: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 41: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	10, // 42: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	37, // 43: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	38, // 44: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	16, // 45: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

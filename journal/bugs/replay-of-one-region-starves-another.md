@@ -5,12 +5,14 @@
 - **Cause.** Only one run orders the writes of several regions.
 - **Fix.** The command refuses `--region` for a closed region while another one is closed and not fenced.
 - **Cost.** The closed regions must be up at the same time.
-- **Second fix.** A fenced region's writes are replayed after its own restore, so `restore us --fence eu` and a replay before that of `eu` gave the same symptom (`fenced-regions-writes-unfunded`).
-  The command now sends an unfunded hold again with its settlement, if a void or final capture has ended it. If the account can pay the captures, the ledger advances the rest, which the follow-ups release and repay.
-  It does so only while all regions restored since the fence are closed, since an open one could spend the money that repays the advance.
-  With 150 random holds and withdrawals of two regions on real processes, one seed left 6 payers with wrong balances before, and none of 6 seeds left any after.
-- **Failed attempt.** Doing that only for the fenced region left a hold of the other unfunded, which had needed the fenced region's rights.
-- **Open.** Other writes that needed the money only for a while can stay `unfunded`: a hold that expired, or transfers that came back. An advance for them needs the first timestamps of other regions' replayed debits,
-  which no posting has; that change of the format was not tried. A deposit, a replay and a withdrawal repair it.
-  A new write after `open us` can take the money for good. No fix exists for that: the survivors are the same as if `eu` had written nothing, and `--fence` exists to serve without it.
-- **Tests.** `TestReplayOfOneOfSeveralClosedRegionsIsRefused`, `TestEndedHoldGetsAnAdvanceOnlyIfItsCapturesAreCovered` and `TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded`, whose case with an opening is expected to fail.
+- **Second fix.** A fenced region's writes are replayed after its own restore, so `restore us --fence eu` and a replay before that of `eu` gave the same symptom (`fenced-regions-writes-unfunded`), for every write that needed the money only temporarily.
+  The command now sends each unfunded debit again with a `returning_amount`: the later unfunded credits of its account, plus what its hold has released. If the account lacks at most that, the ledger advances it, and those writes repay it.
+  A hold counts as released if a write has ended it, or if its deadline precedes the account's last debit. When nothing else helps, the command expires such holds on the accounts that lack money, as the replay in timestamp order does.
+  It does all that only while all regions restored since the fence are closed, since an open one could spend the money that repays the advance.
+  A debit whose funding the record lacks stays `unfunded`, unless a returning credit lacks its own funding too. The advance is then [listed](k05-advance-is-unfunded.md).
+  4 of 40 seeds of the random test failed before, and none of 300 after.
+- **Failed attempts.** Doing that only for the fenced region left a hold of the other unfunded, which had needed the fenced region's rights. Advancing only for holds that a void or final capture had ended
+  missed expired holds, transfers that came back, and raised holds (`fenced-raised-hold-unfunded`, found by a model that did not write the code).
+- **Open.** A new write after `open us` can take the money for good. No fix exists for that: the survivors are the same as if `eu` had written nothing, and `--fence` exists to serve without it.
+- **Tests.** `TestReplayOfOneOfSeveralClosedRegionsIsRefused`, `TestDebitGetsAnAdvanceOnlyUpToItsReturningAmount`, `TestReplayBeforeTheRestoreOfAFencedRegionLeavesItsTemporaryDebitsFunded`,
+  `TestReplayAfterEachRestoreOfFencedRegionsGivesEveryBalance`, and `TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded`, whose case with an opening is expected to fail.

@@ -4468,8 +4468,13 @@ type AnsweredWrite struct {
 	HoldSettlement *HoldSettlement `protobuf:"bytes,5,opt,name=hold_settlement,json=holdSettlement,proto3,oneof" json:"hold_settlement,omitempty"`
 	// Without an answer: the result also has the period_digests of the write's shard.
 	ListsPeriodDigests *bool `protobuf:"varint,6,opt,name=lists_period_digests,json=listsPeriodDigests,proto3,oneof" json:"lists_period_digests,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Without an answer: the result also has the unpaid_advances of the write's shard, after all that these regions have replayed.
+	ReplayedRegions *ReplayedRegions `protobuf:"bytes,7,opt,name=replayed_regions,json=replayedRegions,proto3,oneof" json:"replayed_regions,omitempty"`
+	// For a confirmed debit, from cluster version 5: what the replay of later writes will credit to its account, or release of its hold.
+	// If the account lacks at most this amount, it gets an advance, which those writes repay.
+	ReturningAmount *int64 `protobuf:"varint,8,opt,name=returning_amount,json=returningAmount,proto3,oneof" json:"returning_amount,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AnsweredWrite) Reset() {
@@ -4544,6 +4549,64 @@ func (x *AnsweredWrite) GetListsPeriodDigests() bool {
 	return false
 }
 
+func (x *AnsweredWrite) GetReplayedRegions() *ReplayedRegions {
+	if x != nil {
+		return x.ReplayedRegions
+	}
+	return nil
+}
+
+func (x *AnsweredWrite) GetReturningAmount() int64 {
+	if x != nil && x.ReturningAmount != nil {
+		return *x.ReturningAmount
+	}
+	return 0
+}
+
+type ReplayedRegions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayedRegions) Reset() {
+	*x = ReplayedRegions{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayedRegions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayedRegions) ProtoMessage() {}
+
+func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayedRegions.ProtoReflect.Descriptor instead.
+func (*ReplayedRegions) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ReplayedRegions) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // What the confirmed captures and the void of a hold have done. The ledger keeps any further ones that it has.
 type HoldSettlement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4570,7 +4633,7 @@ type HoldSettlement struct {
 
 func (x *HoldSettlement) Reset() {
 	*x = HoldSettlement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4582,7 +4645,7 @@ func (x *HoldSettlement) String() string {
 func (*HoldSettlement) ProtoMessage() {}
 
 func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4595,7 +4658,7 @@ func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
 func (*HoldSettlement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HoldSettlement) GetCaptured() int64 {
@@ -4671,7 +4734,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4683,7 +4746,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4696,7 +4759,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -4737,7 +4800,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +4812,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +4825,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -4787,13 +4850,15 @@ type ReplayResult struct {
 	IsHoldReleased *bool `protobuf:"varint,6,opt,name=is_hold_released,json=isHoldReleased,proto3,oneof" json:"is_hold_released,omitempty"`
 	// With unanswered and no answer, while the shard has unreplayed payments: what the write, if it is one, adds to a digest's checksum.
 	PaymentChecksum *uint64 `protobuf:"fixed64,7,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With replayed_regions.
+	UnpaidAdvances *UnpaidAdvanceList `protobuf:"bytes,8,opt,name=unpaid_advances,json=unpaidAdvances,proto3,oneof" json:"unpaid_advances,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +4870,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4818,7 +4883,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -4870,6 +4935,120 @@ func (x *ReplayResult) GetPaymentChecksum() uint64 {
 	return 0
 }
 
+func (x *ReplayResult) GetUnpaidAdvances() *UnpaidAdvanceList {
+	if x != nil {
+		return x.UnpaidAdvances
+	}
+	return nil
+}
+
+type UnpaidAdvanceList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000, in descending order of amount minus available.
+	Advances      []*UnpaidAdvance `protobuf:"bytes,1,rep,name=advances,proto3" json:"advances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnpaidAdvanceList) Reset() {
+	*x = UnpaidAdvanceList{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpaidAdvanceList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpaidAdvanceList) ProtoMessage() {}
+
+func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpaidAdvanceList.ProtoReflect.Descriptor instead.
+func (*UnpaidAdvanceList) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *UnpaidAdvanceList) GetAdvances() []*UnpaidAdvance {
+	if x != nil {
+		return x.Advances
+	}
+	return nil
+}
+
+// What an account still owes a region for the advances of its restores and replays.
+type UnpaidAdvance struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Amount    int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The sum of the account's shares in this region and the replayed ones.
+	Available     int64 `protobuf:"varint,3,opt,name=available,proto3" json:"available,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnpaidAdvance) Reset() {
+	*x = UnpaidAdvance{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpaidAdvance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpaidAdvance) ProtoMessage() {}
+
+func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpaidAdvance.ProtoReflect.Descriptor instead.
+func (*UnpaidAdvance) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *UnpaidAdvance) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *UnpaidAdvance) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *UnpaidAdvance) GetAvailable() int64 {
+	if x != nil {
+		return x.Available
+	}
+	return 0
+}
+
 type PeriodDigestList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []*PeriodDigest        `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
@@ -4879,7 +5058,7 @@ type PeriodDigestList struct {
 
 func (x *PeriodDigestList) Reset() {
 	*x = PeriodDigestList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4891,7 +5070,7 @@ func (x *PeriodDigestList) String() string {
 func (*PeriodDigestList) ProtoMessage() {}
 
 func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4904,7 +5083,7 @@ func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
 func (*PeriodDigestList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
@@ -4929,7 +5108,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4941,7 +5120,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5133,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -4995,7 +5174,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5186,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5199,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -5044,7 +5223,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5056,7 +5235,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5069,7 +5248,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -5118,7 +5297,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5130,7 +5309,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5143,7 +5322,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -5191,7 +5370,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5382,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5395,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -5250,7 +5429,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5441,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5454,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -5348,7 +5527,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5360,7 +5539,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5373,7 +5552,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5522,7 +5701,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5534,7 +5713,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5547,7 +5726,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -5791,7 +5970,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5803,7 +5982,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5816,7 +5995,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -5853,7 +6032,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5865,7 +6044,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5878,7 +6057,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -5918,7 +6097,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5930,7 +6109,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5943,7 +6122,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -6039,7 +6218,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6051,7 +6230,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6064,7 +6243,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -6542,18 +6721,24 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"token_name\x18\x03 \x01(\tR\ttokenName\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"^\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
-	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xbf\x03\n" +
+	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xe7\x04\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +
 	"\x0ehold_remaining\x18\x03 \x01(\x03H\x00R\rholdRemaining\x88\x01\x01\x12C\n" +
 	"\radjusted_hold\x18\x04 \x01(\v2\x19.escrowdb.v1.AdjustedHoldH\x01R\fadjustedHold\x88\x01\x01\x12I\n" +
 	"\x0fhold_settlement\x18\x05 \x01(\v2\x1b.escrowdb.v1.HoldSettlementH\x02R\x0eholdSettlement\x88\x01\x01\x125\n" +
-	"\x14lists_period_digests\x18\x06 \x01(\bH\x03R\x12listsPeriodDigests\x88\x01\x01B\x11\n" +
+	"\x14lists_period_digests\x18\x06 \x01(\bH\x03R\x12listsPeriodDigests\x88\x01\x01\x12L\n" +
+	"\x10replayed_regions\x18\a \x01(\v2\x1c.escrowdb.v1.ReplayedRegionsH\x04R\x0freplayedRegions\x88\x01\x01\x12.\n" +
+	"\x10returning_amount\x18\b \x01(\x03H\x05R\x0freturningAmount\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
 	"\x10_hold_settlementB\x17\n" +
-	"\x15_lists_period_digests\"\xd5\x02\n" +
+	"\x15_lists_period_digestsB\x13\n" +
+	"\x11_replayed_regionsB\x13\n" +
+	"\x11_returning_amount\"'\n" +
+	"\x0fReplayedRegions\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xd5\x02\n" +
 	"\x0eHoldSettlement\x12\x1a\n" +
 	"\bcaptured\x18\x01 \x01(\x03R\bcaptured\x122\n" +
 	"\x15captured_after_expiry\x18\x02 \x01(\x03R\x13capturedAfterExpiry\x12,\n" +
@@ -6569,7 +6754,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xd7\x03\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xb9\x04\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
@@ -6577,12 +6762,21 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0eperiod_digests\x18\x04 \x01(\v2\x1d.escrowdb.v1.PeriodDigestListH\x01R\rperiodDigests\x88\x01\x01\x124\n" +
 	"\x13surviving_timestamp\x18\x05 \x01(\x06H\x02R\x12survivingTimestamp\x88\x01\x01\x12-\n" +
 	"\x10is_hold_released\x18\x06 \x01(\bH\x03R\x0eisHoldReleased\x88\x01\x01\x12.\n" +
-	"\x10payment_checksum\x18\a \x01(\x06H\x04R\x0fpaymentChecksum\x88\x01\x01B\t\n" +
+	"\x10payment_checksum\x18\a \x01(\x06H\x04R\x0fpaymentChecksum\x88\x01\x01\x12L\n" +
+	"\x0funpaid_advances\x18\b \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListH\x05R\x0eunpaidAdvances\x88\x01\x01B\t\n" +
 	"\a_answerB\x11\n" +
 	"\x0f_period_digestsB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
-	"\x11_payment_checksum\"G\n" +
+	"\x11_payment_checksumB\x12\n" +
+	"\x10_unpaid_advances\"K\n" +
+	"\x11UnpaidAdvanceList\x126\n" +
+	"\badvances\x18\x01 \x03(\v2\x1a.escrowdb.v1.UnpaidAdvanceR\badvances\"d\n" +
+	"\rUnpaidAdvance\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1c\n" +
+	"\tavailable\x18\x03 \x01(\x03R\tavailable\"G\n" +
 	"\x10PeriodDigestList\x123\n" +
 	"\adigests\x18\x01 \x03(\v2\x19.escrowdb.v1.PeriodDigestR\adigests\"\x8a\x01\n" +
 	"\fPeriodDigest\x12\x14\n" +
@@ -6805,7 +6999,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -6864,209 +7058,215 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*ConfigurationChange)(nil),              // 54: escrowdb.v1.ConfigurationChange
 	(*ListConfigurationChangesResponse)(nil), // 55: escrowdb.v1.ListConfigurationChangesResponse
 	(*AnsweredWrite)(nil),                    // 56: escrowdb.v1.AnsweredWrite
-	(*HoldSettlement)(nil),                   // 57: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 58: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 59: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 60: escrowdb.v1.ReplayResult
-	(*PeriodDigestList)(nil),                 // 61: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 62: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 63: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 64: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 65: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 66: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 67: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 68: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 69: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 70: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),                   // 71: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 72: escrowdb.v1.Result
-	(*ResultBatch)(nil),                      // 73: escrowdb.v1.ResultBatch
-	nil,                                      // 74: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 75: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 76: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 77: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 78: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 79: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 80: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 81: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 82: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 84: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 85: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 86: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 87: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 88: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 89: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 90: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 91: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 92: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 93: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 94: google.protobuf.Timestamp
+	(*ReplayedRegions)(nil),                  // 57: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 58: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 59: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 60: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 61: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 62: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 63: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 64: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 65: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 66: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 67: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 68: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 69: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 70: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 71: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 72: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 73: escrowdb.v1.OperationBatch
+	(*OperationError)(nil),                   // 74: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 75: escrowdb.v1.Result
+	(*ResultBatch)(nil),                      // 76: escrowdb.v1.ResultBatch
+	nil,                                      // 77: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 78: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 79: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 80: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 81: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 82: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 84: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 85: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 86: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 87: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 89: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 90: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 91: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 92: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 93: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 94: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 95: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 96: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 97: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	74,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	75,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	76,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	77,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	78,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	79,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	77,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	93,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	78,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	93,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	79,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	80,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	80,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	96,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	81,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	96,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	82,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	83,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	8,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	81,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	82,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	83,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	84,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	85,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	84,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	85,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	86,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	87,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	88,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	18,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	86,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	87,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	89,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	90,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	22,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	42,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	94,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	97,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	21,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 25: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 26: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 27: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	94,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	88,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	94,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	97,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	91,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	97,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	26,  // 32: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	32,  // 33: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	3,   // 34: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	94,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	94,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	89,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	94,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	94,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	94,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	94,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	97,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	97,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	92,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	97,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	97,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	97,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	97,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	40,  // 42: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	94,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	94,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	94,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	97,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	97,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	97,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	26,  // 46: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	94,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	97,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 48: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 49: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	90,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	93,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	40,  // 51: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	94,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	97,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	44,  // 53: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	94,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	94,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	97,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	97,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
 	54,  // 56: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	69,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	72,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
 	19,  // 58: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	58,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	57,  // 60: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	3,   // 61: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	93,  // 62: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	56,  // 63: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	4,   // 64: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	19,  // 65: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	61,  // 66: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	62,  // 67: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	60,  // 68: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	91,  // 69: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	48,  // 70: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	49,  // 71: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	92,  // 72: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	66,  // 73: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	47,  // 74: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	67,  // 75: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	5,   // 76: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	6,   // 77: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	7,   // 78: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	9,   // 79: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	20,  // 80: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	25,  // 81: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	10,  // 82: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	12,  // 83: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	13,  // 84: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	14,  // 85: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	15,  // 86: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	16,  // 87: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	11,  // 88: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	17,  // 89: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	69,  // 90: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	19,  // 91: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	21,  // 92: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	26,  // 93: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	71,  // 94: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	72,  // 95: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,   // 96: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	20,  // 97: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	23,  // 98: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,   // 99: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,   // 100: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,   // 101: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10,  // 102: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11,  // 103: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	12,  // 104: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	13,  // 105: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	31,  // 106: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	29,  // 107: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	14,  // 108: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	15,  // 109: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	16,  // 110: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	33,  // 111: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	35,  // 112: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	37,  // 113: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	25,  // 114: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	27,  // 115: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	39,  // 116: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	17,  // 117: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	42,  // 118: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	43,  // 119: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	46,  // 120: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	50,  // 121: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	51,  // 122: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	53,  // 123: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	59,  // 124: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	64,  // 125: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	70,  // 126: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	19,  // 127: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	21,  // 128: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	24,  // 129: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	19,  // 130: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	19,  // 131: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	19,  // 132: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	19,  // 133: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 134: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 135: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 136: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	32,  // 137: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	30,  // 138: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	19,  // 139: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	19,  // 140: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	19,  // 141: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	34,  // 142: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	36,  // 143: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	38,  // 144: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	26,  // 145: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	28,  // 146: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	41,  // 147: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	19,  // 148: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	42,  // 149: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	45,  // 150: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	68,  // 151: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	51,  // 152: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	52,  // 153: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	55,  // 154: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	63,  // 155: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	65,  // 156: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	73,  // 157: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	127, // [127:158] is the sub-list for method output_type
-	96,  // [96:127] is the sub-list for method input_type
-	96,  // [96:96] is the sub-list for extension type_name
-	96,  // [96:96] is the sub-list for extension extendee
-	0,   // [0:96] is the sub-list for field type_name
+	59,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	58,  // 60: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	57,  // 61: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	3,   // 62: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	96,  // 63: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	56,  // 64: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	4,   // 65: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	19,  // 66: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	64,  // 67: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	62,  // 68: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	63,  // 69: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	65,  // 70: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	61,  // 71: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	94,  // 72: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	48,  // 73: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	49,  // 74: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	95,  // 75: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	69,  // 76: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	47,  // 77: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	70,  // 78: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	5,   // 79: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	6,   // 80: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	7,   // 81: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	9,   // 82: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	20,  // 83: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	25,  // 84: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	10,  // 85: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	12,  // 86: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	13,  // 87: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	14,  // 88: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	15,  // 89: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	16,  // 90: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	11,  // 91: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	17,  // 92: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	72,  // 93: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	19,  // 94: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	21,  // 95: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	26,  // 96: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	74,  // 97: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	75,  // 98: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,   // 99: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	20,  // 100: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	23,  // 101: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,   // 102: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,   // 103: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,   // 104: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10,  // 105: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11,  // 106: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	12,  // 107: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	13,  // 108: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	31,  // 109: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	29,  // 110: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	14,  // 111: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	15,  // 112: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	16,  // 113: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	33,  // 114: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	35,  // 115: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	37,  // 116: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	25,  // 117: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	27,  // 118: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	39,  // 119: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	17,  // 120: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	42,  // 121: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	43,  // 122: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	46,  // 123: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	50,  // 124: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	51,  // 125: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	53,  // 126: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	60,  // 127: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	67,  // 128: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	73,  // 129: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	19,  // 130: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	21,  // 131: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	24,  // 132: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	19,  // 133: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	19,  // 134: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	19,  // 135: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	19,  // 136: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 137: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 138: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 139: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	32,  // 140: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	30,  // 141: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	19,  // 142: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	19,  // 143: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	19,  // 144: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	34,  // 145: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	36,  // 146: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	38,  // 147: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	26,  // 148: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	28,  // 149: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	41,  // 150: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	19,  // 151: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	42,  // 152: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	45,  // 153: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	71,  // 154: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	51,  // 155: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	52,  // 156: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	55,  // 157: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	66,  // 158: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	68,  // 159: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	76,  // 160: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	130, // [130:161] is the sub-list for method output_type
+	99,  // [99:130] is the sub-list for method input_type
+	99,  // [99:99] is the sub-list for extension type_name
+	99,  // [99:99] is the sub-list for extension extendee
+	0,   // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -7082,9 +7282,9 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -7100,8 +7300,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_AdjustHold)(nil),
 		(*Operation_SetRightsRegions)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -7113,7 +7313,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   88,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,29 +1,49 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-// advanceReplay deposits what the local share lacks for amount, if reconstructed debits after timestamp have taken that much.
+// advanceReplay deposits what the local share lacks for amount, if reconstructed debits after answer have taken that much.
 // Their own funding may in turn depend on the replayed debit, so no order of replays could fund it.
 //
-// A debit borrows only if the shares cover all of it. So from version.V5, one that isRefusing needs those debits to explain only what the
-// whole balance lacks. The rest of its advance is then repaid from the other regions' shares.
-func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, timestamp cut.Timestamp, isRefusing bool) (isAdvanced bool, _ error) {
-	shortfall := amount - l.Accounts.GetShare(key, l.options.Region)
-	unfunded := shortfall
-	if isRefusing && l.version >= version.V5 {
-		unfunded = max(1, amount-new(l.Accounts.GetAccount(key)).GetAvailable().Clamp())
+// A debit borrows only if the shares cover all of it. So from version.V5, for one that isRefusing, those debits or answer.ReturningAmount need
+// to explain only what the local share and those of the closed regions lack. The rest of its advance is repaid from the latter. An open region
+// could spend its share first.
+func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, answer *Answer, isRefusing bool) (isAdvanced bool, _ error) {
+	if answer.OpenMask&(1<<l.options.Region) != 0 {
+		// A new write may have taken the money, and nothing would repay the advance.
+		return false, nil
 	}
-	if shortfall <= 0 || unfunded > l.Restores.SumReconstructedDebits(key, timestamp)-l.Restores.GetDebt(key) {
+	shortfall := amount - l.Accounts.GetShare(key, l.options.Region)
+	unfunded, limit := shortfall, l.Restores.SumReconstructedDebits(key, answer.Timestamp)
+	if isRefusing && l.version >= version.V5 {
+		available := l.sumShares(key, ^answer.OpenMask)
+		if unfunded = max(1, amount-available); amount > available {
+			limit = max(limit, answer.ReturningAmount)
+		}
+	}
+	if shortfall <= 0 || unfunded > limit-l.Restores.GetDebt(key) {
 		return false, nil
 	}
 	return true, l.postAdvance(key, shortfall)
+}
+
+// sumShares returns the sum of the local share and those of the regions in regionMask.
+func (l *Ledger) sumShares(key postings.AccountKey, regionMask uint32) (sum int64) {
+	for region, share := range new(l.Accounts.GetAccount(key)).Shares {
+		if region == l.options.Region || regionMask&(1<<region) != 0 {
+			sum = money.AddSaturating(sum, max(0, share.Clamp()))
+		}
+	}
+	return sum
 }
 
 func (l *Ledger) postAdvance(key postings.AccountKey, amount int64) error {
@@ -34,25 +54,19 @@ func (l *Ledger) postAdvance(key postings.AccountKey, amount int64) error {
 	})
 }
 
-// coversEndedHold reports whether a void or capture has ended the hold of write, and its account can pay both its debt and the captures.
-func (l *Ledger) coversEndedHold(write *Write) bool {
-	settlement := write.Answer.Settlement
-	return settlement != nil && settlement.Closure.IsEnded() && len(write.Payees) > 0 &&
-		settlement.Captured <= new(l.Accounts.GetAccount(write.Account)).GetAvailable().Clamp()-l.Restores.GetDebt(write.Account)
-}
+// maxListedAdvances keeps a list of them within the size of a response.
+const maxListedAdvances = 10_000
 
-// replayEndedHold is replayWrite for a lost hold that satisfies coversEndedHold. It advances what the local share lacks, since a later debit of
-// another region, replayed earlier, may have taken what the hold released. The replay of the hold's follow-ups repays that part.
-func (l *Ledger) replayEndedHold(write Write) (pb.ReplayOutcome, error) {
-	answer := *write.Answer
-	answer.ReconcilesHold, answer.Settlement = false, nil
-	write.Answer, write.Reserve = &answer, 0
-	if shortfall := write.Amount - l.Accounts.GetShare(write.Account, l.options.Region); shortfall > 0 {
-		if err := l.postAdvance(write.Account, shortfall); err != nil {
-			return 0, err
-		}
+// ListUnpaidAdvances returns the debts to this region, starting with those that exceed the sumShares of regionMask most.
+func (l *Ledger) ListUnpaidAdvances(regionMask uint32) *pb.UnpaidAdvanceList {
+	var advances []*pb.UnpaidAdvance
+	for _, key := range l.Restores.ListDebtors() {
+		advances = append(advances, &pb.UnpaidAdvance{
+			AccountId: string(l.Accounts.GetAccountID(key)), Amount: l.Restores.GetDebt(key), Available: l.sumShares(key, regionMask),
+		})
 	}
-	return l.replayWrite(&write)
+	slices.SortStableFunc(advances, func(a, b *pb.UnpaidAdvance) int { return cmp.Compare(b.Amount-b.Available, a.Amount-a.Available) })
+	return &pb.UnpaidAdvanceList{Advances: advances[:min(len(advances), maxListedAdvances)]}
 }
 
 // RepayAdvances withdraws the debts of the changed accounts, as far as their local shares reach.

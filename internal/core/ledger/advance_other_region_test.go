@@ -12,20 +12,28 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-// The account has 100 in the share of eu, whose restore reconstructs a debit of 60. A lost hold of us precedes that.
+// The account has 100 in the share of eu, whose restore reconstructs a debit of 60. A lost hold of us precedes that. Once eu is open, it can
+// spend the other 40, which then cannot repay an advance. Once us is open, a new write may have taken the money.
 func TestDebitReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
-	for amount, expected := range map[int64]pb.ReplayOutcome{100: pb.ReplayOutcome_applied, 101: pb.ReplayOutcome_unfunded} {
+	for _, test := range []struct {
+		amount   int64
+		openMask uint32
+		expected pb.ReplayOutcome
+	}{
+		{100, 0, pb.ReplayOutcome_applied}, {101, 0, pb.ReplayOutcome_unfunded},
+		{60, 1 << EU, pb.ReplayOutcome_applied}, {61, 1 << EU, pb.ReplayOutcome_unfunded}, {1, 1 << US, pb.ReplayOutcome_unfunded},
+	} {
 		c := NewCluster(t)
 		c.RequireConfirmed(US, NewOpening(Payer, 0, 100), NewOpening(FarPayee, 0))
 		c.Replicate()
 		c.GetReplica(US, Payer).Restores.EnableReplay(time.Unix(0, 0))
-		hold := NewHold(Payer, "hold", FarPayee, amount)
-		hold.Answer, hold.Refusal = &ledger.Answer{Timestamp: c.Now + 1}, pb.Reason_rights_unavailable
+		hold := NewHold(Payer, "hold", FarPayee, test.amount)
+		hold.Answer, hold.Refusal = &ledger.Answer{Timestamp: c.Now + 1, OpenMask: test.openMask}, pb.Reason_rights_unavailable
 		c.Now += 10
 		debit := NewTransfer(Payer, "order", FarPayee, 60).Posting
 		debit.Role, debit.Account, debit.AccountID, debit.Timestamp = postings.RolePartial, c.GetKey(EU, Payer), nil, c.Now
 		require.NoError(t, c.GetReplica(EU, Payer).AppendPosting(&debit))
 		c.Replicate()
-		require.Equal(t, expected, c.ApplyWrites(US, hold)[0].Replay, "a hold of %d", amount)
+		require.Equal(t, test.expected, c.ApplyWrites(US, hold)[0].Replay, "%+v", test)
 	}
 }

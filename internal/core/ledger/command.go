@@ -40,6 +40,7 @@ const (
 	commandHorizon     = 22
 	commandEvidence    = 23
 	commandSettlement  = 30
+	commandAdvance     = 31
 	commandWatchList   = 35
 	commandRefusal     = 36
 	commandWatchedKeys = 37
@@ -228,9 +229,11 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			return l.applyWrite(&write)
 		}
 	case commandReplay:
-		return l.applyReplay(reader, nil)
+		return l.applyReplay(reader, nil, 0, 0)
 	case commandSettlement:
-		return l.applyReplay(reader, readSettlement(reader))
+		return l.applyReplay(reader, readSettlement(reader), 0, 0)
+	case commandAdvance:
+		return l.applyReplay(reader, nil, int64(reader.ReadUvarint(math.MaxInt64)), uint32(reader.ReadUvarint(math.MaxUint32)))
 	case commandExpire:
 		if offset := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
 			return l.applyExpire(offset)

@@ -33,6 +33,10 @@ type Answer struct {
 	HoldStart   cut.Timestamp
 	// Settlement may be set with ReconcilesHold. It needs version.V5.
 	Settlement *Settlement
+	// ReturningAmount is what later replays will give back to the account of a debit, and OpenMask has one bit for each region that is not closed.
+	// Both need version.V5, and have no effect with ReconcilesHold.
+	ReturningAmount int64
+	OpenMask        uint32
 }
 
 // TimestampBound relates Answer.Timestamp to that of the write's posting. The values are stored.
@@ -49,10 +53,13 @@ const (
 
 // appendTo appends the start of a replay command. The fields of a write command follow.
 func (a *Answer) appendTo(entry []byte) []byte {
-	if a.Settlement == nil {
-		entry = append(entry, commandReplay)
-	} else {
+	switch {
+	case a.Settlement != nil:
 		entry = a.Settlement.appendTo(append(entry, commandSettlement))
+	case a.ReturningAmount > 0 || a.OpenMask != 0:
+		entry = binary.AppendUvarint(binary.AppendUvarint(append(entry, commandAdvance), uint64(a.ReturningAmount)), uint64(a.OpenMask))
+	default:
+		entry = append(entry, commandReplay)
 	}
 	entry = binary.LittleEndian.AppendUint64(append(entry, byte(a.Bound)), a.Timestamp)
 	entry = codec.AppendBytes(entry, postings.EncodeFreezeList(a.LiftedFreezes))
@@ -68,10 +75,11 @@ func (a *Answer) appendTo(entry []byte) []byte {
 	return append(entry, 1, byte(postings.ToStoredReason(a.Refusal)))
 }
 
-func (l *Ledger) applyReplay(reader *codec.Reader, settlement *Settlement) error {
+func (l *Ledger) applyReplay(reader *codec.Reader, settlement *Settlement, returningAmount int64, openMask uint32) error {
 	write := Write{Answer: &Answer{
 		Bound: TimestampBound(reader.ReadUvarint(uint64(BoundLower))), Timestamp: reader.ReadUint64(),
 		LiftedFreezes: postings.DecodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64), Settlement: settlement,
+		ReturningAmount: returningAmount, OpenMask: openMask,
 	}}
 	if write.Answer.ReconcilesHold = reader.ReadUint8() != 0; write.Answer.ReconcilesHold {
 		write.Answer.HoldRemaining, write.Answer.HoldAmount = int64(reader.ReadUvarint(math.MaxInt64)), int64(reader.ReadUvarint(math.MaxInt64))
@@ -112,7 +120,7 @@ func (l *Ledger) replayWithAdvance(write Write) (pb.ReplayOutcome, error) {
 	if err != nil || l.results[last].Outcome != ShareTooSmall || write.Answer.ReconcilesHold {
 		return outcome, err
 	}
-	isAdvanced, err := l.advanceReplay(l.results[last].Account, write.Amount-l.results[last].PaidAmount, write.Answer.Timestamp, isRefusing)
+	isAdvanced, err := l.advanceReplay(l.results[last].Account, write.Amount-l.results[last].PaidAmount, write.Answer, isRefusing)
 	if err != nil || (!isAdvanced && !isRefusing) {
 		return outcome, err
 	}
@@ -153,8 +161,6 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		return pb.ReplayOutcome_skipped, l.addResult(getRetryResult(&first.Posting))
 	case !l.Restores.IsEnabled():
 		return pb.ReplayOutcome_invalid, l.addResult(Result{Outcome: NotReplayed})
-	case answer.ReconcilesHold && l.version >= version.V5 && exists && !found && !isSummarized && !isAmbiguous && l.coversEndedHold(write):
-		return l.replayEndedHold(*write)
 	case answer.ReconcilesHold && l.version >= version.V5:
 		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: pb.Reason_hold_not_found})
 	case answer.Refusal == pb.Reason_hold_expired && write.Kind.FollowsHold():

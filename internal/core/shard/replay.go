@@ -8,6 +8,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -66,6 +67,25 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	if response.ReplayOutcome = pb.ReplayOutcome_unanswered; operation.Replay.ListsPeriodDigests {
 		response.PeriodDigests = l.ledger.Restores.ListPeriodDigests()
 	}
+	if len(operation.Replay.ReplayedRegions) > 0 {
+		l.creditBarrier.AwaitRound(operation.Deadline, func() { l.replyWithAdvances(operation, response, operation.Replay.ReplayedRegions) })
+		return
+	}
+	l.reply(operation, response)
+}
+
+// replyWithAdvances adds the unpaid advances to response, once the shard has the replays of regionNames, which may cover them.
+func (l *Leader) replyWithAdvances(operation *call.Operation, response *wire.Response, regionNames []string) {
+	if len(regionNames) > 0 && l.ledger.Restores.CountDebtors() > 0 {
+		l.barrier.AwaitOwner(operation, regionNames[0]+".replay", func() { l.replyWithAdvances(operation, response, regionNames[1:]) })
+		return
+	}
+	var regionMask uint32
+	for _, name := range operation.Replay.ReplayedRegions {
+		region, _ := l.turn.Cluster.FindRegion(name)
+		regionMask |= 1 << region
+	}
+	response.UnpaidAdvances = l.ledger.ListUnpaidAdvances(regionMask)
 	l.reply(operation, response)
 }
 
@@ -75,12 +95,17 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	if replay == nil {
 		return nil
 	}
-	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline}
+	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount}
 	answer.ReconcilesHold, answer.HoldRemaining = replay.HoldRemaining != nil, replay.GetHoldRemaining()
 	adjusted := replay.AdjustedHold
 	answer.Settlement = ledger.NewSettlement(replay.HoldSettlement, adjusted)
 	answer.HoldAmount, answer.HoldStart = cmp.Or(adjusted.GetAmount(), request.Amount), cmp.Or(adjusted.GetTimestamp(), replay.Timestamp)
 	answer.HoldTimeout = uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout()))
+	for region := range l.turn.RegionCount {
+		if l.turn.ClusterVersion >= version.V5 && !l.turn.Cluster.IsClosed(region) {
+			answer.OpenMask |= 1 << region
+		}
+	}
 	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods
 	if replay.IsUpperBound {
 		answer.Bound = ledger.BoundUpper

@@ -78,8 +78,10 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 	}
 	// A node of an earlier version would execute a replay as a new write.
 	required, feature := version.V4, "a replay"
-	if slices.ContainsFunc(message.Writes, func(write *pb.AnsweredWrite) bool { return write.GetAnswer() == nil || write.HoldSettlement != nil }) {
-		required, feature = version.V5, "a replay with hold_settlement or without an answer"
+	if slices.ContainsFunc(message.Writes, func(write *pb.AnsweredWrite) bool {
+		return write.GetAnswer() == nil || write.HoldSettlement != nil || write.ReturningAmount != nil
+	}) {
+		required, feature = version.V5, "a replay with hold_settlement or returning_amount, or without an answer"
 	}
 	if err := version.Require(s.cluster.Load().GetClusterVersion(), required, feature); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
@@ -142,13 +144,18 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		writeID = target.Account
 	}
 	adjusted, settlement := source.GetAdjustedHold(), source.GetHoldSettlement()
+	regionNames := source.GetReplayedRegions().GetNames()
 	holdAmount := cmp.Or(adjusted.GetAmount(), target.Amount)
 	_, isKnownReason := pb.Reason_name[int32(answer.GetReason())]
 	switch isRefused := answer.GetStatus() == pb.Status_refused; {
 	case target.Operation == wire.Operation_GET_ACCOUNT || target.Operation == wire.Operation_GET_PAYMENT:
 		return newFieldError("request", target.Operation, "expected a write")
+	case len(regionNames) > len(c.cluster.Regions) || slices.ContainsFunc(regionNames, c.isUnknownRegion):
+		return newFieldError("replayed_regions.names", regionNames, "expected names of the cluster's regions")
+	case source.GetReturningAmount() < 0 || (source.GetReturningAmount() > 0 && source.HoldRemaining != nil):
+		return newFieldError("returning_amount", source.GetReturningAmount(), "expected at least 0, and only without hold_remaining")
 	case answer == nil && source.HoldRemaining == nil && adjusted == nil && settlement == nil:
-		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.GetListsPeriodDigests()}
+		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.GetListsPeriodDigests(), ReplayedRegions: regionNames}
 		return nil
 	case answer.GetId() != "" && answer.Id != writeID:
 		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)
@@ -190,7 +197,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		}
 	}
 	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
-	target.Replay.TokenName, target.Replay.HoldSettlement = answer.GetTokenName(), settlement
+	target.Replay.TokenName, target.Replay.HoldSettlement, target.Replay.ReturningAmount = answer.GetTokenName(), settlement, source.GetReturningAmount()
 	target.Replay.HoldDeadline, target.Replay.HoldRemaining, target.Replay.AdjustedHold = answer.GetHoldDeadline(), source.HoldRemaining, adjusted
 	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
 		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)
@@ -206,6 +213,11 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	return nil
 }
 
+func (c *Converter) isUnknownRegion(name string) bool {
+	_, found := c.cluster.FindRegion(name)
+	return !found
+}
+
 // RenderReplay returns the result of a replay, or nil if response is nil or a retryable error.
 func RenderReplay(response *wire.Response) *pb.ReplayResult {
 	switch {
@@ -218,11 +230,14 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		} else if response.HoldDeadline != 0 {
 			answer.HoldDeadline = &response.HoldDeadline
 		}
-		return &pb.ReplayResult{Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests, IsHoldReleased: response.IsHoldReleased}
+		return &pb.ReplayResult{
+			Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests, IsHoldReleased: response.IsHoldReleased,
+			UnpaidAdvances: response.UnpaidAdvances,
+		}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests, SurvivingTimestamp: response.SurvivingTimestamp,
-			PaymentChecksum: response.PaymentChecksum,
+			PaymentChecksum: response.PaymentChecksum, UnpaidAdvances: response.UnpaidAdvances,
 		}
 	case response.Code == wire.Code_OK:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}

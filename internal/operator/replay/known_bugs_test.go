@@ -74,15 +74,3 @@ func TestRepaymentInASummaryWithoutADigestIsNotRepeated(t *testing.T) {
 	balance := new(f.GetAccount(ledgertest.US, ledgertest.Payer)).GetBalance().String()
 	knownbugs.ExpectFailure(t, "summarized-repayment-charged-twice", func(t require.TestingT) { require.Equal(t, "300", balance) })
 }
-
-// The withdrawal precedes the reconstructed transfer, so it gets an advance in place of the deposit that the record lacks.
-func TestWriteWhoseFundingTheRecordLacksIsListed(t *testing.T) {
-	f := newLedgerFixture(t)
-	f.loseSteps([]*pb.Operation{
-		newDeposit(ledgertest.Payer, "salary", 500), newWithdrawal("rent", 600), newTransfer(ledgertest.Payer, "order", ledgertest.FarPayee, 900),
-	}, holdLoss{keepsCredits: true})
-	f.dropLines("salary")
-	problems := f.replayRecord()
-	require.EqualValues(t, 500, f.GetReplica(ledgertest.US, ledgertest.Payer).Restores.GetDebt(f.GetKey(ledgertest.US, ledgertest.Payer)))
-	knownbugs.ExpectFailure(t, "k05-advance-is-unfunded", func(t require.TestingT) { require.NotEmpty(t, problems) })
-}

@@ -114,6 +114,9 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 	if replay.ListsPeriodDigests {
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, PeriodDigests: f.GetReplica(ledgertest.US, request.Account).Restores.ListPeriodDigests()}
 	}
+	if len(replay.ReplayedRegions) > 0 {
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, UnpaidAdvances: f.GetReplica(ledgertest.US, request.Account).ListUnpaidAdvances(0)}
+	}
 	if replay.IsUnanswered {
 		var record postings.Record
 		found, err := f.GetReplica(ledgertest.US, request.Account).Index.FindNamedPayment(write.AccountID, ledgertest.US, &write.PaymentName, &record)
@@ -150,6 +153,7 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 func (f *ledgerFixture) replayRecord() (problems []string) {
 	cluster := testCluster.Clone()
 	cluster.ShardCount, cluster.Regions[ledgertest.US].Restore.LostPeriods = ledgertest.ShardCount, f.lostPeriods
+	cluster.Regions[ledgertest.US].Restore.Count = 1
 	writes, err := Parse(cluster, "record", strings.NewReader(strings.Join(f.record, "\n")))
 	require.NoError(f.T, err)
 	report, err := Run(f.T.Context(), cluster, []int{ledgertest.US}, writes,
@@ -161,7 +165,7 @@ func (f *ledgerFixture) replayRecord() (problems []string) {
 		})
 	require.NoError(f.T, err)
 	for _, problem := range report.Problems {
-		problems = append(problems, problem.Outcome+" "+problem.ID)
+		problems = append(problems, problem.Outcome+" "+cmp.Or(problem.ID, problem.Account))
 	}
 	return problems
 }

@@ -20,6 +20,8 @@ const (
 	Unanswered = "unanswered"
 	// OtherRegion is a write of a region that is not replayed.
 	OtherRegion = "other_region"
+	// UnpaidAdvance is an account that owes more for advances than it has. Its Problem has no line and no ID.
+	UnpaidAdvance = "unpaid_advance"
 )
 
 // fullBatchSize is the size in bytes at which a batch ends. With one more line, it is within the SDK's limit of 1 MiB.
@@ -37,7 +39,7 @@ type SendFunc func(ctx context.Context, region int, writes []*pb.AnsweredWrite) 
 type Report struct {
 	// Counts is indexed by outcome.
 	Counts map[string]int `json:"counts"`
-	// Problems lists the writes that need the operator's attention, in the order of their lines.
+	// Problems lists the writes that need the operator's attention, in the order of their lines, and then the unpaid advances.
 	Problems []Problem `json:"problems"`
 }
 
@@ -81,7 +83,7 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 		problems, err = holds.recordSummarizedReplays(ctx, cluster, problems, unanswered, report.Counts, send)
 	}
 	if err == nil {
-		problems, err = holds.sendEndedHolds(ctx, cluster, answered, problems, report.Counts, send)
+		problems, err = holds.fundAfterFence(ctx, cluster, regions, answered, problems, report.Counts, send)
 	}
 	if err != nil {
 		return nil, err
@@ -93,12 +95,17 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	if err != nil {
 		return nil, err
 	}
+	advances, err := listUnpaidAdvances(ctx, cluster, regions, send)
+	if err != nil {
+		return nil, err
+	}
 	missingHolds, err := listMissingHolds(ctx, cluster, answered, unanswered, send)
 	if err != nil {
 		return nil, err
 	}
 	report.Problems = append(report.Problems, slices.Concat(problems, holdProblems, missingHolds, listUnanswered(unanswered, survivors))...)
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
+	report.Problems = append(report.Problems, advances...)
 	for _, problem := range report.Problems {
 		report.Counts[problem.Outcome]++
 	}
@@ -166,14 +173,11 @@ func (h unclosedHolds) sendWrites(
 			}
 			for index, result := range results {
 				queue[index].survivingTimestamp = result.GetSurvivingTimestamp()
-				switch problem := (Problem{queue[index], result.GetOutcome().String(), result.GetMessage()}); result.GetOutcome() {
-				case pb.ReplayOutcome_skipped, pb.ReplayOutcome_recorded, pb.ReplayOutcome_applied:
+				switch outcome, problem := result.GetOutcome(), (Problem{queue[index], result.GetOutcome().String(), result.GetMessage()}); {
+				case problem.countIfInEffect(outcome, counts):
 					// A skipped write also counts as progress, since an attempt whose response was lost may have applied it.
-					problem.isReposted = result.GetOutcome() != pb.ReplayOutcome_skipped
-					if hasProgress = true; !problem.isLookedUp {
-						counts[problem.Outcome]++
-					}
-				case pb.ReplayOutcome_unfunded, pb.ReplayOutcome_ambiguous:
+					hasProgress = true
+				case outcome == pb.ReplayOutcome_unfunded || outcome == pb.ReplayOutcome_ambiguous:
 					writes, undecided = append(writes, queue[index]), append(undecided, problem)
 				default:
 					problems = append(problems, problem)
@@ -182,6 +186,17 @@ func (h unclosedHolds) sendWrites(
 		}
 	}
 	return append(problems, undecided...), nil
+}
+
+// countIfInEffect reports whether outcome is skipped, recorded or applied, and then adds w to counts.
+func (w *Write) countIfInEffect(outcome pb.ReplayOutcome, counts map[string]int) bool {
+	if outcome != pb.ReplayOutcome_skipped && outcome != pb.ReplayOutcome_recorded && outcome != pb.ReplayOutcome_applied {
+		return false
+	}
+	if w.isReposted = outcome != pb.ReplayOutcome_skipped; !w.isLookedUp {
+		counts[outcome.String()]++
+	}
+	return true
 }
 
 // sendBatches sends one batch at a time. The node replays a batch's writes concurrently, unless one depends on another.

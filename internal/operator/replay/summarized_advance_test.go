@@ -89,7 +89,11 @@ func TestDebtsOfManyAdvancesSurviveASummaryWithOpenings(t *testing.T) {
 			require.EqualValues(t, debt, f.GetReplica(ledgertest.US, ledgertest.Payer).Restores.GetDebt(key), "debtor %d", index)
 		}
 		require.True(t, f.isRestricted())
-		require.Empty(t, f.replayRecord())
+		var expected []string // No write of the record repays the advances.
+		for index := range debtorCount {
+			expected = append(expected, "unpaid_advance "+getAccountID("debtor", index))
+		}
+		require.ElementsMatch(t, expected, f.replayRecord())
 		require.False(t, f.isRestricted())
 	}
 }

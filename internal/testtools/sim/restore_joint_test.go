@@ -35,6 +35,10 @@ type jointLoss struct {
 	idCount    int
 	// hasSummary means that a restore has reported a summarized period.
 	hasSummary bool
+	// freezes are those that no unfreeze has been drawn for, and refundable the transfers that no refund has.
+	freezes, refundable []jointHold
+	// frozenCounts has the number of confirmed freezes of each account that no confirmed unfreeze has lifted.
+	frozenCounts map[string]int
 }
 
 type jointHold struct {
@@ -107,9 +111,50 @@ func (j *jointLoss) newCapture(hold jointHold) jointWrite {
 	}}
 }
 
+// drawFreezeChange lifts the oldest freeze, in any region, or else freezes accountID.
+func (j *jointLoss) drawFreezeChange(region int, accountID string) jointWrite {
+	id := j.mintID(region)
+	if len(j.freezes) == 0 {
+		return jointWrite{region, fmt.Sprintf(`freeze_account {account_id: %q id: %q}`, accountID, id), func() {
+			j.freezes = append(j.freezes, jointHold{id: id, payerID: accountID})
+			j.frozenCounts[accountID]++
+		}}
+	}
+	freeze := j.freezes[0]
+	j.freezes = j.freezes[1:]
+	return jointWrite{region, fmt.Sprintf(`unfreeze_account {account_id: %q id: %q freeze_id: %q}`, freeze.payerID, id, freeze.id), func() {
+		j.frozenCounts[freeze.payerID]--
+	}}
+}
+
+func (j *jointLoss) drawRefund() jointWrite {
+	payment := j.refundable[len(j.refundable)-1]
+	j.refundable = j.refundable[:len(j.refundable)-1]
+	amount := drawElement(j.random, payment.amount, 1+j.random.Int64N(payment.amount))
+	text := fmt.Sprintf(`refund {account_id: %q id: %q payer: %q payment_id: %q amount: %d}`, payment.payeeID, j.mintID(payment.region), payment.payerID, payment.id, amount)
+	return jointWrite{payment.region, text, func() { j.balances[payment.payeeID] -= amount; j.balances[payment.payerID] += amount }}
+}
+
+// drawWriteOfAnyKind is drawWrite with refunds, freezes, unfreezes, and holds that expire within the round.
+func (j *jointLoss) drawWriteOfAnyKind() jointWrite {
+	region, accountID := drawElement(j.random, j.lost...), drawElement(j.random, j.accountIDs...)
+	switch draw := j.random.IntN(12); {
+	case draw < 3 && len(j.refundable) > 0:
+		return j.drawRefund()
+	case draw == 3:
+		return j.drawFreezeChange(region, accountID)
+	case draw == 4 && accountID != j.accountIDs[0]:
+		return jointWrite{region, fmt.Sprintf(`create_hold {account_id: %q id: %q to: %q amount: %d timeout {nanos: 300000000}}`,
+			accountID, j.mintID(region), j.accountIDs[0], 1+j.random.Int64N(1000)), func() {}}
+	default:
+		return j.drawWrite()
+	}
+}
+
 func (j *jointLoss) drawWrite() jointWrite {
 	region, accountID, amount := drawElement(j.random, j.lost...), drawElement(j.random, j.accountIDs...), 1+j.random.Int64N(700)
-	fields := fmt.Sprintf(`account_id: %q id: %q amount: %d`, accountID, j.mintID(region), amount)
+	id := j.mintID(region)
+	fields := fmt.Sprintf(`account_id: %q id: %q amount: %d`, accountID, id, amount)
 	drawPayee := func(accountIDs []string) string {
 		return drawElement(j.random, slices.DeleteFunc(accountIDs, func(other string) bool { return other == accountID })...)
 	}
@@ -130,7 +175,11 @@ func (j *jointLoss) drawWrite() jointWrite {
 		return j.newCapture(hold)
 	default:
 		payeeID := drawPayee(slices.Clone(j.accountIDs))
-		return jointWrite{region, fmt.Sprintf("transfer {%s to: %q}", fields, payeeID), func() { j.balances[accountID] -= amount; j.balances[payeeID] += amount }}
+		return jointWrite{region, fmt.Sprintf("transfer {%s to: %q}", fields, payeeID), func() {
+			j.balances[accountID] -= amount
+			j.balances[payeeID] += amount
+			j.refundable = append(j.refundable, jointHold{region, id, accountID, payeeID, amount})
+		}}
 	}
 }
 
@@ -164,7 +213,11 @@ func (j *jointLoss) copyStreams(source *backup.Archive, probability float64) {
 func (j *jointLoss) loseAndRestore(regions []int, sources ...*backup.Archive) {
 	j.cutPowerOfRegions(regions...)
 	j.changeIsolation(regions, -1)
-	planner := j.newRestorePlanner(j.newArchive(), sources, regions)
+	j.restoreLostRegions(regions, nil, sources)
+}
+
+func (j *jointLoss) restoreLostRegions(regions, fenced []int, sources []*backup.Archive) {
+	planner := j.newRestorePlanner(j.newArchive(), sources, regions, fenced...)
 	j.gatherAndFence(planner)
 	j.clockMonitor.forgetListedExtensions()
 	reports, err := planner.RebuildRegions(j.cluster, regions, func(int) time.Time { return epoch.Add(j.now) })
@@ -183,9 +236,10 @@ func (j *jointLoss) loseAndRestore(regions []int, sources ...*backup.Archive) {
 }
 
 func (j *jointLoss) replayRecord() *replay.Report {
+	regions := slices.DeleteFunc(slices.Clone(j.lost), func(region int) bool { return j.cluster.Regions[region].Restore.IsFenced() })
 	writes, err := replay.Parse(j.cluster, "record", bytes.NewReader(j.record.Bytes()))
 	require.NoError(j.t, err)
-	report, err := replay.Run(context.Background(), j.cluster, j.lost, writes, func(_ context.Context, region int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
+	report, err := replay.Run(context.Background(), j.cluster, regions, writes, func(_ context.Context, region int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
 		return j.getClient(region).replayBatch(batch), nil
 	})
 	require.NoError(j.t, err)
@@ -209,6 +263,7 @@ func (j *jointLoss) requireBalances() {
 	for _, accountID := range slices.Sorted(maps.Keys(j.balances)) {
 		account := j.getClient(0).requireAccount(j.random.IntN(len(j.regions)), accountID)
 		require.Equal(j.t, fmt.Sprint(j.balances[accountID], j.held[accountID]), account.Balance+" "+account.Held, "balance and held amount of %s", accountID)
+		require.Len(j.t, account.Freezes, j.frozenCounts[accountID], "freezes of %s", accountID)
 	}
 }
 
@@ -227,7 +282,8 @@ func (j *jointLoss) startFourRegions() {
 	j.checker = checker.New(checker.Options{Regions: names})
 }
 
-func (j *jointLoss) runScenario() {
+// runIsolatedWrites isolates two or three regions, and returns a source with parts of their later streams.
+func (j *jointLoss) runIsolatedWrites(drawWrite func() jointWrite, copyProbability float64) []*backup.Archive {
 	j.startFourRegions()
 	j.lost = []int{0, 1, 2}[:2+j.random.IntN(2)]
 	var openings []jointWrite
@@ -241,11 +297,16 @@ func (j *jointLoss) runScenario() {
 	for range 6 {
 		var writes []jointWrite
 		for range 6 {
-			writes = append(writes, j.drawWrite())
+			writes = append(writes, drawWrite())
 		}
 		j.runWrites(writes)
-		j.copyStreams(sources[0], 0.25)
+		j.copyStreams(sources[0], copyProbability)
 	}
+	return sources
+}
+
+func (j *jointLoss) runScenario(drawWrite func() jointWrite) {
+	sources := j.runIsolatedWrites(drawWrite, 0.25)
 	j.loseAndRestore(j.lost, sources...)
 
 	switch j.runFor(j.random.drawUniform(time.Second)); j.random.IntN(3) {
@@ -262,13 +323,32 @@ func (j *jointLoss) runScenario() {
 		j.copyStreams(sources[1], 0.5)
 		j.loseAndRestore(j.lost, sources...)
 	}
+	j.requireCompleteReplay()
+}
+
+// runFencedScenario restores one region after the other, and replays after each.
+func (j *jointLoss) runFencedScenario() {
+	j.runIsolatedWrites(j.drawWriteOfAnyKind, 0)
+	j.cutPowerOfRegions(j.lost...)
+	j.changeIsolation(j.lost, -1)
+	for index := range j.lost {
+		if index > 0 {
+			j.runFor(5 * time.Second)
+			j.replayRecord()
+		}
+		j.restoreLostRegions(j.lost[index:index+1], j.lost[index+1:], nil)
+	}
+	j.requireCompleteReplay()
+}
+
+func (j *jointLoss) requireCompleteReplay() {
 	j.waitUntilRecovered()
 	problems := j.replayRecord().Problems
 	if j.hasSummary && slices.ContainsFunc(problems, func(problem replay.Problem) bool { return problem.Outcome == pb.ReplayOutcome_ambiguous.String() }) {
 		j.t.Skip("the second restore has summarized a repair; see journal/bugs/k06-replay-is-not-exact.md")
 	}
 	for _, problem := range problems {
-		require.Fail(j.t, "the replay lists a write", "%s is %s: %s", problem.ID, problem.Outcome, problem.Message)
+		require.Fail(j.t, "the replay lists a write", "%s is %s: %s", problem.Account+" "+problem.ID, problem.Outcome, problem.Message)
 	}
 	j.openRegions()
 	j.requireBalances()
@@ -280,13 +360,27 @@ func (j *jointLoss) runScenario() {
 	j.requireBalances()
 }
 
-// Each stream of two or three lost regions survives up to a round of its own.
-func TestReplayAfterAJointRestoreGivesEveryBalance(t *testing.T) {
-	for seed := range 4 * *restoreSeedCount {
+func runJointSeeds(t *testing.T, seedCount uint64, scenario func(*jointLoss)) {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			j := &jointLoss{restoreRun: restoreRun{newSimulation(Options{Seed: seed}), t}, balances: map[string]int64{}, held: map[string]int64{}}
-			require.NoError(t, j.catchFailure(j.runScenario))
+			j := &jointLoss{
+				restoreRun: restoreRun{newSimulation(Options{Seed: seed}), t}, balances: map[string]int64{}, held: map[string]int64{}, frozenCounts: map[string]int{},
+			}
+			require.NoError(t, j.catchFailure(func() { scenario(j) }))
 		})
 	}
+}
+
+// Each stream of two or three lost regions survives up to a round of its own.
+func TestReplayAfterAJointRestoreGivesEveryBalance(t *testing.T) {
+	runJointSeeds(t, 4**restoreSeedCount, func(j *jointLoss) { j.runScenario(j.drawWrite) })
+}
+
+func TestReplayAfterAJointRestoreGivesEveryFreezeAndRefund(t *testing.T) {
+	runJointSeeds(t, 2**restoreSeedCount, func(j *jointLoss) { j.runScenario(j.drawWriteOfAnyKind) })
+}
+
+func TestReplayAfterEachRestoreOfFencedRegionsGivesEveryBalance(t *testing.T) {
+	runJointSeeds(t, 2**restoreSeedCount, (*jointLoss).runFencedScenario)
 }

@@ -4,26 +4,20 @@ import (
 	"testing"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
 // A withdrawal has taken 60 of the 100 that the lost hold needs.
-func TestEndedHoldGetsAnAdvanceOnlyIfItsCapturesAreCovered(t *testing.T) {
-	for settlement, expected := range map[*ledger.Settlement]pb.ReplayOutcome{
-		{Captured: 40, Closure: postings.ClosureCaptured}: pb.ReplayOutcome_applied,
-		{Captured: 41, Closure: postings.ClosureCaptured}: pb.ReplayOutcome_unfunded,
-		{Captured: 40, Closure: postings.ClosureNone}:     pb.ReplayOutcome_unfunded,
-	} {
+func TestDebitGetsAnAdvanceOnlyUpToItsReturningAmount(t *testing.T) {
+	for returningAmount, expected := range map[int64]pb.ReplayOutcome{60: pb.ReplayOutcome_applied, 59: pb.ReplayOutcome_unfunded, 0: pb.ReplayOutcome_unfunded} {
 		c := NewCluster(t)
 		c.RequireConfirmed(US, NewOpening(Payer, 100), NewOpening(FarPayee, 0))
 		c.Replicate()
 		answered := c.LoseWrites(NewHold(Payer, "hold", FarPayee, 100), NewCapture(Payer, "capture", "hold", 40, false))
 		c.RequireConfirmed(US, NewWrite(postings.KindWithdrawal, Payer, "cash", 60, nil))
-		hold := answered[0]
-		hold.Answer.ReconcilesHold, hold.Answer.Settlement = true, settlement
-		if c.RequireReplay(expected, hold); expected == pb.ReplayOutcome_unfunded {
+		answered[0].Answer.ReturningAmount = returningAmount
+		if c.RequireReplay(expected, answered[0]); expected == pb.ReplayOutcome_unfunded {
 			c.RequireBalance(US, Payer, 40, 0)
 			continue
 		}
