@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -35,5 +36,25 @@ func TestDebitReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
 		require.NoError(t, c.GetReplica(EU, Payer).AppendPosting(&debit))
 		c.Replicate()
 		require.Equal(t, test.expected, c.ApplyWrites(US, hold)[0].Replay, "%+v", test)
+	}
+}
+
+// The restore of eu reconstructs a grant of 60 of its 100, which a later debit has spent. A lost hold of us precedes that.
+func TestGrantReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
+	for amount, expected := range map[int64]pb.ReplayOutcome{100: pb.ReplayOutcome_applied, 101: pb.ReplayOutcome_unfunded} {
+		c := NewCluster(t)
+		c.RequireConfirmed(US, NewOpening(Payer, 0, 100), NewOpening(FarPayee, 0))
+		c.Replicate()
+		c.GetReplica(US, Payer).Restores.EnableReplay(time.Unix(0, 0))
+		hold := NewHold(Payer, "hold", FarPayee, amount)
+		hold.Answer, hold.Refusal = &ledger.Answer{Timestamp: c.Now + 1}, pb.Reason_insufficient_funds
+		c.Now += 10
+		require.NoError(t, c.GetReplica(EU, Payer).AppendPosting(&postings.Posting{
+			Kind: postings.KindGrant, Account: c.GetKey(EU, Payer), Timestamp: c.Now, Amount: 60, Detail: postings.AppendShareList(nil, []int64{60, 0}),
+			Derived: binary.LittleEndian.AppendUint64([]byte{0}, c.Now),
+		}))
+		c.Replicate()
+		c.RequireConfirmed(US, NewWrite(postings.KindWithdrawal, Payer, "cash", 60, nil))
+		require.Equal(t, expected, c.ApplyWrites(US, hold)[0].Replay, "a hold of %d", amount)
 	}
 }

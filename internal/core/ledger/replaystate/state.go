@@ -45,7 +45,7 @@ func (s *State) ObservePosting(record *postings.Record, number version.Number) {
 	if s.replay != nil && isCounted && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
 		s.addReconstructedDebit(&record.Posting)
 	}
-	if s.replay != nil && record.Origin == s.region && isReconstructedGrant(record) {
+	if s.replay != nil && isCounted && isReconstructedGrant(record) {
 		s.addReconstructedGrant(record)
 	}
 	s.advances.observePosting(&record.Posting, record.Origin == s.region)
