@@ -43,7 +43,7 @@ func (f *keyFlags) newObjectReader(ctx context.Context, cluster *config.Cluster)
 		data, err := bucket.GetRange(readContext, name, offset, length)
 		if errors.Is(err, os.ErrNotExist) || archive.IsSlotObject(name) {
 			// Nor must an unmounted store pass for one without restore points, or with older ones.
-			if prefixErr := bucket.CheckPrefix(cluster.Regions[region].Nodes); prefixErr != nil {
+			if prefixErr := bucket.CheckPrefix(readContext, cluster.Regions[region].Nodes); prefixErr != nil {
 				return nil, fmt.Errorf("%w: %w", backup.ErrUnknownStore, prefixErr)
 			}
 		}

@@ -7,10 +7,13 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const prefixPollInterval = 250 * time.Millisecond
+const (
+	prefixPollInterval = 250 * time.Millisecond
+	prefixTimeout      = 10 * time.Second
+)
 
 // createPrefixes creates the region's directory in each store that it uses, until ctx ends. A restore can then tell a store without objects
-// from an empty mount point. It waits until the node is ready, since one that starts after the loss of its region may lack the mount.
+// from an empty mount point or another bucket. It waits until the node is ready, since one that starts after the loss of its region may lack the mount.
 func (o *bucketOpener) createPrefixes(ctx context.Context, host *backend) {
 	ticker := time.NewTicker(prefixPollInterval)
 	defer ticker.Stop()
@@ -22,9 +25,11 @@ func (o *bucketOpener) createPrefixes(ctx context.Context, host *backend) {
 		}
 		if url := o.getURL(); url != preparedURL && host.isReady(ctx) {
 			// The archive's alarms report a store that keeps failing.
-			if bucket, err := o.openBucket(ctx); err == nil && bucket.CreatePrefix() == nil {
+			requestContext, cancel := context.WithTimeout(ctx, prefixTimeout)
+			if bucket, err := o.openBucket(ctx); err == nil && bucket.CreatePrefix(requestContext) == nil {
 				preparedURL = url
 			}
+			cancel()
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 type ObjectReader func(region int, name string, offset, length int) ([]byte, error)
 
 // ErrUnknownStore is returned by an ObjectReader whose store is not shown to be its region's, and so may be a host's own directory.
-var ErrUnknownStore = errors.New("the store is not mounted, or too few nodes of the region have marked it")
+var ErrUnknownStore = errors.New("the store is not mounted or is another one, or too few nodes of the region have marked it")
 
 // blockingStore implements archive.BlockingStore without changing the object store: a repaired object stays in memory.
 type blockingStore struct {

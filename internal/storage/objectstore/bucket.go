@@ -37,6 +37,8 @@ type Bucket struct {
 	directory directory
 	// hasProbe means that this Bucket has written probeName.
 	hasProbe atomic.Bool
+	// hasObjects means that a read or checkHasObjects has found an object.
+	hasObjects atomic.Bool
 }
 
 // Open returns the bucket at file:///DIRECTORY, which must exist, or at s3://BUCKET. It sends no request.
@@ -159,6 +161,7 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	if err != nil {
 		return nil, fmt.Errorf("object %s: %w", name, err)
 	}
+	b.hasObjects.Store(true)
 	// A store that was emptied has lost its markers. A read must also succeed in a full or read-only one.
 	_ = b.createNodeMarker()
 	return data, nil

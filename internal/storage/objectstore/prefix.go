@@ -1,12 +1,15 @@
 package objectstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"gocloud.dev/blob"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 )
@@ -19,9 +22,12 @@ const NodeMarkerPrefix = "used-by-"
 const confirmationMarker = "confirmed-by-operator"
 
 // CreatePrefix durably creates the subdirectory of the bucket's objects, which its first object would create too, and the marker of
-// NodeName in it. It does nothing in S3.
-func (b *Bucket) CreatePrefix() error {
-	if err := b.directory.checkExists(); err != nil || b.directory == "" {
+// NodeName in it. In S3, it writes probeName.
+func (b *Bucket) CreatePrefix(ctx context.Context) error {
+	if b.directory == "" {
+		return b.writeProbe(ctx)
+	}
+	if err := b.directory.checkExists(); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Join(string(b.directory), b.prefix), 0o700); err != nil {
@@ -49,10 +55,10 @@ func (b *Bucket) createNodeMarker() error {
 
 // CheckPrefix returns an error unless a directory has that subdirectory, with confirmationMarker or with the markers of nodes of
 // config.ReplicaCount zones. Any other may be a host's own, below the mount point of an unmounted store. nodes are those of the bucket's region.
-// The error never wraps os.ErrNotExist.
-func (b *Bucket) CheckPrefix(nodes []config.Node) error {
+// In S3, any object passes. The error never wraps os.ErrNotExist.
+func (b *Bucket) CheckPrefix(ctx context.Context, nodes []config.Node) error {
 	if b.directory == "" {
-		return nil
+		return b.checkHasObjects(ctx)
 	}
 	path := filepath.Join(string(b.directory), b.prefix)
 	entries, err := os.ReadDir(path)
@@ -82,4 +88,23 @@ func (b *Bucket) CheckPrefix(nodes []config.Node) error {
 	}
 	return fmt.Errorf("%s %s, expected nodes of %d zones; check the mount, and only if that is the shared store, create the directory %s",
 		usage, path, config.ReplicaCount, filepath.Join(path, confirmationMarker))
+}
+
+// checkHasObjects returns an error unless an S3 bucket has an object below the prefix. One without may be that of another server or tenant.
+// The probe needs no s3:ListBucket, but an earlier release has written none.
+func (b *Bucket) checkHasObjects(ctx context.Context) error {
+	if b.hasObjects.Load() {
+		return nil
+	}
+	if _, err := b.objects.ReadAll(ctx, b.prefix+probeName); err != nil {
+		objects, _, err := b.objects.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: b.prefix})
+		if err != nil {
+			return fmt.Errorf("the bucket has no readable object %s, and its listing failed: %s", b.prefix+probeName, err.Error())
+		}
+		if len(objects) == 0 {
+			return fmt.Errorf("the bucket has no object below %s; check its endpoint and the credentials", b.prefix)
+		}
+	}
+	b.hasObjects.Store(true)
+	return nil
 }

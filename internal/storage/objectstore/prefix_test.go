@@ -27,33 +27,33 @@ var regionNodes = []config.Node{
 func TestDirectoryPassesTheCheckOnceNodesOfThreeZonesUseIt(t *testing.T) {
 	root := t.TempDir()
 	first, second, third, command := openAsNode(t, root, "us-1"), openAsNode(t, root, "us-2"), openAsNode(t, root, "us-3"), openAsNode(t, root, "")
-	require.NoError(t, first.CreatePrefix())
-	require.ErrorContains(t, command.CheckPrefix(regionNodes), "only us-1 has used")
-	require.NoError(t, second.CreatePrefix())
-	require.NoError(t, third.CreatePrefix())
-	require.NoError(t, command.CheckPrefix(regionNodes))
+	require.NoError(t, first.CreatePrefix(t.Context()))
+	require.ErrorContains(t, command.CheckPrefix(t.Context(), regionNodes), "only us-1 has used")
+	require.NoError(t, second.CreatePrefix(t.Context()))
+	require.NoError(t, third.CreatePrefix(t.Context()))
+	require.NoError(t, command.CheckPrefix(t.Context(), regionNodes))
 
 	// The store is unmounted or emptied while the nodes run.
 	require.NoError(t, os.RemoveAll(filepath.Join(root, "cluster")))
 	require.NoError(t, first.PutObject(t.Context(), "object", []byte("data")))
 	for _, reader := range []*Bucket{first, command, second} {
-		require.ErrorContains(t, command.CheckPrefix(regionNodes), "only us-1 has used")
+		require.ErrorContains(t, command.CheckPrefix(t.Context(), regionNodes), "only us-1 has used")
 		_, err := reader.GetRange(t.Context(), "object", 0, archive.PageSize)
 		require.NoError(t, err)
 	}
-	require.ErrorContains(t, command.CheckPrefix(regionNodes), "only us-1, us-2 have used")
+	require.ErrorContains(t, command.CheckPrefix(t.Context(), regionNodes), "only us-1, us-2 have used")
 	_, err := third.GetRange(t.Context(), "object", 0, archive.PageSize)
 	require.NoError(t, err)
-	require.NoError(t, command.CheckPrefix(regionNodes))
+	require.NoError(t, command.CheckPrefix(t.Context(), regionNodes))
 }
 
 func TestDirectoryThatSeveralNodesOfOneHostHaveUsedFailsTheCheck(t *testing.T) {
 	for _, nodeNames := range [][]string{{"us-1", "us-2"}, {"us-1", "us-4", "us-5"}, {"us-1", "us-2", "us-witness"}, {"us-1", "us-2", "unknown"}} {
 		root := t.TempDir()
 		for _, nodeName := range nodeNames {
-			require.NoError(t, openAsNode(t, root, nodeName).CreatePrefix())
+			require.NoError(t, openAsNode(t, root, nodeName).CreatePrefix(t.Context()))
 		}
-		require.ErrorContains(t, openAsNode(t, root, "").CheckPrefix(regionNodes), "expected nodes of 3 zones", nodeNames)
+		require.ErrorContains(t, openAsNode(t, root, "").CheckPrefix(t.Context(), regionNodes), "expected nodes of 3 zones", nodeNames)
 	}
 }
 
@@ -63,9 +63,9 @@ func TestDirectoryThatOneNodeOfAnEarlierReleaseHasUsedFailsTheCheck(t *testing.T
 	bucket := openAsNode(t, root, "")
 	require.NoError(t, bucket.PutObject(t.Context(), "object", []byte("data")))
 	confirmationPath := filepath.Join(root, "cluster", "us", confirmationMarker)
-	err := bucket.CheckPrefix(regionNodes)
+	err := bucket.CheckPrefix(t.Context(), regionNodes)
 	require.ErrorContains(t, err, "no node of this release has used")
 	require.ErrorContains(t, err, confirmationPath)
 	require.NoError(t, os.Mkdir(confirmationPath, 0o700))
-	require.NoError(t, bucket.CheckPrefix(regionNodes))
+	require.NoError(t, bucket.CheckPrefix(t.Context(), regionNodes))
 }
