@@ -1308,7 +1308,9 @@ type Response struct {
 	IsHoldReleased     *bool                 `protobuf:"varint,97,opt,name=is_hold_released,json=isHoldReleased,proto3,oneof" json:"is_hold_released,omitempty"`
 	PaymentChecksum    *uint64               `protobuf:"fixed64,98,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
 	UnpaidAdvances     *v1.UnpaidAdvanceList `protobuf:"bytes,99,opt,name=unpaid_advances,json=unpaidAdvances,proto3" json:"unpaid_advances,omitempty"`
-	Listing            *ListingPage          `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	// As in escrowdb.v1.ReplayResult. Cluster version 5.
+	AccountKey *uint32      `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
+	Listing    *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The token name that a write has recorded.
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
@@ -1564,6 +1566,13 @@ func (x *Response) GetUnpaidAdvances() *v1.UnpaidAdvanceList {
 		return x.UnpaidAdvances
 	}
 	return nil
+}
+
+func (x *Response) GetAccountKey() uint32 {
+	if x != nil && x.AccountKey != nil {
+		return *x.AccountKey
+	}
+	return 0
 }
 
 func (x *Response) GetListing() *ListingPage {
@@ -2255,7 +2264,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xaf\r\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xe5\r\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2289,7 +2298,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x13surviving_timestamp\x18` \x01(\x06H\x00R\x12survivingTimestamp\x88\x01\x01\x12-\n" +
 	"\x10is_hold_released\x18a \x01(\bH\x01R\x0eisHoldReleased\x88\x01\x01\x12.\n" +
 	"\x10payment_checksum\x18b \x01(\x06H\x02R\x0fpaymentChecksum\x88\x01\x01\x12G\n" +
-	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x124\n" +
+	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x12$\n" +
+	"\vaccount_key\x18d \x01(\rH\x03R\n" +
+	"accountKey\x88\x01\x01\x124\n" +
 	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
@@ -2298,7 +2309,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\tloss_mark\x18M \x01(\x04R\blossMarkB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
-	"\x11_payment_checksum\"\xf1\x02\n" +
+	"\x11_payment_checksumB\x0e\n" +
+	"\f_account_key\"\xf1\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +

@@ -8,7 +8,7 @@
 | One summarized payment without an answer kept all holds of its shard released, and blocked all plain IDs and the refunds of all earlier payments. | Fixed; see below. |
 | A replay ignores freezes. | No bug: the write was confirmed, and a later freeze must not undo that. |
 | A lost write is dated at its replay, and its retry has that `timestamp`. | Inherent. The restored region's next cut passes the first timestamp before any replay can run, and statements up to a cut are final. Entries at the first timestamp would change those. |
-| A lost hint stays lost. | Open. A hint has no ID, no timestamp in its answer and no line in the record, so a replay could not tell whether it would replace a later one. That needs a new API. It changes no balance. |
+| A lost hint stays lost. | Inherent in the record's format. A hint has no ID, no timestamp in its answer and no line in the record. So two histories that differ only in a lost hint leave the same sources and records, and no replay is right for both. Only a new API could log it. It changes no balance. |
 | A hold whose answer has no `hold_deadline` gets its whole timeout again. | Inherent. Its timestamp may have lagged by any amount, and only the lost region could have learnt by how much. An earlier expiry could refuse a capture that is in time. |
 | The lookup of a summarized adjustment had a `held_change` of 0. | Fixed: it omits that, as it does an unknown `expire_time`. |
 | The lookup of a lost void of an expired hold shows the remainder as `released`. | Open. No record has the expiry, so the replayed void precedes it. The hold's own totals are right. |
@@ -25,6 +25,10 @@ account and amount of its payments. If the ambiguous payments, with any subset o
 applied again. The writes stay `ambiguous`, and nothing changes, if the period has no digest, if it has a payment without a line or a reconstructed part of one, or if it has only some of very many. So does the rest of a partial write, which no digest has.
 A model that did not write the code found that the first version failed under load: it omitted the summarized captures that wait for an ambiguous hold.
 This costs one more hash per summed payment, and 8 bytes per digest.
+
+**Failed attempt at the rest of a partial write.** The digest got a name for each completion, and the replay recorded the write if that name was alone in its bucket. Of 3,000 seeds of
+`TestPaymentsAndHoldsSurviveTheSummaryOfTheirReplay`, 141 instead of 326 then ended `ambiguous`, but 29 failed. In some, the name stayed in the digest and restricted the shard, with nothing listed. In others, a captured hold
+came back as `expired`, with nothing captured. That trades a listed write for a wrong answer, so it was reverted. The opposite proof is not available either: a period stores an empty digest like a missing one.
 
 **Tests.** `TestPaymentsAndHoldsSurviveTheSummaryOfTheirReplay` draws histories, losses and incomplete first records; 12,000 seeds passed. The other tests in `summarized_replay_test.go`, and `TestSummarizedReplayIsRecordedOnce`
 in the simulator. `TestUnansweredPaymentInASummaryAffectsNoOtherHold` runs every history and summary of the hold table beside an unanswered deposit. `TestHoldStaysReleasedWhileItsSummarizedFollowUpIsUnreplayed` and

@@ -14,11 +14,14 @@
 - **Cost.** A record that lacks such a line needs `open --accept-unreplayed`, and holds in the same buckets stay released until the line is replayed. So does a complete one if the search gives up, which takes
   four or more remaining names in one of the 128 buckets, and hundreds of other unanswered lines there. Each refusal in a restored region is decoded once more.
 - **Open.** A period has no buckets if it was summed below cluster version 5, includes an earlier summary, or is too short. Nothing then tells that a line is missing, as for [a lost write](k04-unreplicated-writes-need-replay.md).
-  An unanswered line still stands for a missing hold, adjustment or void with the same IDs on another account of the shard, since those postings have only the account's key, which the command does not know.
+  The sums cannot replace the digest. A refusal changes none. And take a record with a confirmed hold and an unanswered second one of the same amount: the sums are the same if the second never arrived, and if it was
+  confirmed after a void of the first that has no line. Keeping the first hold released would be wrong in one history, and reopening it is in the other.
 - **Later fixes.** An unanswered line also stood for a missing refusal with its ID on another account. A refusal now adds a second name, derived from its account's ID. That costs the search over half of its reach: beside 10,000 other
   unanswered lines it completed 50 unanswered refusals, but not 100, and before it completed 150, but not 300. The digest also omitted refused freezes, unfreezes and rights changes, so `open` did not notice a missing one.
   After `open --accept-unreplayed`, their retries were still decided anew. A restricted shard now rejects such a write unless the digest excludes its name, or the second name that a refusal of it would have.
   So while hundreds of writes are unreplayed, a freeze needs a time-ordered ID, and without a digest one with the suffix that the error names.
+  An unanswered line also stood for a missing hold, adjustment or void with the same IDs on another account of the shard. Those postings have only the account's key, so they now add a name that is derived from it, and a lookup
+  returns the key to the command. Beside 10,000 other unanswered lines, the search now completes 50 unanswered holds, but not 100. Before, it completed 150, but not 300.
 - **Tests.** `TestShardIsRestrictedExactlyWhileTheRecordLacksASummarizedWrite` draws histories, missing lines and a second restore; 1,500 seeds passed. The other tests in `period_completion_test.go`,
   and `TestSummarizedVoidAndRefusalWithoutALineAreNotDecidedAnew`, `TestSummarizedRefusalOfAnyKindNeedsALine` and `TestRestrictedShardDoesNotDecideARefusedUnfreezeAnew` in the simulator.
-  `TestHoldStaysClosedIfASummaryWithoutADigestHasItsVoid` and `TestUnansweredLineDoesNotStandForAVoidOnAnotherAccount` are expected to fail.
+  `TestHoldStaysClosedIfASummaryWithoutADigestHasItsVoid` is expected to fail.

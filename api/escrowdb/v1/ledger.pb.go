@@ -4852,8 +4852,10 @@ type ReplayResult struct {
 	PaymentChecksum *uint64 `protobuf:"fixed64,7,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
 	// With replayed_regions.
 	UnpaidAdvances *UnpaidAdvanceList `protobuf:"bytes,8,opt,name=unpaid_advances,json=unpaidAdvances,proto3,oneof" json:"unpaid_advances,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With unanswered, while the shard has unreplayed writes: the internal key by which a digest refers to the write's account.
+	AccountKey    *uint32 `protobuf:"varint,9,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
@@ -4940,6 +4942,13 @@ func (x *ReplayResult) GetUnpaidAdvances() *UnpaidAdvanceList {
 		return x.UnpaidAdvances
 	}
 	return nil
+}
+
+func (x *ReplayResult) GetAccountKey() uint32 {
+	if x != nil && x.AccountKey != nil {
+		return *x.AccountKey
+	}
+	return 0
 }
 
 type UnpaidAdvanceList struct {
@@ -6754,7 +6763,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10amount_timestamp\x18\x04 \x01(\x06R\x0famountTimestamp\"N\n" +
 	"\x13ReplayWritesRequest\x127\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xb9\x04\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1a.escrowdb.v1.AnsweredWriteB\x03\xe0A\x02R\x06writes\"\xef\x04\n" +
 	"\fReplayResult\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.escrowdb.v1.ReplayOutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x127\n" +
@@ -6763,13 +6772,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x13surviving_timestamp\x18\x05 \x01(\x06H\x02R\x12survivingTimestamp\x88\x01\x01\x12-\n" +
 	"\x10is_hold_released\x18\x06 \x01(\bH\x03R\x0eisHoldReleased\x88\x01\x01\x12.\n" +
 	"\x10payment_checksum\x18\a \x01(\x06H\x04R\x0fpaymentChecksum\x88\x01\x01\x12L\n" +
-	"\x0funpaid_advances\x18\b \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListH\x05R\x0eunpaidAdvances\x88\x01\x01B\t\n" +
+	"\x0funpaid_advances\x18\b \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListH\x05R\x0eunpaidAdvances\x88\x01\x01\x12$\n" +
+	"\vaccount_key\x18\t \x01(\rH\x06R\n" +
+	"accountKey\x88\x01\x01B\t\n" +
 	"\a_answerB\x11\n" +
 	"\x0f_period_digestsB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
 	"\x11_payment_checksumB\x12\n" +
-	"\x10_unpaid_advances\"K\n" +
+	"\x10_unpaid_advancesB\x0e\n" +
+	"\f_account_key\"K\n" +
 	"\x11UnpaidAdvanceList\x126\n" +
 	"\badvances\x18\x01 \x03(\v2\x1a.escrowdb.v1.UnpaidAdvanceR\badvances\"d\n" +
 	"\rUnpaidAdvance\x12\x1d\n" +

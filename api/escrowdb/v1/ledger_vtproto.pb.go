@@ -4227,6 +4227,11 @@ func (m *ReplayResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AccountKey != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AccountKey))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.UnpaidAdvances != nil {
 		size, err := m.UnpaidAdvances.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7401,6 +7406,9 @@ func (m *ReplayResult) SizeVT() (n int) {
 	if m.UnpaidAdvances != nil {
 		l = m.UnpaidAdvances.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AccountKey != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AccountKey))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20631,6 +20639,26 @@ func (m *ReplayResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountKey", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AccountKey = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -36987,6 +37015,26 @@ func (m *ReplayResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountKey", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AccountKey = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -258,6 +258,15 @@ func (l *Ledger) ComputePaymentChecksum(write *postings.Posting) *uint64 {
 	return new(postings.ComputePaymentChecksum(&write.PaymentName, key, write.Amount))
 }
 
+// FindDigestAccountKey returns the key of an account for postings.NewKeyScopedName. It returns nil if no digest can need it.
+func (l *Ledger) FindDigestAccountKey(accountID []byte) *uint32 {
+	key, exists := l.Accounts.FindAccount(accountID)
+	if !exists || l.version < version.V5 || !l.Restores.HasUnreplayedWrites() {
+		return nil
+	}
+	return new(uint32(key))
+}
+
 // recordWrite posts write, with the timestamp of result, inside a KindRecorded posting, and adds result.
 func (l *Ledger) recordWrite(write *postings.Posting, result Result) error {
 	inner := *write

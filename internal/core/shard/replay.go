@@ -57,6 +57,7 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	if !found {
 		response.PaymentChecksum = l.ledger.ComputePaymentChecksum(write)
 	}
+	response.AccountKey = l.ledger.FindDigestAccountKey(write.AccountID)
 	if write.Kind.FollowsHold() && response.Code == wire.Code_OK {
 		var hold lookup.Hold
 		if found, err = l.findHold(operation, &hold); l.handleReadError(operation, err) {

@@ -232,12 +232,12 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		}
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Answer: answer, PeriodDigests: response.PeriodDigests, IsHoldReleased: response.IsHoldReleased,
-			UnpaidAdvances: response.UnpaidAdvances,
+			UnpaidAdvances: response.UnpaidAdvances, AccountKey: response.AccountKey,
 		}
 	case response.ReplayOutcome != pb.ReplayOutcome_outcome_unspecified:
 		return &pb.ReplayResult{
 			Outcome: response.ReplayOutcome, Message: response.Message, PeriodDigests: response.PeriodDigests, SurvivingTimestamp: response.SurvivingTimestamp,
-			PaymentChecksum: response.PaymentChecksum, UnpaidAdvances: response.UnpaidAdvances,
+			PaymentChecksum: response.PaymentChecksum, AccountKey: response.AccountKey, UnpaidAdvances: response.UnpaidAdvances,
 		}
 	case response.Code == wire.Code_OK:
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_skipped}

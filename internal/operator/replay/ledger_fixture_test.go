@@ -118,17 +118,18 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, UnpaidAdvances: f.GetReplica(ledgertest.US, request.Account).ListUnpaidAdvances(0)}
 	}
 	if replay.IsUnanswered {
+		accountKey := f.GetReplica(ledgertest.US, request.Account).FindDigestAccountKey(write.AccountID)
 		var record postings.Record
 		found, err := f.GetReplica(ledgertest.US, request.Account).Index.FindNamedPayment(write.AccountID, ledgertest.US, &write.PaymentName, &record)
 		if require.NoError(f.T, err); !found || record.IsTombstone() {
 			checksum := f.GetReplica(ledgertest.US, request.Account).ComputePaymentChecksum(&write.Posting)
-			return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, PaymentChecksum: checksum}
+			return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, PaymentChecksum: checksum, AccountKey: accountKey}
 		}
 		answer, index := renderAnswer(record.Refusal, record.Timestamp, record.GetAgreedDeadline()), &f.GetReplica(ledgertest.US, request.Account).Index
 		var hold lookup.Hold
 		found, err = index.FindHold(write.AccountID, ledgertest.US, write.GetRelatedName(), &hold)
 		require.NoError(f.T, err)
-		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, Answer: answer, IsHoldReleased: new(found && index.IsReleased(&hold))}
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, Answer: answer, IsHoldReleased: new(found && index.IsReleased(&hold)), AccountKey: accountKey}
 	}
 	write.Answer = &ledger.Answer{
 		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline,

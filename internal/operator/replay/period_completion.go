@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // completePeriods ends the restriction of each summarized period of which the record provably has a line of every write.
@@ -26,13 +27,20 @@ func completePeriods(ctx context.Context, cluster *config.Cluster, answered, una
 		if err != nil {
 			return err
 		}
+		if len(periods) == 0 {
+			continue
+		}
+		keys, err := fetchAccountKeys(ctx, cluster, writes, send)
+		if err != nil {
+			return err
+		}
 		// Among many candidates, the search succeeds only if nearly none or nearly all of them are in the digest.
 		likelyWrites := slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool {
 			return write.message.Answer.GetTimestamp() != 0 && (!write.isReposted || write.isPayment())
 		})
 		for _, period := range periods {
-			if period.UnreplayedPaymentCount > 0 || (!period.digest.IsSubsetOf(listCandidateNames(cluster, likelyWrites, histories, period)) &&
-				!period.digest.IsSubsetOf(listCandidateNames(cluster, writes, histories, period))) {
+			if period.UnreplayedPaymentCount > 0 || (!period.digest.IsSubsetOf(listCandidateNames(cluster, likelyWrites, histories, keys, period)) &&
+				!period.digest.IsSubsetOf(listCandidateNames(cluster, writes, histories, keys, period))) {
 				continue
 			}
 			if _, err = sendBatches(ctx, writes[0].region, []*Write{newPeriodCompletion(cluster, writes[0], period)}, send); err != nil {
@@ -66,6 +74,34 @@ func fetchPeriods(ctx context.Context, cluster *config.Cluster, write *Write, se
 	return periods, nil
 }
 
+// hasKeyScopedName reports whether w may have left a postings.NewKeyScopedName in a digest.
+func (w *Write) hasKeyScopedName() bool {
+	return w.message.Answer.GetStatus() != pb.Status_refused &&
+		(w.operation == wire.Operation_HOLD || w.operation == wire.Operation_ADJUST_HOLD || w.operation == wire.Operation_VOID)
+}
+
+// fetchAccountKeys returns, by ID, the keys of the existing accounts of those writes of one shard that satisfy hasKeyScopedName.
+func fetchAccountKeys(ctx context.Context, cluster *config.Cluster, writes []*Write, send SendFunc) (map[string]postings.AccountKey, error) {
+	var lookups []*Write
+	isListed := map[string]bool{}
+	for _, write := range writes {
+		if write.hasKeyScopedName() && !isListed[write.Account] {
+			lookups, isListed[write.Account] = append(lookups, write.newLookup()), true
+		}
+	}
+	results, err := sendBatches(ctx, writes[0].region, lookups, send)
+	if err != nil {
+		return nil, newRegionError(cluster, writes[0].region, err)
+	}
+	keys := map[string]postings.AccountKey{}
+	for index, result := range results {
+		if result.AccountKey != nil {
+			keys[lookups[index].Account] = postings.AccountKey(*result.AccountKey)
+		}
+	}
+	return keys, nil
+}
+
 func convertToName(id string) *postings.Name {
 	_, name := ids.Split(id)
 	return new(postings.NewName([]byte(name)))
@@ -90,7 +126,9 @@ func groupUnplacedWrites(cluster *config.Cluster, answered, unanswered []*Write)
 }
 
 // listCandidateNames returns the names that writes may have left in the digest of period.
-func listCandidateNames(cluster *config.Cluster, writes []*Write, histories map[writeKey]*holdHistory, period summarizedPeriod) (names []postings.Name) {
+func listCandidateNames(
+	cluster *config.Cluster, writes []*Write, histories map[writeKey]*holdHistory, keys map[string]postings.AccountKey, period summarizedPeriod,
+) (names []postings.Name) {
 	for _, write := range writes {
 		name, hold := convertToName(write.ID), write.getFollowedHold()
 		if !mayRemainInPeriod(cluster, write, period) || !period.digest.MayContain(name) {
@@ -100,6 +138,11 @@ func listCandidateNames(cluster *config.Cluster, writes []*Write, histories map[
 		mayBeRefusal := write.message.Answer.GetStatus() != pb.Status_confirmed || write.message.Answer.GetTimestamp() > period.Until
 		if scopedName := postings.NewAccountScopedName([]byte(write.Account), name); mayBeRefusal && period.digest.MayContain(&scopedName) {
 			names = append(names, scopedName)
+		}
+		if key, exists := keys[write.Account]; exists && write.hasKeyScopedName() {
+			if scopedName := postings.NewKeyScopedName(key, name); period.digest.MayContain(&scopedName) {
+				names = append(names, scopedName)
+			}
 		}
 		// Only a confirmed follow-up leaves the name of its hold.
 		if names = append(names, *name); hold.id != "" && write.message.Answer.GetStatus() != pb.Status_refused && !histories[hold].dependsOn(write) {

@@ -13,7 +13,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func (f *ledgerFixture) isRestricted() bool {
@@ -206,7 +205,6 @@ func TestUnansweredLineDoesNotStandForARefusalOnAnotherAccount(t *testing.T) {
 	require.False(t, f.isRestricted())
 }
 
-// Only a refusal stores the ID of its account.
 func TestUnansweredLineDoesNotStandForAVoidOnAnotherAccount(t *testing.T) {
 	f, otherVoid := newLedgerFixture(t), newVoid("a-void-whose-record-has-room-for-the-digest", false)
 	f.loseSteps([]*pb.Operation{newHold(300), otherVoid}, holdLoss{summaryStart: 1, summaryEnd: 2, lossStart: 2})
@@ -215,6 +213,10 @@ func TestUnansweredLineDoesNotStandForAVoidOnAnotherAccount(t *testing.T) {
 	otherVoid.GetVoidHold().AccountId = ledgertest.NearPayee
 	f.addLine(otherVoid, nil)
 	f.replayRecord()
-	reason := f.executeOperation(newCapture("late", 300, 0)).Reason
-	knownbugs.ExpectFailure(t, "unreplayed-void-reopens-hold", func(t require.TestingT) { require.Equal(t, pb.Reason_hold_closed, reason) })
+	require.Equal(t, pb.Reason_hold_closed, f.executeOperation(newCapture("late", 300, 0)).Reason)
+	require.True(t, f.isRestricted())
+	otherVoid.GetVoidHold().AccountId = ledgertest.Payer
+	f.addLine(otherVoid, nil)
+	f.replayRecord()
+	require.False(t, f.isRestricted())
 }

@@ -88,6 +88,8 @@ func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 		return
 	case posting.IsRestoreVoid() || posting.IsRestatement() || posting.IsPartial():
 		return
+	default:
+		d.addName(new(NewKeyScopedName(posting.Account, &posting.PaymentName)), posting.Timestamp, sign)
 	}
 	d.addName(&posting.PaymentName, posting.Timestamp, sign)
 	if related := posting.GetRelatedName(); len(related) > 0 {

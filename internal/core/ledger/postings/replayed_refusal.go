@@ -30,6 +30,11 @@ func NewAccountScopedName(accountID []byte, name *Name) Name {
 	return Name{Text: binary.LittleEndian.AppendUint64([]byte{'/'}, MixHash(name.ComputeHash(), xxhash.Sum64(accountID)))}
 }
 
+// NewKeyScopedName is NewAccountScopedName for a confirmed hold, adjustment or void, whose posting has only the key of its account.
+func NewKeyScopedName(account AccountKey, name *Name) Name {
+	return Name{Text: binary.LittleEndian.AppendUint64([]byte{'/', '/'}, MixHash(name.ComputeHash(), uint64(account)))}
+}
+
 // CompletesPeriod reports whether the name of the refusal p has PeriodCompletionPrefix.
 func (p *Posting) CompletesPeriod() bool {
 	return strings.HasPrefix(p.PaymentName.String(), PeriodCompletionPrefix)
