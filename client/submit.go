@@ -30,6 +30,8 @@ type call struct {
 	startTime, deadline time.Time
 	token               tokenChoice
 	done                func(index int, result *pb.Result, err error)
+	// mergeCount is mergeState.count at startTime.
+	mergeCount uint64
 }
 
 func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Time) (*call, error) {
@@ -42,7 +44,7 @@ func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Ti
 	}
 	_, err := parseToken(options.ConsistencyToken)
 	choice := tokenChoice{isFixed: options.OmitClientToken || options.ConsistencyToken != "", text: options.ConsistencyToken}
-	return &call{ctx: ctx, startTime: now, deadline: deadline, token: choice}, err
+	return &call{ctx: ctx, startTime: now, deadline: deadline, token: choice, mergeCount: c.token.merges.count.Load()}, err
 }
 
 // checkExpiry returns the reason to stop working on the call, or nil.

@@ -25,6 +25,7 @@ type sessionToken struct {
 	hasUnmarkedLoss atomic.Bool
 	// deferred has the tokens of payments that lookups have found, and that would hide a loss in components.
 	deferred atomic.Pointer[sessionToken]
+	merges   mergeState
 }
 
 // merge adds the token text. coversOwn means that a node has made it from t.
@@ -82,7 +83,9 @@ func (t *sessionToken) mergeOtherHistory(components []uint64, coversOwn bool) {
 // token of the failed call.
 func (t *sessionToken) replaceLostToken(failure *attemptError, sent tokenChoice) {
 	if !sent.isFixed && errors.Is(failure, ErrRestored) {
+		previous := t.loadComponents()
 		_ = t.merge(token.FindReplacement(failure.message), true) // The caller gets failure in either case.
+		t.merges.recordCheckedToken(formatHiddenComponents(previous, t.loadComponents()))
 		if deferred := t.deferred.Load(); deferred != nil && token.FindReplacement(failure.message) != "" {
 			_ = t.merge(deferred.format(), true)
 		}
@@ -116,14 +119,20 @@ func (c *Client) GetConsistencyToken() string {
 	return c.token.format()
 }
 
-// MergeConsistencyToken makes all later reads of this client see the writes that text covers. With over 14 regions, it returns
-// [ErrRestored] once if a restore of all regions lies between text and the client's token, since no read can report that. The client
-// then has the later token.
+// MergeConsistencyToken makes all later reads of this client see the writes that text covers.
+//
+// If the restore of a region lies between text and the client's token, it asks a node whether the earlier one's writes have survived, which
+// blocks for up to [Options.AttemptTimeout] per token. It returns [ErrRestored] once unless the node confirms that, since no later read can
+// report the loss. With over 14 regions, it also does if a restore of all regions lies between them. The client then has the later token.
 func (c *Client) MergeConsistencyToken(text string) error {
 	if c.options.DisableConsistencyToken {
 		return fmt.Errorf("%w: the client has the option DisableConsistencyToken", ErrInvalid)
 	}
-	if err := c.token.merge(text, false); err != nil || !c.token.hasUnmarkedLoss.Swap(false) {
+	hiddenTokens, err := c.token.mergeApplicationToken(text)
+	for _, hidden := range hiddenTokens {
+		err = cmp.Or(err, c.checkHiddenToken(hidden))
+	}
+	if err != nil || !c.token.hasUnmarkedLoss.Swap(false) {
 		return err
 	}
 	return fmt.Errorf("%w: a restore of all regions may have lost the writes of the merged consistency token, or of the client's", ErrRestored)
@@ -170,10 +179,13 @@ func (c *Client) recordToken(pending *operation, result *pb.Result) error {
 	write, payment := result.GetWrite(), result.GetPayment()
 	text := cmp.Or(write.GetConsistencyToken(), payment.GetConsistencyToken())
 	if text != "" && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
-		if payment != nil && pending.call.token.isFixed {
+		choice := pending.call.token
+		// The call may have been sent before a merge by the application, and so without the client's present token.
+		choice.isFixed = choice.isFixed || pending.call.mergeCount != c.token.merges.count.Load()
+		if payment != nil && choice.isFixed {
 			return c.recordLookupToken(pending, result)
 		}
-		if err := c.mergeResponseToken(text, pending.call.token); err != nil {
+		if err := c.mergeResponseToken(text, choice); err != nil {
 			return err
 		}
 	}

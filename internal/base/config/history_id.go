@@ -88,6 +88,22 @@ func (c *Cluster) ComputeLossMark(sent []uint64, region int, component uint64) u
 	return token.MarkLoss(mark)
 }
 
+// MergeTokens returns the maximum of two results of AdoptToken, with a loss mark if that replaces a lost component.
+func (c *Cluster) MergeTokens(a, b []uint64) []uint64 {
+	merged := token.Merge(a, b)
+	for region := range min(len(a), len(b), len(c.Regions)) {
+		lower := slices.Clone(merged)
+		lower[region] = min(a[region], b[region])
+		if mark := c.ComputeLossMark(lower, region, merged[region]); mark != 0 {
+			if hasRoomForLossMark(len(c.Regions)) {
+				merged = token.Merge(merged, make([]uint64, c.GetLossMarkIndex()+1))
+			}
+			c.SetLossMark(merged, region, mark)
+		}
+	}
+	return merged
+}
+
 // FitsToken reports whether the cluster has a meaning for each of components. The answer is the same after the restore of a region.
 func (c *Cluster) FitsToken(components []uint64) bool {
 	index := c.GetLossMarkIndex()

@@ -178,5 +178,5 @@ func (c *Converter) MergeToken(timestamps []uint64, field, text string) ([]uint6
 	if parsed = cluster.AdoptToken(parsed, time.Now); len(timestamps) == 0 {
 		return parsed, nil
 	}
-	return token.Merge(timestamps, parsed), nil
+	return cluster.MergeTokens(timestamps, parsed), nil
 }
