@@ -60,14 +60,29 @@ func formatReplacedComponents(own, found []uint64) string {
 }
 
 // deferLookupToken handles a node's rejection of the client's components in a repeated lookup. Every read with the client's token then
-// fails, and the payment's enters it once one has reported the loss.
-func (c *Client) deferLookupToken(pending *operation) {
+// fails. The payment's enters it together with markToken, or without one once a read has reported the loss.
+func (c *Client) deferLookupToken(pending *operation, markToken string) {
 	choice := pending.call.token
 	c.token.deferred.CompareAndSwap(nil, new(sessionToken))
 	_ = c.token.deferred.Load().merge(choice.paymentToken, true) // recordLookupToken has parsed it.
 	components, _ := parseToken(choice.paymentToken)
 	// The client's token has changed if a concurrent read has reported the loss.
-	if formatReplacedComponents(c.token.loadComponents(), components) == choice.text || c.recordLookupToken(pending, choice.lookupResult) == nil {
-		c.completeWithResult(pending, choice.lookupResult)
+	if formatReplacedComponents(c.token.loadComponents(), components) == choice.text {
+		c.token.mergeWithLossMark(choice.paymentToken, markToken)
+	} else if c.recordLookupToken(pending, choice.lookupResult) != nil {
+		return
 	}
+	c.completeWithResult(pending, choice.lookupResult)
+}
+
+// mergeWithLossMark sets the loss mark that ends markToken, and then adds the token text. It does nothing if markToken is "" or invalid.
+func (t *sessionToken) mergeWithLossMark(text, markToken string) {
+	marked, _ := parseToken(markToken)
+	if len(marked) == 0 {
+		return
+	}
+	_ = t.merge(markToken, true)
+	// The node has not seen the client's mark, which may be higher.
+	t.markLoss(len(marked) - 1)
+	_ = t.merge(text, true)
 }

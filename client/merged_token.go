@@ -88,7 +88,7 @@ func (c *Client) checkHiddenToken(text string) error {
 		return nil
 	}
 	// The cause is not wrapped, since the merge has taken effect. Nor does its replacement token apply to the client's.
-	cause := "a node has confirmed that"
+	cause := "a node has rejected the earlier one"
 	if !errors.Is(err, ErrRestored) {
 		cause = "no node has checked that: " + err.Error()
 	}

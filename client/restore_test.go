@@ -181,6 +181,7 @@ func TestClientTokenCoversALookupWithoutATokenAfterARestore(t *testing.T) {
 	require.Equal(t, paymentToken, ledger.GetConsistencyToken())
 }
 
+// The node returns no loss mark, as with over 14 regions.
 func TestClientTokenCoversALookupOnceItsLossIsReported(t *testing.T) {
 	const restoredTimestamp = testTimestamp + token.MinRestoreShift
 	var lookupTokens []string
@@ -208,6 +209,20 @@ func TestClientTokenCoversALookupOnceItsLossIsReported(t *testing.T) {
 	_, err = other.GetAccount(t.Context(), "us.a")
 	require.ErrorIs(t, err, client.ErrRestored)
 	knownbugs.ExpectFailure(t, "lookup-omits-its-token", func(t require.TestingT) { require.Equal(t, ledger.GetConsistencyToken(), other.GetConsistencyToken()) })
+}
+
+func TestLookupRaisesTheLossMarkAboveOneThatWasReported(t *testing.T) {
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, _ *operation) *result {
+		if b.GetConsistencyToken() != "" {
+			message := token.FormatLostMessage("us", []uint64{laterComponent})
+			return clienttest.NewErrorResult(codes.FailedPrecondition, token.AddLossMark(message, []uint64{0, 0, 3}))
+		}
+		return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: pb.Status_confirmed, ConsistencyToken: token.Format([]uint64{laterComponent + 9})}}}
+	}})
+	require.NoError(t, ledger.MergeConsistencyToken(token.Format([]uint64{firstLostComponent, 0, 4})))
+	_, err := ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(""))
+	require.NoError(t, err)
+	require.Equal(t, token.Format([]uint64{laterComponent + 9, 0, 5}), ledger.GetConsistencyToken())
 }
 
 func TestClientTokenCoversALookupButNotItsCallToken(t *testing.T) {

@@ -73,10 +73,13 @@ func (t *sessionToken) mergeOtherHistory(components []uint64, coversOwn bool) {
 	if _, index := token.FindHistoryID(t.loadComponents()); index+1 >= token.MaxComponents {
 		t.hasUnmarkedLoss.Store(true)
 	} else {
-		marked := make([]uint64, index+2)
-		marked[index+1] = token.MarkLoss(t.components[index+1].Load())
-		t.raiseComponents(marked)
+		t.markLoss(index + 1)
 	}
+}
+
+// markLoss makes the loss mark at index pending.
+func (t *sessionToken) markLoss(index int) {
+	t.raiseComponents(append(make([]uint64, index), token.MarkLoss(t.components[index].Load())))
 }
 
 // replaceLostToken moves past the writes that failure reports as lost, if any, so that only calls in flight fail too. sent is the

@@ -44,3 +44,18 @@ func FindReplacement(message string) string {
 	_, replacement, _ := strings.Cut(message, replacementPrefix)
 	return replacement
 }
+
+const lossMarkPrefix = " (its loss mark is "
+
+// AddLossMark inserts marked, a token with nothing but a history ID and a pending loss mark, into a result of FormatLostMessage. A client
+// that merges it keeps the report of the loss when it replaces the lost components.
+func AddLossMark(message string, marked []uint64) string {
+	return strings.Replace(message, replacementPrefix, lossMarkPrefix+Format(marked)+")"+replacementPrefix, 1)
+}
+
+// FindLossMark returns the token that AddLossMark has inserted into message, or "".
+func FindLossMark(message string) string {
+	_, remainder, _ := strings.Cut(message, lossMarkPrefix)
+	marked, _, _ := strings.Cut(remainder, ")")
+	return marked
+}

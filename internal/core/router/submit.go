@@ -117,6 +117,7 @@ func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.
 	decoded = request
 	var replacement []uint64
 	var regionName string
+	var lossMark uint64
 	for origin, component := range request.Token[:min(len(request.Token), len(cluster.Regions))] {
 		region := &cluster.Regions[origin]
 		if timestamp, isLost := region.Restore.DecodeToken(component); isLost {
@@ -124,6 +125,7 @@ func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.
 				replacement, regionName = slices.Clone(request.Token), region.Name
 			}
 			replacement[origin] = cluster.ReplaceLostComponent(origin, component)
+			lossMark = cluster.ComputeLossMark(request.Token, origin, replacement[origin])
 		} else if timestamp != component {
 			if decoded == request {
 				decoded = proto.CloneOf(request)
@@ -138,7 +140,12 @@ func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.
 		replacement[index]++
 	}
 	if replacement != nil {
-		return nil, wire.NewFailure(wire.Code_RESTORED, token.FormatLostMessage(regionName, cluster.AppendHistoryID(replacement)))
+		message := token.FormatLostMessage(regionName, cluster.AppendHistoryID(replacement))
+		// The SDK checks its token with a lookup before it merges the payment's.
+		if index := cluster.GetLossMarkIndex(); request.Operation == wire.Operation_GET_PAYMENT && lossMark != 0 && index < token.MaxComponents {
+			message = token.AddLossMark(message, cluster.AppendHistoryID(append(make([]uint64, index), lossMark)))
+		}
+		return nil, wire.NewFailure(wire.Code_RESTORED, message)
 	}
 	if len(request.Token) > len(cluster.Regions) {
 		if decoded == request {

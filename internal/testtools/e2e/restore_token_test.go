@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/token"
+)
+
+func TestClientsPassOnTokensAfterTheRestoreOfARegion(t *testing.T) {
+	c := startRecordingCluster(t)
+	accountID := c.openAccount(t, "us", 0)
+	survivingToken := c.requireConfirmed(t, newPayment("us", accountID, "deposits", 1))
+	c.waitForConvergence(t)
+	c.applyRegionFault(t, "kill", "eu")
+	lostToken := c.requireConfirmed(t, newPayment("us", accountID, "deposits", 10))
+	c.applyRegionFault(t, "kill", "us")
+	c.removeDisks(t, "us-1", "us-2", "us-3")
+	c.applyRegionFault(t, "start", "eu")
+	c.requireSuccess(t, "restore", "us", "--accept-data-loss", "--full-history")
+	c.requireSuccess(t, "open", "us")
+	openClient := func(region, consistencyToken string) *client.Client {
+		ledger, err := client.New(c.endpoints, client.Options{Region: region, Timeout: operationTimeout, AttemptTimeout: operationTimeout})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, ledger.Close()) })
+		require.NoError(t, ledger.MergeConsistencyToken(consistencyToken))
+		return ledger
+	}
+	later, err := openClient("us", "").Deposit(newContext(t), accountID, 100)
+	require.NoError(t, err)
+	laterComponents, err := token.Parse(later.GetConsistencyToken())
+	require.NoError(t, err)
+
+	for _, region := range []string{"us", "eu"} {
+		shared := openClient(region, later.GetConsistencyToken())
+		require.NoError(t, shared.MergeConsistencyToken(survivingToken))
+		err := shared.MergeConsistencyToken(lostToken)
+		require.ErrorIs(t, err, client.ErrRestored)
+		require.NotContains(t, err.Error(), "no node has checked")
+
+		source := openClient("us", lostToken)
+		_, err = source.GetPayment(newContext(t), accountID, later.GetId(), client.WithConsistencyToken(""))
+		require.NoError(t, err)
+		for _, reader := range []*client.Client{openClient(region, source.GetConsistencyToken()), source} {
+			_, err = reader.GetAccount(newContext(t), accountID)
+			require.ErrorIs(t, err, client.ErrRestored)
+			components, err := token.Parse(reader.GetConsistencyToken())
+			require.NoError(t, err)
+			require.Equal(t, components, token.Merge(components, laterComponents), "the replacement covers the payment of the lookup")
+			account, err := reader.GetAccount(newContext(t), accountID)
+			require.NoError(t, err)
+			require.Equal(t, "101", account.GetBalance())
+		}
+	}
+}
