@@ -44,11 +44,17 @@ func (s *Segment) ScrubObject(store Store, id ObjectID, random *rand.Rand, done 
 	s.readPages(store, id, chunk*scrubPageCount, scrubPageCount, func(_ []byte, err error) { done(err) })
 }
 
+// repairUploadTimeout is for how long the attempts to write and read back an object may fail. Other repairs wait meanwhile.
+const repairUploadTimeout = 4 * RetryDelay
+
+// ErrRepairNotVerified is the error of a Repair whose object the store has not taken, or not returned afterwards.
+var ErrRepairNotVerified = errors.New("the store does not return the rewritten object")
+
 // StreamFetcher passes a range of a segment's SectionStreams, as another region stores it, to done.
 type StreamFetcher func(offset uint64, length int, done func(data []byte, err error))
 
 // Repair rewrites a damaged or missing object. It takes the payload from the other objects of its parity group. If one of those
-// is damaged too, it fetches the object from another region: from its streams, or from the mirror that it keeps.
+// is damaged or unreadable too, it fetches the object from another region: from its streams, or from the mirror that it keeps.
 type Repair struct {
 	store        Store
 	segment      Segment
@@ -59,12 +65,14 @@ type Repair struct {
 	err          error
 	// isUnreadable means that the object's read has failed with an error that may be an outage of the store.
 	isUnreadable bool
+	// isStoreProbed means that the store has served an object after such an error of another member of the parity group.
+	isStoreProbed bool
 
 	// FetchMirror may be set right after StartRepair.
 	FetchMirror MirrorFetcher
 	// IsFromPeer means that the payload came from another region.
 	IsFromPeer bool
-	// Blocker is a damaged object that has kept the repair from using the parity, if its Section is not 0.
+	// Blocker is a damaged or unreadable object that has kept the repair from using the parity, if its Section is not 0.
 	Blocker ObjectID
 }
 
@@ -84,7 +92,9 @@ func StartRepair(store Store, segment Segment, id ObjectID, fetchStreams StreamF
 // Tick repeats a failed write, and reports whether the repair has ended. Without an error, the object is intact.
 func (r *Repair) Tick(now time.Duration) (isFinished bool, err error) {
 	if r.upload != nil {
-		r.upload.Tick(now)
+		if r.upload.Tick(now) >= repairUploadTimeout {
+			return true, ErrRepairNotVerified
+		}
 		return r.upload.IsVerified(), nil
 	}
 	return r.isFinished, r.err
@@ -92,6 +102,9 @@ func (r *Repair) Tick(now time.Duration) (isFinished bool, err error) {
 
 // HasWritten reports whether the object was found damaged, and has been replaced.
 func (r *Repair) HasWritten() bool { return r.upload != nil && r.upload.IsVerified() }
+
+// HasReadError reports whether the read of an object has failed for another reason than damage.
+func (r *Repair) HasReadError() bool { return r.isUnreadable || r.isStoreProbed }
 
 func (r *Repair) finishRepair(err error) { r.isFinished, r.err = true, err }
 
@@ -108,18 +121,8 @@ func (r *Repair) listOtherMembers() []ObjectID {
 }
 
 func (r *Repair) addObjects(sum []byte, members []ObjectID) {
-	if len(members) == 0 && r.isUnreadable {
-		// The store has served the rest of the parity group, so a second failure is not an outage.
-		r.segment.readPages(r.store, r.id, 0, pagesPerObject, func(_ []byte, err error) {
-			if err != nil {
-				r.writeObject(sum)
-			} else {
-				r.finishRepair(nil)
-			}
-		})
-		return
-	} else if len(members) == 0 {
-		r.writeObject(sum)
+	if len(members) == 0 {
+		r.confirmFailure(func() { r.writeObject(sum) })
 		return
 	}
 	r.segment.readPages(r.store, members[0], 0, pagesPerObject, func(payload []byte, err error) {
@@ -127,14 +130,51 @@ func (r *Repair) addObjects(sum []byte, members []ObjectID) {
 		case err == nil:
 			subtle.XORBytes(sum, sum, payload)
 			r.addObjects(sum, members[1:])
-		case r.isUnreadable:
-			r.finishRepair(fmt.Errorf("read %s: %w", members[0].GetName(), err))
-		case IsDamage(err) && r.id.Section == SectionStreams:
-			r.fetchFromPeer()
-		case IsDamage(err) && r.id.Section.isMirrored() && r.FetchMirror != nil:
-			r.fetchFromMirror(members[0])
+		case !IsDamage(err) && !r.isStoreProbed:
+			r.probeStore(r.listProbes(members[0]), fmt.Errorf("read %s: %w", members[0].GetName(), err), func() { r.addObjects(sum, members) })
+		case r.id.Section == SectionStreams:
+			r.confirmFailure(r.fetchFromPeer)
+		case r.id.Section.isMirrored() && r.FetchMirror != nil:
+			r.confirmFailure(func() { r.fetchFromMirror(members[0]) })
 		default:
-			r.failOnObject(members[0], err)
+			r.confirmFailure(func() { r.failOnObject(members[0], err) })
+		}
+	})
+}
+
+// confirmFailure calls proceed unless an unreadable object has become intact. The store has answered for another object since the first
+// failure, so a second one is not an outage.
+func (r *Repair) confirmFailure(proceed func()) {
+	if !r.isUnreadable {
+		proceed()
+		return
+	}
+	r.segment.readPages(r.store, r.id, 0, pagesPerObject, func(_ []byte, err error) {
+		if err != nil {
+			proceed()
+		} else {
+			r.finishRepair(nil)
+		}
+	})
+}
+
+// listProbes returns one object of each section, except for the repaired one and failed.
+func (r *Repair) listProbes(failed ObjectID) []ObjectID {
+	others := slices.DeleteFunc(r.segment.ListObjects(), func(id ObjectID) bool { return id == r.id || id == failed })
+	return slices.CompactFunc(others, func(a, b ObjectID) bool { return a.Section == b.Section })
+}
+
+// probeStore calls proceed once the store has served one of probes. Otherwise it may be down, and the repair ends with cause.
+func (r *Repair) probeStore(probes []ObjectID, cause error, proceed func()) {
+	if len(probes) == 0 {
+		r.finishRepair(cause)
+		return
+	}
+	r.segment.readPages(r.store, probes[0], 0, 1, func(_ []byte, err error) {
+		if r.isStoreProbed = err == nil; r.isStoreProbed {
+			proceed()
+		} else {
+			r.probeStore(probes[1:], cause, proceed)
 		}
 	})
 }

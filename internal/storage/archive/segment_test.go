@@ -146,6 +146,31 @@ func TestObjectWhoseReadsKeepFailingIsRepaired(t *testing.T) {
 	require.True(t, slices.Equal(expected, s.store.Objects[id.GetName()]))
 }
 
+// A repair that never ends keeps the shard's others from starting.
+func TestRepairEndsIfTheRewrittenObjectStaysUnreadable(t *testing.T) {
+	s := newTestSegment(t)
+	id := s.getObject(SectionLocal, 0)
+	store := &unreadableStore{s.store, id.GetName()}
+	repair := StartRepair(store, s.Segment, id, nil)
+	var err error
+	s.runUntil(func() (isFinished bool) {
+		isFinished, err = repair.Tick(s.now)
+		store.unreadableName = id.GetName()
+		return isFinished
+	})
+	require.ErrorIs(t, err, ErrRepairNotVerified)
+	require.False(t, repair.HasWritten())
+}
+
+func TestRepairDuringAnOutageAsksNoPeer(t *testing.T) {
+	s := newTestSegment(t)
+	s.store.IsDown = true
+	repair, err := s.repairObject(s.getObject(SectionStreams, 0), s.sections[0])
+	require.ErrorIs(t, err, archivetest.ErrDown)
+	require.False(t, repair.IsFromPeer)
+	require.Zero(t, repair.Blocker)
+}
+
 func TestStreamsAreRepairedFromAPeerWhoseBytesMatch(t *testing.T) {
 	s := newTestSegment(t)
 	expected := maps.Clone(s.store.Objects)

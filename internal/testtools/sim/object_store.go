@@ -45,6 +45,8 @@ type objectStore struct {
 	isFaultPermanent bool
 	// truncatesRestorePoints makes the store keep only half of each object of a restore point.
 	truncatesRestorePoints bool
+	// unreadable has the objects whose reads fail with errStoreFault. Those with the value false recover when they are replaced.
+	unreadable map[string]bool
 	// overrides has what some nodes reach instead of this store, such as the directory below an unmounted file system.
 	overrides map[config.NodeID]*objectStore
 }
@@ -188,6 +190,9 @@ func (c storeClient) PutObject(name string, data []byte, done func(err error)) {
 		if store.truncatesRestorePoints && strings.Contains(name, "/slot-") {
 			data = data[:len(data)/2]
 		}
+		if !store.unreadable[name] {
+			delete(store.unreadable, name)
+		}
 		if store.observePut(name); store.fault != storeLosingWrites {
 			store.objects[name] = slices.Clone(data)
 		} else if store.random.drawChance(0.5) {
@@ -202,7 +207,9 @@ func (c storeClient) GetRange(name string, offset, length int, done func(data []
 	var data []byte
 	c.runRequest(func(store *objectStore) error {
 		object, exists := store.objects[name]
-		if !exists {
+		if _, isUnreadable := store.unreadable[name]; isUnreadable {
+			return errStoreFault
+		} else if !exists {
 			return os.ErrNotExist
 		}
 		if data = object[min(offset, len(object)):min(offset+length, len(object))]; store.fault == storeDamagingReads {

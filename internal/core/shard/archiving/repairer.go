@@ -2,6 +2,7 @@ package archiving
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -145,7 +146,10 @@ func (r *repairer) continueRepair(object *damagedObject, isHealthy bool) (isRunn
 	object.repair, object.retryTime = nil, r.turn.Now+archive.RetryDelay*time.Duration(min(object.failureCount, maxRetryDelayFactor))
 	r.damaged = append(r.damaged, object)
 	r.addDamage(repair.Blocker)
-	if repair.Blocker.Section == 0 && !repair.IsFromPeer || isHealthy && r.rebuilder.tryStart(object.id.Number) {
+	isUnverified := errors.Is(err, archive.ErrRepairNotVerified)
+	// A rebuild would wait without end for an object that it cannot read or write.
+	mayRebuild := isHealthy && !isUnverified && !repair.HasReadError()
+	if repair.Blocker.Section == 0 && !repair.IsFromPeer && !isUnverified || mayRebuild && r.rebuilder.tryStart(object.id.Number) {
 		return false
 	}
 	if object.failureCount >= alarmFailureCount {
