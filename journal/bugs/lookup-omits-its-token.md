@@ -13,7 +13,13 @@ If it reports a loss, the call still returns the payment. The client's token sta
 
 **Cost.** A lookup with its own token can take a second round trip, and a third after a restore.
 
-**Open.** A token that the application exports while it has a loss covers the payment only through that error:
-the replacement that another client gets does not.
+**Second fix.** A token that the application exported meanwhile lacked the payment, and so did the replacement that another client got. A node now adds the loss mark to the error of a lookup with a lost token, from cluster
+version 5. The SDK does not know the mark's index otherwise. It sets the mark and merges the payment's token at once, as a write would.
 
-**Tests.** `TestClientTokenCoversALookupWithoutATokenAfterARestore`, `TestClientTokenCoversALookupOnceItsLossIsReported` and `TestClientTokenCoversALookupButNotItsCallToken`. The second expects a failure for the open case.
+**Rejected.** Failing the lookup with `ErrRestored`. For a lookup that also means that the payment's ID is lost, and the replacement would not be that of the call's token.
+
+**Open** with over 14 regions, where a token has no room for the mark. A marked component must encode the payment's timestamp, which a node that rejects the lookup does not have. That needs a new field of the
+request, or the node's encoding in the SDK. Neither was built.
+
+**Tests.** `TestClientTokenCoversALookupWithoutATokenAfterARestore`, `TestClientTokenCoversALookupOnceItsLossIsReported`, `TestClientTokenCoversALookupButNotItsCallToken`,
+`TestLookupRaisesTheLossMarkAboveOneThatWasReported` and, on real nodes, `TestClientsPassOnTokensAfterTheRestoreOfARegion`. The second expects a failure for the open case.

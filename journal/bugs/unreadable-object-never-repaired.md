@@ -10,6 +10,11 @@ with the same bytes. `IsDamage` is unchanged, so restore points, uploads and the
 
 **Cost.** An outage queues a repair, whose reads fail until the store is back.
 
-**What remains.** Such an object is repaired only from its parity, so not while another of its group is damaged or unreadable.
+**Second fix.** The object was repaired only from its parity, so not while another of its group was damaged or unreadable. The repair now takes it from another region then. To rule out an outage, it first needs an answer of the
+store for another object, for which it tries one of each section. Such a repair starts no rebuild from the local history, which would wait for the unreadable object without end.
+See also [unreadable-objects-block-repairs](unreadable-objects-block-repairs.md).
 
-**Test.** `TestObjectWhoseReadsKeepFailingIsRepaired`.
+**Open.** If those reads fail too, as for a whole unreadable segment, the repair takes that for an outage. Repairing regardless would fetch objects from other regions throughout every outage. An answer of "not found" for an unused name
+proves nothing, since a store whose decryption is denied gives it too. A one-region cluster has no other source than the parity.
+
+**Tests.** `TestObjectWhoseReadsKeepFailingIsRepaired`, `TestUnreadableObjectIsRepairedWithoutItsParity` and `TestRepairDuringAnOutageAsksNoPeer`. `TestUnreadableSegmentIsRepaired` is expected to fail.

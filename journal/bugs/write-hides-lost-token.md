@@ -14,7 +14,7 @@
   The write returns a **marked component** instead. It lies in the middle of the restore's gap, so it is lost, above the lost write's, and below every valid one. Its offset has the new write's timestamp, for the replacement.
   A flag in the low bits would not do: the writes in flight would outrank every replacement. The timestamp is rounded up, so those clusters plan one more cut after their last posting.
 - **Cost.** A client that only writes hands out the mark until it has read once, as it always did with a lost component of another region. After a restore of all regions, a read can report
-  a write that has survived. An application that itself merges a lost token with a later one of that region still gets their maximum.
+  a write that has survived. For a merge by the application, see [merge-hides-lost-token](merge-hides-lost-token.md).
   With over 14 regions, the SDK cannot mark a token of a discarded history that the application merges into a newer one. It dropped that silently, and
   `MergeConsistencyToken` now returns `ErrRestored` instead (`TestMergeReportsADiscardedHistoryWithManyRegions`). See also [lookup-omits-its-token](lookup-omits-its-token.md).
 - **Open.** A restore below cluster version 4 left no gap. Its lost components reach up to the first valid one, so no value lies between them, and with over 14 regions there is no further component.

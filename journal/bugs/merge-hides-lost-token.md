@@ -1,0 +1,14 @@
+# `MergeConsistencyToken` hid a write that the restore of one region had lost
+
+- **Found by** a model that did not write the code, testing the clients.
+- **Symptom.** An application merged the token of a lost write with a later one of that region, in either order. The merge returned nil, and the next read lacked the confirmed write.
+- **Cause.** The merge took the maximum of each component. Writes and lookups had a check for a restore between two components, and the merge had none.
+- **Fix.** The merge collects the components that the maximum hides across a restore, and a pending loss mark that a reported one outranks (`client/merged_token.go`). It reads with just those, and returns `ErrRestored`
+  unless a node accepts them. It remembers 4,096 checked tokens, so that each is reported once. A call that was in flight during a merge is treated like one with its own token, since its response could hide the merged loss.
+  A node sets the loss mark when it merges two tokens of one request.
+- **Rejected.** Reporting without asking a node. That fails for every surviving write, and without any restore for two tokens that are 14 months apart. Keeping the lower component until a read has sent it
+  leaves the higher one's write uncovered in that read, and in an exported token.
+- **Cost.** Such a merge blocks for a read. If no node answers within `AttemptTimeout`, it reports a write that may have survived. A client reports one loss mark once, whichever user's token has it.
+- **Open.** A restore at cluster version 3 left no gap, so its lost components look like any earlier ones. Only a read at every merge could find them, which would make each merge need a node.
+- **Tests.** Those in `client/merged_token_test.go`, of which `TestMergeReportsAWriteThatARestoreAtVersion3HasLost` is expected to fail; `TestSecondTokenOfARequestKeepsTheLossOfTheFirst`; and
+  `TestClientsPassOnTokensAfterTheRestoreOfARegion`.
