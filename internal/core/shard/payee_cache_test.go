@@ -28,3 +28,22 @@ func TestDamagedCacheEntryIsAMiss(t *testing.T) {
 		require.Equal(t, expected, payee)
 	}
 }
+
+// A hit in the older generation is added to the recent one, with a new checksum.
+func TestDamagedEntryOfTheOlderGenerationIsNotPromoted(t *testing.T) {
+	expected := ledger.Payee{Shard: 3, Key: 16, Currency: 2}
+	var cache payeeCache
+	cache.add("us.alice", expected)
+	cache.add("us.bob", expected)
+	cache.recent, cache.older = map[string]cachedPayee{}, cache.recent
+	damaged := cache.older["us.alice"]
+	damaged.Key ^= 1 << 5
+	cache.older["us.alice"] = damaged
+
+	_, found := cache.find("us.alice")
+	require.False(t, found)
+	require.NotContains(t, cache.recent, "us.alice")
+	payee, _ := cache.find("us.bob")
+	require.Equal(t, expected, payee)
+	require.Contains(t, cache.recent, "us.bob")
+}
