@@ -71,3 +71,20 @@ Every third simulator seed starts at version 3. With the released command types 
 version 5's. It now lowers the number. `TestUpgradeFromPreviousRelease` runs the real `72d9fb2`: 20 processes, 40 paying clients, 55 s.
 It showed that a new field in `cluster.json` makes the old binary report `unknown field` instead of an unsupported version, so the file's
 `format_version` rises with cluster version 4.
+
+## Audit of the gate on version 5
+
+A model that did not write the code read the changes since `d572b19` to the ledger, the router, the host, the shards' queries and archiving, the write-ahead log and the peer
+messages. It looked for an entry that applies differently below version 5, and for a message or file that `d572b19` cannot read, and found none. These runs mixed real binaries of both releases
+within each Raft group at version 4, so the replicas compared their fingerprints. None raised an alarm of a difference.
+
+| Run with an archive | Result |
+| --- | --- |
+| `remote_record.py` during kills, wiped disks and partitions, each restart with the other release, then `cluster upgrade` | 62,539 calls, no violation |
+| The same with a restore and replay by `d572b19`, without a summarized period | No violation |
+| The same with summarized periods | The checks of the feed, entries and statements fail, as on `d572b19` alone, since they do not model summaries. Nine retries of reopened holds had the timestamp of the reopening. By reading, `d572b19` answers so too; no run of it alone released those holds. |
+| `cards.py` of `d572b19`, with a random release at each start | 4,829 writes, no violation |
+| `record.py maintenance` of `d572b19`, likewise: rolled-back and damaged disks, moves and restores | 59,263 calls, no violation |
+| A hold with 1,000 captures, whose retained postings the new release had pruned, after a return to `d572b19` | Further captures, reads and the expiry were right |
+
+No run had an outage of the store.
