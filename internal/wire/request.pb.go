@@ -530,10 +530,11 @@ type Replay struct {
 	// The write has no answer, and is only looked up.
 	IsUnanswered       bool `protobuf:"varint,13,opt,name=is_unanswered,json=isUnanswered,proto3" json:"is_unanswered,omitempty"`
 	ListsPeriodDigests bool `protobuf:"varint,14,opt,name=lists_period_digests,json=listsPeriodDigests,proto3" json:"lists_period_digests,omitempty"`
-	// These two need cluster version 5, and are as in escrowdb.v1.AnsweredWrite.
-	ReplayedRegions []string `protobuf:"bytes,15,rep,name=replayed_regions,json=replayedRegions,proto3" json:"replayed_regions,omitempty"`
-	ReturningAmount int64    `protobuf:"varint,16,opt,name=returning_amount,json=returningAmount,proto3" json:"returning_amount,omitempty"`
-	TokenName       string   `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// These three need cluster version 5, and are as in escrowdb.v1.AnsweredWrite.
+	ReplayedRegions *v1.ReplayedRegions `protobuf:"bytes,15,opt,name=replayed_regions,json=replayedRegions,proto3" json:"replayed_regions,omitempty"`
+	ReturningAmount int64               `protobuf:"varint,16,opt,name=returning_amount,json=returningAmount,proto3" json:"returning_amount,omitempty"`
+	IsSummarized    bool                `protobuf:"varint,17,opt,name=is_summarized,json=isSummarized,proto3" json:"is_summarized,omitempty"`
+	TokenName       string              `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -638,7 +639,7 @@ func (x *Replay) GetListsPeriodDigests() bool {
 	return false
 }
 
-func (x *Replay) GetReplayedRegions() []string {
+func (x *Replay) GetReplayedRegions() *v1.ReplayedRegions {
 	if x != nil {
 		return x.ReplayedRegions
 	}
@@ -650,6 +651,13 @@ func (x *Replay) GetReturningAmount() int64 {
 		return x.ReturningAmount
 	}
 	return 0
+}
+
+func (x *Replay) GetIsSummarized() bool {
+	if x != nil {
+		return x.IsSummarized
+	}
+	return false
 }
 
 func (x *Replay) GetTokenName() string {
@@ -2197,7 +2205,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x124\n" +
 	"\tkey_query\x18P \x01(\v2\x17.escrowdb.wire.KeyQueryR\bkeyQuery\x12.\n" +
 	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
-	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\xdb\x04\n" +
+	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\x9e\x05\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -2208,9 +2216,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\radjusted_hold\x18\v \x01(\v2\x19.escrowdb.v1.AdjustedHoldR\fadjustedHold\x12D\n" +
 	"\x0fhold_settlement\x18\f \x01(\v2\x1b.escrowdb.v1.HoldSettlementR\x0eholdSettlement\x12#\n" +
 	"\ris_unanswered\x18\r \x01(\bR\fisUnanswered\x120\n" +
-	"\x14lists_period_digests\x18\x0e \x01(\bR\x12listsPeriodDigests\x12)\n" +
-	"\x10replayed_regions\x18\x0f \x03(\tR\x0freplayedRegions\x12)\n" +
-	"\x10returning_amount\x18\x10 \x01(\x03R\x0freturningAmount\x12\x1d\n" +
+	"\x14lists_period_digests\x18\x0e \x01(\bR\x12listsPeriodDigests\x12G\n" +
+	"\x10replayed_regions\x18\x0f \x01(\v2\x1c.escrowdb.v1.ReplayedRegionsR\x0freplayedRegions\x12)\n" +
+	"\x10returning_amount\x18\x10 \x01(\x03R\x0freturningAmount\x12#\n" +
+	"\ris_summarized\x18\x11 \x01(\bR\fisSummarized\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenNameB\x11\n" +
 	"\x0f_hold_remaining\"\x8c\x01\n" +
@@ -2457,20 +2466,21 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(v1.Reason)(0),                // 22: escrowdb.v1.Reason
 	(*v1.AdjustedHold)(nil),       // 23: escrowdb.v1.AdjustedHold
 	(*v1.HoldSettlement)(nil),     // 24: escrowdb.v1.HoldSettlement
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 26: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 27: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 28: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 29: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 30: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 31: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 32: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 33: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 34: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),   // 35: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),  // 36: escrowdb.v1.UnpaidAdvanceList
-	(*v1.Freeze)(nil),             // 37: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 38: escrowdb.v1.PlacementHint
+	(*v1.ReplayedRegions)(nil),    // 25: escrowdb.v1.ReplayedRegions
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 27: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 28: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 29: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 30: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 31: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 32: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 33: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 34: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 35: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),   // 36: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),  // 37: escrowdb.v1.UnpaidAdvanceList
+	(*v1.Freeze)(nil),             // 38: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 39: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -2487,43 +2497,44 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	22, // 11: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
 	23, // 12: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
 	24, // 13: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	25, // 14: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	25, // 15: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	26, // 16: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	6,  // 17: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	25, // 18: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	27, // 19: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	28, // 20: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	9,  // 21: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	28, // 22: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 23: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	22, // 24: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	13, // 25: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	28, // 26: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	29, // 27: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	30, // 28: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	31, // 29: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	14, // 30: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	15, // 31: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	17, // 32: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	27, // 33: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	32, // 34: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	7,  // 35: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	11, // 36: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	33, // 37: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	34, // 38: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	19, // 39: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	35, // 40: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	36, // 41: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	10, // 42: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	37, // 43: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	38, // 44: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	16, // 45: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	25, // 14: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	26, // 15: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	26, // 16: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	27, // 17: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	6,  // 18: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	26, // 19: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	28, // 20: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	29, // 21: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	9,  // 22: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	29, // 23: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 24: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	22, // 25: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	13, // 26: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	29, // 27: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	30, // 28: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	31, // 29: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	32, // 30: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	14, // 31: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	15, // 32: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	17, // 33: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	28, // 34: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	33, // 35: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	7,  // 36: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	11, // 37: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	34, // 38: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	35, // 39: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	19, // 40: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	36, // 41: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	37, // 42: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	10, // 43: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	38, // 44: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	39, // 45: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	16, // 46: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -331,6 +331,18 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.IsSummarized {
+		i--
+		if m.IsSummarized {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ReturningAmount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturningAmount))
 		i--
@@ -338,14 +350,15 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if len(m.ReplayedRegions) > 0 {
-		for iNdEx := len(m.ReplayedRegions) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ReplayedRegions[iNdEx])
-			copy(dAtA[i:], m.ReplayedRegions[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplayedRegions[iNdEx])))
-			i--
-			dAtA[i] = 0x7a
+	if m.ReplayedRegions != nil {
+		size, err := m.ReplayedRegions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.ListsPeriodDigests {
 		i--
@@ -2000,14 +2013,15 @@ func (m *Replay) SizeVT() (n int) {
 	if m.ListsPeriodDigests {
 		n += 2
 	}
-	if len(m.ReplayedRegions) > 0 {
-		for _, s := range m.ReplayedRegions {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.ReplayedRegions != nil {
+		l = m.ReplayedRegions.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReturningAmount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReturningAmount))
+	}
+	if m.IsSummarized {
+		n += 3
 	}
 	l = len(m.TokenName)
 	if l > 0 {
@@ -3627,7 +3641,7 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplayedRegions", wireType)
 			}
-			var stringLen uint64
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3637,23 +3651,27 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ReplayedRegions = append(m.ReplayedRegions, string(dAtA[iNdEx:postIndex]))
+			if m.ReplayedRegions == nil {
+				m.ReplayedRegions = &v1.ReplayedRegions{}
+			}
+			if err := m.ReplayedRegions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 16:
 			if wireType != 0 {
@@ -3674,6 +3692,26 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSummarized", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSummarized = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenName", wireType)
@@ -8441,7 +8479,7 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplayedRegions", wireType)
 			}
-			var stringLen uint64
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8451,27 +8489,27 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			if m.ReplayedRegions == nil {
+				m.ReplayedRegions = &v1.ReplayedRegions{}
 			}
-			m.ReplayedRegions = append(m.ReplayedRegions, stringValue)
+			if err := m.ReplayedRegions.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 16:
 			if wireType != 0 {
@@ -8492,6 +8530,26 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSummarized", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSummarized = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenName", wireType)

@@ -26,6 +26,9 @@ applied again. The writes stay `ambiguous`, and nothing changes, if the period h
 A model that did not write the code found that the first version failed under load: it omitted the summarized captures that wait for an ambiguous hold.
 This costs one more hash per summed payment, and 8 bytes per digest.
 
+The period's end can lie in the lost period of the first restore, whose repairs have such timestamps. The ledger then took it for a lower bound, and answered `ambiguous` despite the proof, in about 2% of the seeds of the joint restore's random tests.
+The command now marks those writes with `is_summarized`. `TestSummaryThatEndsInAnEarlierLostPeriodIsRecorded` shows it.
+
 **Failed attempt at the rest of a partial write.** The digest got a name for each completion, and the replay recorded the write if that name was alone in its bucket. Of 3,000 seeds of
 `TestPaymentsAndHoldsSurviveTheSummaryOfTheirReplay`, 141 instead of 326 then ended `ambiguous`, but 29 failed. In some, the name stayed in the digest and restricted the shard, with nothing listed. In others, a captured hold
 came back as `expired`, with nothing captured. That trades a listed write for a wrong answer, so it was reverted. The opposite proof is not available either: a period stores an empty digest like a missing one.

@@ -5,6 +5,9 @@
   A replay then applied the 900 on an advance, and exited with 0.
 - **Cause.** Reconstructed debits had to explain only what the whole balance lacked. That included the shares of open regions, which can spend them before they repay the advance.
   In an open region, nothing tells either whether a reconstructed debit or a new write has taken the money.
-- **Fix.** From cluster version 5, the leader proposes each replay with the set of open regions. Their shares do not count, and a replay into one gets no advance.
-- **Cost.** A late replay lists a debit as `unfunded` if its funding depends on itself. A deposit, a replay and a withdrawal repair that.
+- **Fix.** From cluster version 5, the leader proposes each replay with the set of open regions. The shares of the other ones do not count. A replay into an open region gets an advance only before a reconstructed debit,
+  and only up to what [returns](replay-of-one-region-starves-another.md) to the account. That test uses the present shares, so it fails if a new write has taken the money.
+- **Regression.** The first version gave no advance in an open region. That left a hold before a reconstructed debit `unfunded` without any new write (`late-replay-gets-no-advance`).
+- **Cost.** A late replay lists a debit as `unfunded` if its funding depends on itself, and a part of the money is in another open region. A deposit, a replay and a withdrawal repair that.
+  A payee in an open region can spend a credit in the moment before the replay of its return. The report then lists an `unpaid_advance`.
 - **Test.** `TestDebitReconstructedInAnotherRegionFundsAnEarlierReplay`.

@@ -4473,8 +4473,10 @@ type AnsweredWrite struct {
 	// For a confirmed debit, from cluster version 5: what the replay of later writes will credit to its account, or release of its hold.
 	// If the account lacks at most this amount, it gets an advance, which those writes repay.
 	ReturningAmount *int64 `protobuf:"varint,8,opt,name=returning_amount,json=returningAmount,proto3,oneof" json:"returning_amount,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 5: a digest proves that the summarized period which ends at the answer's timestamp has the write.
+	IsSummarized  *bool `protobuf:"varint,9,opt,name=is_summarized,json=isSummarized,proto3,oneof" json:"is_summarized,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnsweredWrite) Reset() {
@@ -4563,9 +4565,18 @@ func (x *AnsweredWrite) GetReturningAmount() int64 {
 	return 0
 }
 
+func (x *AnsweredWrite) GetIsSummarized() bool {
+	if x != nil && x.IsSummarized != nil {
+		return *x.IsSummarized
+	}
+	return false
+}
+
 type ReplayedRegions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// At most 1000. If there are any, unpaid_advances has those of them that exist on the shard, with or without a debt, and no others.
+	AccountIds    []string `protobuf:"bytes,2,rep,name=account_ids,json=accountIds,proto3" json:"account_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4603,6 +4614,13 @@ func (*ReplayedRegions) Descriptor() ([]byte, []int) {
 func (x *ReplayedRegions) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *ReplayedRegions) GetAccountIds() []string {
+	if x != nil {
+		return x.AccountIds
 	}
 	return nil
 }
@@ -6730,7 +6748,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"token_name\x18\x03 \x01(\tR\ttokenName\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"^\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
-	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xe7\x04\n" +
+	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xa3\x05\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +
@@ -6739,15 +6757,19 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0fhold_settlement\x18\x05 \x01(\v2\x1b.escrowdb.v1.HoldSettlementH\x02R\x0eholdSettlement\x88\x01\x01\x125\n" +
 	"\x14lists_period_digests\x18\x06 \x01(\bH\x03R\x12listsPeriodDigests\x88\x01\x01\x12L\n" +
 	"\x10replayed_regions\x18\a \x01(\v2\x1c.escrowdb.v1.ReplayedRegionsH\x04R\x0freplayedRegions\x88\x01\x01\x12.\n" +
-	"\x10returning_amount\x18\b \x01(\x03H\x05R\x0freturningAmount\x88\x01\x01B\x11\n" +
+	"\x10returning_amount\x18\b \x01(\x03H\x05R\x0freturningAmount\x88\x01\x01\x12(\n" +
+	"\ris_summarized\x18\t \x01(\bH\x06R\fisSummarized\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
 	"\x10_hold_settlementB\x17\n" +
 	"\x15_lists_period_digestsB\x13\n" +
 	"\x11_replayed_regionsB\x13\n" +
-	"\x11_returning_amount\"'\n" +
+	"\x11_returning_amountB\x10\n" +
+	"\x0e_is_summarized\"H\n" +
 	"\x0fReplayedRegions\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xd5\x02\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
+	"\vaccount_ids\x18\x02 \x03(\tR\n" +
+	"accountIds\"\xd5\x02\n" +
 	"\x0eHoldSettlement\x12\x1a\n" +
 	"\bcaptured\x18\x01 \x01(\x03R\bcaptured\x122\n" +
 	"\x15captured_after_expiry\x18\x02 \x01(\x03R\x13capturedAfterExpiry\x12,\n" +

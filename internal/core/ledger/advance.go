@@ -18,17 +18,20 @@ import (
 // to explain only what the local share and those of the closed regions lack. The rest of its advance is repaid from the latter. An open region
 // could spend its share first.
 func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, answer *Answer, isRefusing bool) (isAdvanced bool, _ error) {
-	if answer.OpenMask&(1<<l.options.Region) != 0 {
-		// A new write may have taken the money, and nothing would repay the advance.
-		return false, nil
-	}
 	shortfall := amount - l.Accounts.GetShare(key, l.options.Region)
 	unfunded, limit := shortfall, l.Restores.SumReconstructedDebits(key, answer.Timestamp)
+	var returningAmount int64
 	if isRefusing && l.version >= version.V5 {
 		available := l.sumShares(key, ^answer.OpenMask)
 		if unfunded = max(1, amount-available); amount > available {
-			limit = max(limit, answer.ReturningAmount)
+			returningAmount = answer.ReturningAmount
 		}
+	}
+	if answer.OpenMask&(1<<l.options.Region) == 0 {
+		limit = max(limit, returningAmount)
+	} else if limit > 0 {
+		// In an open region, a new write may have taken the money instead of those debits, so only what returns can repay the advance.
+		limit = returningAmount
 	}
 	if shortfall <= 0 || unfunded > limit-l.Restores.GetDebt(key) {
 		return false, nil
@@ -57,10 +60,20 @@ func (l *Ledger) postAdvance(key postings.AccountKey, amount int64) error {
 // maxListedAdvances keeps a list of them within the size of a response.
 const maxListedAdvances = 10_000
 
-// ListUnpaidAdvances returns the debts to this region, starting with those that exceed the sumShares of regionMask most.
-func (l *Ledger) ListUnpaidAdvances(regionMask uint32) *pb.UnpaidAdvanceList {
+// ListUnpaidAdvances returns the debts to this region, starting with those that exceed the sumShares of regionMask most. With accountIDs, it
+// returns those of the known accounts among them instead, also if they are 0.
+func (l *Ledger) ListUnpaidAdvances(regionMask uint32, accountIDs []string) *pb.UnpaidAdvanceList {
+	var keys []postings.AccountKey
+	if len(accountIDs) == 0 {
+		keys = l.Restores.ListDebtors()
+	}
+	for _, accountID := range accountIDs {
+		if key, found := l.Accounts.FindAccount([]byte(accountID)); found {
+			keys = append(keys, key)
+		}
+	}
 	var advances []*pb.UnpaidAdvance
-	for _, key := range l.Restores.ListDebtors() {
+	for _, key := range keys {
 		advances = append(advances, &pb.UnpaidAdvance{
 			AccountId: string(l.Accounts.GetAccountID(key)), Amount: l.Restores.GetDebt(key), Available: l.sumShares(key, regionMask),
 		})

@@ -17,19 +17,20 @@ import (
 // spend the other 40, which then cannot repay an advance. Once us is open, a new write may have taken the money.
 func TestDebitReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
 	for _, test := range []struct {
-		amount   int64
-		openMask uint32
-		expected pb.ReplayOutcome
+		amount, returningAmount int64
+		openMask                uint32
+		expected                pb.ReplayOutcome
 	}{
-		{100, 0, pb.ReplayOutcome_applied}, {101, 0, pb.ReplayOutcome_unfunded},
-		{60, 1 << EU, pb.ReplayOutcome_applied}, {61, 1 << EU, pb.ReplayOutcome_unfunded}, {1, 1 << US, pb.ReplayOutcome_unfunded},
+		{100, 0, 0, pb.ReplayOutcome_applied}, {101, 0, 0, pb.ReplayOutcome_unfunded},
+		{60, 0, 1 << EU, pb.ReplayOutcome_applied}, {61, 0, 1 << EU, pb.ReplayOutcome_unfunded},
+		{60, 60, 1<<US | 1<<EU, pb.ReplayOutcome_applied}, {60, 59, 1<<US | 1<<EU, pb.ReplayOutcome_unfunded}, {1, 0, 1 << US, pb.ReplayOutcome_unfunded},
 	} {
 		c := NewCluster(t)
 		c.RequireConfirmed(US, NewOpening(Payer, 0, 100), NewOpening(FarPayee, 0))
 		c.Replicate()
 		c.GetReplica(US, Payer).Restores.EnableReplay(time.Unix(0, 0))
 		hold := NewHold(Payer, "hold", FarPayee, test.amount)
-		hold.Answer, hold.Refusal = &ledger.Answer{Timestamp: c.Now + 1, OpenMask: test.openMask}, pb.Reason_rights_unavailable
+		hold.Answer, hold.Refusal = &ledger.Answer{Timestamp: c.Now + 1, OpenMask: test.openMask, ReturningAmount: test.returningAmount}, pb.Reason_rights_unavailable
 		c.Now += 10
 		debit := NewTransfer(Payer, "order", FarPayee, 60).Posting
 		debit.Role, debit.Account, debit.AccountID, debit.Timestamp = postings.RolePartial, c.GetKey(EU, Payer), nil, c.Now

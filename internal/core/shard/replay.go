@@ -68,8 +68,8 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	if response.ReplayOutcome = pb.ReplayOutcome_unanswered; operation.Replay.ListsPeriodDigests {
 		response.PeriodDigests = l.ledger.Restores.ListPeriodDigests()
 	}
-	if len(operation.Replay.ReplayedRegions) > 0 {
-		l.creditBarrier.AwaitRound(operation.Deadline, func() { l.replyWithAdvances(operation, response, operation.Replay.ReplayedRegions) })
+	if replayed := operation.Replay.ReplayedRegions; replayed != nil {
+		l.creditBarrier.AwaitRound(operation.Deadline, func() { l.replyWithAdvances(operation, response, replayed.Names) })
 		return
 	}
 	l.reply(operation, response)
@@ -77,16 +77,17 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 
 // replyWithAdvances adds the unpaid advances to response, once the shard has the replays of regionNames, which may cover them.
 func (l *Leader) replyWithAdvances(operation *call.Operation, response *wire.Response, regionNames []string) {
-	if len(regionNames) > 0 && l.ledger.Restores.CountDebtors() > 0 {
+	replayed := operation.Replay.ReplayedRegions
+	if len(regionNames) > 0 && l.ledger.Restores.CountDebtors()+len(replayed.AccountIds) > 0 {
 		l.barrier.AwaitOwner(operation, regionNames[0]+".replay", func() { l.replyWithAdvances(operation, response, regionNames[1:]) })
 		return
 	}
 	var regionMask uint32
-	for _, name := range operation.Replay.ReplayedRegions {
+	for _, name := range replayed.Names {
 		region, _ := l.turn.Cluster.FindRegion(name)
 		regionMask |= 1 << region
 	}
-	response.UnpaidAdvances = l.ledger.ListUnpaidAdvances(regionMask)
+	response.UnpaidAdvances = l.ledger.ListUnpaidAdvances(regionMask, replayed.AccountIds)
 	l.reply(operation, response)
 }
 
@@ -110,7 +111,7 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods
 	if replay.IsUpperBound {
 		answer.Bound = ledger.BoundUpper
-	} else if slices.ContainsFunc(periods[:max(0, len(periods)-1)], func(period config.LostPeriod) bool {
+	} else if !replay.IsSummarized && slices.ContainsFunc(periods[:max(0, len(periods)-1)], func(period config.LostPeriod) bool {
 		return period.After < replay.Timestamp && replay.Timestamp <= period.Until
 	}) {
 		answer.Bound = ledger.BoundLower

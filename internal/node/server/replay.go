@@ -79,9 +79,9 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 	// A node of an earlier version would execute a replay as a new write.
 	required, feature := version.V4, "a replay"
 	if slices.ContainsFunc(message.Writes, func(write *pb.AnsweredWrite) bool {
-		return write.GetAnswer() == nil || write.HoldSettlement != nil || write.ReturningAmount != nil
+		return write.GetAnswer() == nil || write.HoldSettlement != nil || write.ReturningAmount != nil || write.IsSummarized != nil
 	}) {
-		required, feature = version.V5, "a replay with hold_settlement or returning_amount, or without an answer"
+		required, feature = version.V5, "a replay with hold_settlement, returning_amount or is_summarized, or without an answer"
 	}
 	if err := version.Require(s.cluster.Load().GetClusterVersion(), required, feature); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
@@ -152,10 +152,12 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		return newFieldError("request", target.Operation, "expected a write")
 	case len(regionNames) > len(c.cluster.Regions) || slices.ContainsFunc(regionNames, c.isUnknownRegion):
 		return newFieldError("replayed_regions.names", regionNames, "expected names of the cluster's regions")
+	case len(source.GetReplayedRegions().GetAccountIds()) > MaxReplayWrites:
+		return newFieldError("replayed_regions.account_ids length", len(source.ReplayedRegions.AccountIds), "expected at most %d", MaxReplayWrites)
 	case source.GetReturningAmount() < 0 || (source.GetReturningAmount() > 0 && source.HoldRemaining != nil):
 		return newFieldError("returning_amount", source.GetReturningAmount(), "expected at least 0, and only without hold_remaining")
 	case answer == nil && source.HoldRemaining == nil && adjusted == nil && settlement == nil:
-		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.GetListsPeriodDigests(), ReplayedRegions: regionNames}
+		target.Replay = &wire.Replay{IsUnanswered: true, ListsPeriodDigests: source.GetListsPeriodDigests(), ReplayedRegions: source.GetReplayedRegions()}
 		return nil
 	case answer.GetId() != "" && answer.Id != writeID:
 		return newFieldError("answer.id", answer.Id, "expected the request's ID %q", writeID)
@@ -199,6 +201,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
 	target.Replay.TokenName, target.Replay.HoldSettlement, target.Replay.ReturningAmount = answer.GetTokenName(), settlement, source.GetReturningAmount()
 	target.Replay.HoldDeadline, target.Replay.HoldRemaining, target.Replay.AdjustedHold = answer.GetHoldDeadline(), source.HoldRemaining, adjusted
+	target.Replay.IsSummarized = source.GetIsSummarized()
 	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
 		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)
 		if err != nil {

@@ -114,8 +114,9 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 	if replay.ListsPeriodDigests {
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, PeriodDigests: f.GetReplica(ledgertest.US, request.Account).Restores.ListPeriodDigests()}
 	}
-	if len(replay.ReplayedRegions) > 0 {
-		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, UnpaidAdvances: f.GetReplica(ledgertest.US, request.Account).ListUnpaidAdvances(0)}
+	if replay.ReplayedRegions != nil {
+		advances := f.GetReplica(ledgertest.US, request.Account).ListUnpaidAdvances(0, replay.ReplayedRegions.AccountIds)
+		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, UnpaidAdvances: advances}
 	}
 	if replay.IsUnanswered {
 		accountKey := f.GetReplica(ledgertest.US, request.Account).FindDigestAccountKey(write.AccountID)
@@ -132,12 +133,12 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, Answer: answer, IsHoldReleased: new(found && index.IsReleased(&hold)), AccountKey: accountKey}
 	}
 	write.Answer = &ledger.Answer{
-		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline,
+		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount,
 		ReconcilesHold: replay.HoldRemaining != nil, HoldRemaining: replay.GetHoldRemaining(), Settlement: ledger.NewSettlement(replay.HoldSettlement, adjusted),
 		HoldAmount: cmp.Or(adjusted.GetAmount(), request.Amount), HoldStart: cmp.Or(adjusted.GetTimestamp(), replay.Timestamp),
 		HoldTimeout: uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout())),
 	}
-	if slices.ContainsFunc(f.lostPeriods[:max(0, len(f.lostPeriods)-1)], func(period config.LostPeriod) bool {
+	if !replay.IsSummarized && slices.ContainsFunc(f.lostPeriods[:max(0, len(f.lostPeriods)-1)], func(period config.LostPeriod) bool {
 		return period.After < replay.Timestamp && replay.Timestamp <= period.Until
 	}) {
 		write.Answer.Bound = ledger.BoundLower

@@ -83,7 +83,7 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 		problems, err = holds.recordSummarizedReplays(ctx, cluster, problems, unanswered, report.Counts, send)
 	}
 	if err == nil {
-		problems, err = holds.fundAfterFence(ctx, cluster, regions, answered, problems, report.Counts, send)
+		problems, err = holds.fundTemporaryDebits(ctx, cluster, regions, answered, problems, report.Counts, send)
 	}
 	if err != nil {
 		return nil, err

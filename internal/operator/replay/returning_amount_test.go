@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 )
 
 // A hold of 100 has a timeout of 10 s and a capture of 40. A returning_amount above what it has released would be advanced without funding.
@@ -28,8 +31,22 @@ func TestReturningAmountOfAHoldIsOnlyWhatItHasReleased(t *testing.T) {
 			formatLine("withdraw", "us.cash", 60, formatConfirmation(int(test.withdrawalTime))))
 		hold, histories := writes[0], listHoldHistories(writes)
 		require.Len(t, histories, 1, name)
-		setReturningAmounts(writes[:2], map[writeKey]*holdHistory{hold.getKey(): histories[0]}, map[string]*Write{"us.a": writes[2]})
+		debits := listUnfundedDebits(writes[:2], map[writeKey]*holdHistory{hold.getKey(): histories[0]}, map[string]*Write{"us.a": writes[2]}, nil)
+		require.NoError(t, setReturningAmounts(t.Context(), testCluster, nil, debits, nil))
 		require.NotNil(t, hold.message.ReturningAmount, name)
 		require.Equal(t, test.expected, hold.message.GetReturningAmount(), name)
 	}
+}
+
+// The record lacks two deposits. The later credit would repay an advance for the withdrawal, but cannot be replayed itself.
+func TestCreditWhoseFundingTheRecordLacksJustifiesNoAdvance(t *testing.T) {
+	f := newLedgerFixture(t)
+	f.loseSteps([]*pb.Operation{
+		newDeposit(ledgertest.Payer, "salary", 500), newWithdrawal("rent", 1500), newDeposit(ledgertest.FarPayee, "wire", 700),
+		newTransfer(ledgertest.FarPayee, "relay", ledgertest.NearPayee, 700), newTransfer(ledgertest.NearPayee, "gift", ledgertest.Payer, 700),
+	}, holdLoss{})
+	f.dropLines("salary")
+	f.dropLines("wire")
+	require.Equal(t, []string{"unfunded us.rent", "unfunded us.relay", "unfunded us.gift"}, f.replayRecord())
+	require.Zero(t, f.GetReplica(ledgertest.US, ledgertest.Payer).Restores.CountDebtors())
 }

@@ -58,7 +58,7 @@ func (h unclosedHolds) recordSummarizedReplays(
 		if periodEnd, isSummarized := periodEnds[write.getKey()]; isSummarized {
 			write = new(*write)
 			write.message = proto.CloneOf(write.message)
-			write.message.Answer.Timestamp, write.mayNeedFunds = periodEnd, false
+			write.message.Answer.Timestamp, write.message.IsSummarized, write.mayNeedFunds = periodEnd, new(true), false
 		}
 		if isUndecided(problem) {
 			undecided = append(undecided, write)

@@ -73,3 +73,30 @@ func TestReplayBeforeTheRestoreOfAFencedRegionLeavesItsTemporaryDebitsFunded(t *
 		})
 	}
 }
+
+// eu holds all 100 of us.a and captures 40, and us withdraws the other 60. At the start of their replay, eu cannot borrow.
+func TestReplayInAPartitionIsCompletedAfterTheHeal(t *testing.T) {
+	t.Parallel()
+	j := &jointLoss{restoreRun: restoreRun{newSimulation(Options{Seed: 1}), t}, lost: []int{0, 1}, balances: map[string]int64{"us.a": 0, "us.b": 40}}
+	confirmWrite := func(region int, text string) {
+		require.Equal(t, 1, j.runWrites([]jointWrite{{region, text, func() {}}}), text)
+	}
+	require.NoError(t, j.catchFailure(func() {
+		j.startFourRegions()
+		confirmWrite(0, `create_account {id: "us.a" currency: "USD"}`)
+		confirmWrite(0, `create_account {id: "us.b" currency: "USD"}`)
+		j.runFor(2 * time.Second)
+		j.changeIsolation(j.lost, 1)
+		confirmWrite(0, `deposit {account_id: "us.a" id: "us.salary" amount: 100}`)
+		confirmWrite(1, `create_hold {account_id: "us.a" id: "eu.hold" to: "us.b" amount: 100}`)
+		confirmWrite(1, `capture_hold {account_id: "us.a" id: "eu.capture" hold_id: "eu.hold" amount: 40}`)
+		confirmWrite(0, `withdraw {account_id: "us.a" id: "us.cash" amount: 60}`)
+		j.loseAndRestore(j.lost)
+		j.waitUntilRecovered()
+		j.changeIsolation([]int{1}, 1)
+		j.runFor(2 * time.Second)
+		j.scheduleAfter(15*time.Second, func() { j.changeIsolation([]int{1}, -1) })
+		require.Equal(t, map[string]int{"applied": 4, "skipped": 2}, j.replayRecord().Counts)
+		j.requireCompleteReplay()
+	}))
+}

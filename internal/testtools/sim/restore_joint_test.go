@@ -326,7 +326,7 @@ func (j *jointLoss) runScenario(drawWrite func() jointWrite) {
 	j.requireCompleteReplay()
 }
 
-// runFencedScenario restores one region after the other, and replays after each.
+// runFencedScenario restores one region after the other, and replays after each. The last replay may follow one of an incomplete record.
 func (j *jointLoss) runFencedScenario() {
 	j.runIsolatedWrites(j.drawWriteOfAnyKind, 0)
 	j.cutPowerOfRegions(j.lost...)
@@ -337,6 +337,18 @@ func (j *jointLoss) runFencedScenario() {
 			j.replayRecord()
 		}
 		j.restoreLostRegions(j.lost[index:index+1], j.lost[index+1:], nil)
+	}
+	if j.waitUntilRecovered(); j.random.drawChance(0.5) {
+		record := slices.Clone(j.record.Bytes())
+		j.record.Reset()
+		for line := range bytes.Lines(record) {
+			if j.random.drawChance(0.7) {
+				j.record.Write(line)
+			}
+		}
+		// These restores have no repairs, so only the replay could leave an advance.
+		require.Zero(j.t, j.replayRecord().Counts[replay.UnpaidAdvance], "unpaid advances of an incomplete record")
+		j.record = *bytes.NewBuffer(record)
 	}
 	j.requireCompleteReplay()
 }

@@ -1,0 +1,111 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// unfundedDebit is what the replay of a write will have changed by the last debit of its account.
+type unfundedDebit struct {
+	*Write
+	// spent leaves the account's shares. released is the part of a hold or adjustment that returns to them.
+	spent, released int64
+	credits         []*pb.Payee
+}
+
+// listUnfundedDebits keeps the order of unfunded. Only the first line of a write has spent and credits.
+func listUnfundedDebits(unfunded []*Write, histories map[writeKey]*holdHistory, lastDebits map[string]*Write, isAnswered map[writeKey]bool) (debits []unfundedDebit) {
+	isSeen := map[writeKey]bool{}
+	for _, write := range unfunded {
+		if !write.mayNeedFunds {
+			continue
+		}
+		debit, request, key := unfundedDebit{Write: write}, write.message.Request, write.getKey()
+		refund := request.GetRefund()
+		switch history := cmp.Or(histories[key], histories[write.getFollowedHold()]); {
+		case history == nil && write.getFollowedHold().id != "": // The record lacks its hold.
+		case refund != nil && !isAnswered[writeKey{account: refund.Payer, id: refund.PaymentId}]: // The record lacks its payment.
+		case write.operation == wire.Operation_CAPTURE:
+			if debit.spent, debit.credits = write.capturedAmount, write.payees; len(debit.credits) == 0 {
+				debit.credits = []*pb.Payee{{To: history.hold.payees[0].To, Amount: write.capturedAmount}}
+			}
+		case write.isPayment():
+			debit.spent, debit.credits = request.GetWithdraw().GetAmount(), write.payees
+			for _, payee := range write.payees {
+				debit.spent = money.AddSaturating(debit.spent, payee.Amount)
+			}
+		case history != nil:
+			settlement := history.computeSettlement(0)
+			if key = history.hold.getKey(); settlement.State == pb.HoldState_open && history.getDeadline() > lastDebits[write.Account].timestamp {
+				debit.spent = max(0, history.getAmount()-settlement.Captured)
+			}
+			debit.released = max(0, cmp.Or(request.GetCreateHold().GetAmount(), request.GetAdjustHold().GetAmount())-debit.spent-settlement.Captured)
+		}
+		if isSeen[key] {
+			debit.spent, debit.credits = 0, nil
+		}
+		isSeen[key], debits = true, append(debits, debit)
+	}
+	return debits
+}
+
+// setReturningAmounts sets that of each debit to what it releases, plus the later credits of its account. It omits the credits from an account
+// that cannot pay all its debits, as when the record lacks its funding, since an advance for them might never be repaid.
+func setReturningAmounts(ctx context.Context, cluster *config.Cluster, regions []int, debits []unfundedDebit, send SendFunc) error {
+	byPayer := map[string][]unfundedDebit{}
+	for _, debit := range debits {
+		byPayer[debit.Account] = append(byPayer[debit.Account], debit)
+	}
+	if len(byPayer) == 0 {
+		return nil
+	}
+	funds, err := fetchFunds(ctx, cluster, regions, slices.Sorted(maps.Keys(byPayer)), send)
+	if err != nil {
+		return err
+	}
+	isInsolvent, credits := findInsolventPayers(byPayer, funds), map[string]int64{}
+	for _, debit := range slices.Backward(debits) {
+		if debit.message.ReturningAmount = &debit.released; isInsolvent[debit.Account] {
+			continue
+		}
+		debit.message.ReturningAmount = new(money.AddSaturating(debit.released, credits[debit.Account]))
+		for _, payee := range debit.credits {
+			credits[payee.To] = money.AddSaturating(credits[payee.To], payee.Amount)
+		}
+	}
+	return nil
+}
+
+// findInsolventPayers returns the accounts that are unknown, or whose funds, with the credits from the solvent payers, do not cover their debits.
+func findInsolventPayers(byPayer map[string][]unfundedDebit, funds map[string]int64) map[string]bool {
+	sums, isInsolvent := map[string]money.Sum{}, map[string]bool{}
+	addCredits := func(payerID string, sign int64) (payeeIDs []string) {
+		for _, debit := range byPayer[payerID] {
+			for _, payee := range debit.credits {
+				sums[payee.To], payeeIDs = sums[payee.To].AddAmount(sign*payee.Amount), append(payeeIDs, payee.To)
+			}
+		}
+		return payeeIDs
+	}
+	for payerID, debits := range byPayer {
+		addCredits(payerID, 1)
+		sums[payerID] = sums[payerID].AddAmount(funds[payerID])
+		for _, debit := range debits {
+			sums[payerID] = sums[payerID].AddAmount(-debit.spent)
+		}
+	}
+	for pending := slices.Collect(maps.Keys(byPayer)); len(pending) > 0; pending = pending[1:] {
+		accountID := pending[0]
+		if _, exists := funds[accountID]; !isInsolvent[accountID] && (!exists || sums[accountID].Clamp() < 0) {
+			isInsolvent[accountID], pending = true, append(pending, addCredits(accountID, -1)...)
+		}
+	}
+	return isInsolvent
+}
