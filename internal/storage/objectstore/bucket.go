@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
@@ -37,6 +38,8 @@ type Bucket struct {
 	directory directory
 	// hasProbe means that this Bucket has written probeName.
 	hasProbe atomic.Bool
+	// probeRewriteTime is when readProbe last tried to write probeName.
+	probeRewriteTime atomic.Pointer[time.Time]
 	// hasObjects means that a read or checkHasObjects has found an object.
 	hasObjects atomic.Bool
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
@@ -15,6 +16,9 @@ import (
 // denies the read of a missing key. A read of the probe tells that from credentials that may read nothing.
 const probeName = "probe"
 
+// probeRewriteInterval limits the writes of a node whose credentials may read nothing.
+const probeRewriteInterval = 10 * time.Second
+
 func (b *Bucket) writeProbe(ctx context.Context) error {
 	if b.directory != "" || b.hasProbe.Load() {
 		return nil
@@ -22,6 +26,23 @@ func (b *Bucket) writeProbe(ctx context.Context) error {
 	name := b.prefix + probeName
 	err := b.writeObject(ctx, name, Encrypt(b.key, name, nil))
 	b.hasProbe.Store(err == nil)
+	return err
+}
+
+// readProbe lets a node write the probe again if its read is denied, since the bucket may have been emptied.
+func (b *Bucket) readProbe(ctx context.Context) error {
+	_, err := b.objects.ReadAll(ctx, b.prefix+probeName)
+	if !mayBeMissing(err) || b.NodeName == "" {
+		return err
+	}
+	last, now := b.probeRewriteTime.Load(), time.Now()
+	if last != nil && now.Sub(*last) < probeRewriteInterval || !b.probeRewriteTime.CompareAndSwap(last, &now) {
+		return err
+	}
+	b.hasProbe.Store(false)
+	if err = b.writeProbe(ctx); err == nil {
+		_, err = b.objects.ReadAll(ctx, b.prefix+probeName)
+	}
 	return err
 }
 
@@ -37,7 +58,7 @@ func (b *Bucket) openRange(ctx context.Context, name string, offset, length int6
 	if !mayBeMissing(err) {
 		return reader, err
 	}
-	if _, probeErr := b.objects.ReadAll(ctx, b.prefix+probeName); probeErr != nil {
+	if b.readProbe(ctx) != nil {
 		return nil, fmt.Errorf("%w; expected the permissions s3:GetObject and s3:ListBucket", err)
 	}
 	if reader, err = b.objects.NewRangeReader(ctx, name, offset, length, nil); mayBeMissing(err) {

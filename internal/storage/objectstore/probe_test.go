@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -44,4 +45,17 @@ func TestDeniedReadOfAMissingKeyIsNoOutage(t *testing.T) {
 	_, err = bucket.GetRange(t.Context(), testName, 0, archive.PageSize)
 	require.ErrorContains(t, err, "s3:ListBucket")
 	require.NotErrorIs(t, err, os.ErrNotExist)
+
+	// The bucket loses its probe too. Only a node writes that again, and not at every read.
+	deniesAll.Store(false)
+	for _, step := range []struct {
+		nodeName  string
+		isMissing bool
+	}{{"", false}, {"us-1", true}, {"us-1", false}} {
+		objects.Clear()
+		bucket.NodeName = step.nodeName
+		_, err = bucket.GetRange(t.Context(), testName, 0, archive.PageSize)
+		require.Error(t, err)
+		require.Equal(t, step.isMissing, errors.Is(err, os.ErrNotExist), "%+v: %v", step, err)
+	}
 }

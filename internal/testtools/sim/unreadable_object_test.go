@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -58,6 +59,28 @@ func TestObjectThatStaysUnreadableRaisesAnAlarm(t *testing.T) {
 		alarms = append(alarms, target.getStatus().Alarms...)
 	}
 	require.Contains(t, strings.Join(alarms, "\n"), name+" of the archive is damaged or missing, and its repair keeps failing")
+}
+
+func TestUnreadablePartOfAMirrorDoesNotStopItsScrub(t *testing.T) {
+	for _, isPermanent := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPermanent=", isPermanent), func(t *testing.T) {
+			t.Parallel()
+			f := startArchiveFixtureWith(t, useRegions(2))
+			store := f.regions[regionEU].store
+			getPartName := func(number int) string {
+				segment, err := f.getLeaderLedger(regionUS).History.DescribeSegment(number)
+				require.NoError(t, err)
+				return segment.ListMirrorParts()[0].GetMirrorName(regionUS)
+			}
+			store.unreadable = map[string]bool{getPartName(1): isPermanent}
+			f.runFor(30 * time.Second)
+			require.Equal(t, isPermanent, len(store.unreadable) > 0)
+			require.NotEmpty(t, store.objects[getPartName(3)])
+			delete(store.objects, getPartName(3))
+			f.runFor(time.Minute)
+			f.requireCompleteMirror()
+		})
+	}
 }
 
 func TestUnreadableSegmentIsRepaired(t *testing.T) {

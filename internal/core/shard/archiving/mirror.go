@@ -31,7 +31,8 @@ type mirrorWriter struct {
 	// The first unsentCount segments remain to be queued.
 	unsentCount int
 
-	// incomplete has the segments with a part that neither store had. They take every second turn of the scrub, until a repair succeeds.
+	// incomplete has the segments with a part that neither store had, or that the mirror did not keep.
+	// They take every second turn of the scrub, until a repair succeeds.
 	incomplete []int
 	isRetryDue bool
 	// scrubbedNumber is the segment of the last scrub.

@@ -2,6 +2,7 @@ package archiving
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -166,14 +167,26 @@ func (m *mirrorCalls) serveCall(from config.NodeID, action wire.MirrorChunk_Acti
 		m.sendChunk(from, reply)
 	}
 	if action != wire.MirrorChunk_WRITE {
-		store.GetRange(name, 0, archive.MirrorPartSize, sendReply)
+		readStoredPart(store, name, sendReply)
 		return
 	}
 	store.PutObject(name, written, func(err error) {
 		if err != nil {
 			sendReply(nil, err)
 		} else {
-			store.GetRange(name, 0, archive.MirrorPartSize, sendReply)
+			readStoredPart(store, name, sendReply)
 		}
+	})
+}
+
+// readStoredPart reports the object name as missing if its read fails while the store answers for a name that is never used. Its
+// region then sends it again.
+func readStoredPart(store archive.Store, name string, done func(stored []byte, err error)) {
+	store.GetRange(name, 0, archive.MirrorPartSize, func(stored []byte, err error) {
+		if err == nil || archive.IsDamage(err) {
+			done(stored, err)
+			return
+		}
+		store.GetRange(name+"-unused", 0, archive.PageSize, func(_ []byte, probeErr error) { done(nil, cmp.Or(probeErr, err)) })
 	})
 }

@@ -23,7 +23,8 @@ type mirrorCopier struct {
 	turn   Environment
 	ledger *ledger.Ledger
 	calls  *mirrorCalls
-	// onDamage, unless it is nil, takes the segment of a part that this region's store has lost, which then leaves the queue.
+	// onDamage, unless it is nil, takes the segment of a part that this region's store has lost, or that the other's does not keep. The part
+	// then leaves the queue.
 	onDamage func(number int)
 
 	// queue has the parts that two replicas have not confirmed yet. The first maxWindow - windowReduction are in flight.
@@ -52,6 +53,8 @@ type queuedPart struct {
 	retryTime time.Duration
 	// takeoverTime is 0 until the first probe has a reply.
 	takeoverTime time.Duration
+	// rejectedWriteCount writes have had a reply without the part being stored.
+	rejectedWriteCount int
 }
 
 // partAttempt is one pass of a part through the steps of mirrorCopier.
@@ -128,7 +131,7 @@ func (c *mirrorCopier) sendPart(attempt partAttempt) {
 		default:
 			c.calls.startCall(attempt.writer, wire.MirrorChunk_WRITE, attempt.MirrorPart, encoded, func(reply *wire.MirrorChunk) {
 				if c.finishWrite(size, c.turn.Now-startTime-getStoreDuration(reply)); !reply.GetIsStored() {
-					c.failAttempt(attempt)
+					c.failWrite(attempt, reply != nil)
 					return
 				}
 				c.turn.Counters["archive_mirror_bytes_sent"] += uint64(len(encoded))
@@ -136,6 +139,17 @@ func (c *mirrorCopier) sendPart(attempt partAttempt) {
 			})
 		}
 	})
+}
+
+// failWrite keeps a part that no replica can read back from blocking the others.
+func (c *mirrorCopier) failWrite(attempt partAttempt, hasReply bool) {
+	if c.failAttempt(attempt); !hasReply || c.onDamage == nil {
+		return
+	}
+	if attempt.rejectedWriteCount++; attempt.rejectedWriteCount >= config.ReplicaCount {
+		c.removePart(attempt.queuedPart)
+		c.onDamage(int(attempt.Number))
+	}
 }
 
 func (c *mirrorCopier) finishWrite(size int, duration time.Duration) {
