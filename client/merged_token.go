@@ -12,12 +12,8 @@ import (
 	"woodhaven.example/escrowdb/internal/base/token"
 )
 
-const (
-	// maxCheckedTokens bounds mergeState.checkedTokens. A token that is forgotten is checked, and its loss reported, once more.
-	maxCheckedTokens = 4096
-	// tokenCheckAccountName is read only to have a node check a token. The account need not exist.
-	tokenCheckAccountName = "token-check"
-)
+// maxCheckedTokens bounds mergeState.checkedTokens. A token that is forgotten is checked, and its loss reported, once more.
+const maxCheckedTokens = 4096
 
 // mergeState keeps the maximum of two tokens that the application merges from hiding a lost write.
 type mergeState struct {
@@ -82,9 +78,10 @@ func formatHiddenComponents(source, merged []uint64) string {
 func (c *Client) checkHiddenToken(text string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), c.options.AttemptTimeout)
 	defer cancel()
-	request := &pb.GetAccountRequest{Id: c.options.Region + "." + tokenCheckAccountName}
-	_, err := callUnary(ctx, c, pb.LedgerClient.GetAccount, request, c.options.AttemptTimeout, []CallOption{WithConsistencyToken(text)})
-	if c.token.merges.recordCheckedToken(text); err == nil || errors.Is(err, ErrNotFound) {
+	// This read names no account, so a region that is closed after its restore answers it too.
+	request := &pb.ListChangesRequest{Cursor: LatestCursor, PageSize: 1}
+	_, err := callUnary(ctx, c, pb.LedgerClient.ListChanges, request, c.options.AttemptTimeout, []CallOption{WithConsistencyToken(text)})
+	if c.token.merges.recordCheckedToken(text); err == nil {
 		return nil
 	}
 	// The cause is not wrapped, since the merge has taken effect. Nor does its replacement token apply to the client's.

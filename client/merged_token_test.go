@@ -38,7 +38,7 @@ func newRestoredNode(readCount *atomic.Int64) *clienttest.Node {
 		} else if _, isAudit := request.(*pb.GetAuditRequest); isAudit {
 			return new(pb.Audit), nil
 		}
-		return nil, status.Error(codes.NotFound, "the account does not exist")
+		return new(pb.ListChangesResponse), nil
 	}}
 }
 

@@ -20,7 +20,6 @@ func TestClientsPassOnTokensAfterTheRestoreOfARegion(t *testing.T) {
 	c.removeDisks(t, "us-1", "us-2", "us-3")
 	c.applyRegionFault(t, "start", "eu")
 	c.requireSuccess(t, "restore", "us", "--accept-data-loss", "--full-history")
-	c.requireSuccess(t, "open", "us")
 	openClient := func(region, consistencyToken string) *client.Client {
 		ledger, err := client.New(c.endpoints, client.Options{Region: region, Timeout: operationTimeout, AttemptTimeout: operationTimeout})
 		require.NoError(t, err)
@@ -28,6 +27,12 @@ func TestClientsPassOnTokensAfterTheRestoreOfARegion(t *testing.T) {
 		require.NoError(t, ledger.MergeConsistencyToken(consistencyToken))
 		return ledger
 	}
+	closedClient := openClient("us", lostToken)
+	_, err := closedClient.GetAccount(newContext(t), accountID)
+	require.ErrorIs(t, err, client.ErrRestored)
+	require.NoError(t, closedClient.MergeConsistencyToken(survivingToken), "the region is still closed")
+
+	c.requireSuccess(t, "open", "us")
 	later, err := openClient("us", "").Deposit(newContext(t), accountID, 100)
 	require.NoError(t, err)
 	laterComponents, err := token.Parse(later.GetConsistencyToken())
