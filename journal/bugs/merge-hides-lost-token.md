@@ -6,6 +6,8 @@
 - **Fix.** The merge collects the components that the maximum hides across a restore, and a pending loss mark that a reported one outranks (`client/merged_token.go`). It reads with just those, and returns `ErrRestored`
   unless a node accepts them. It remembers 4,096 checked tokens, so that each is reported once. A call that was in flight during a merge is treated like one with its own token, since its response could hide the merged loss.
   A node sets the loss mark when it merges two tokens of one request.
+- **Regression** (merge-in-closed-region-reports-loss, found by a model that tested the fix). The check read an account that need not exist. A closed region answers that with a retryable error, so a surviving token
+  was reported after 2 s. It now reads the end of the feed, which names no account.
 - **Rejected.** Reporting without asking a node. That fails for every surviving write, and without any restore for two tokens that are 14 months apart. Keeping the lower component until a read has sent it
   leaves the higher one's write uncovered in that read, and in an exported token.
 - **Cost.** Such a merge blocks for a read. If no node answers within `AttemptTimeout`, it reports a write that may have survived. A client reports one loss mark once, whichever user's token has it.
