@@ -86,5 +86,4 @@ within each Raft group at version 4, so the replicas compared their fingerprints
 | `cards.py` of `d572b19`, with a random release at each start | 4,829 writes, no violation |
 | `record.py maintenance` of `d572b19`, likewise: rolled-back and damaged disks, moves and restores | 59,263 calls, no violation |
 | A hold with 1,000 captures, whose retained postings the new release had pruned, after a return to `d572b19` | Further captures, reads and the expiry were right |
-
-No run had an outage of the store.
+| `remote_record.py` during two outages of a store, with a kill in each | 60,933 calls, no wrong answer. 11 were late, all at one node that paused for 3 s between opening its ports and serving them. The cause is unknown; the machine was busy. |
