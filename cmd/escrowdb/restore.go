@@ -72,7 +72,8 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	flags.BoolVar(&r.acceptDataLoss, "accept-data-loss", false, "confirm that writes which survive nowhere are lost")
 	flags.BoolVar(&r.AcceptsFailedChecks, "accept-failed-checks", false,
 		"continue although the rebuilt balances differ from the net inflow, or held amounts from the open holds, or a summary may hide an advance")
-	flags.BoolVar(&r.replaysAll, "full-history", false, "replay all history, instead of starting from the restore points in the regions' object stores")
+	flags.BoolVar(&r.replaysAll, "full-history", false,
+		"replay all history, instead of starting from the restore points in the regions' object stores; loses the writes that only any of those has")
 	flags.BoolVar(&r.keepCredentials, "keep-credentials", false,
 		"when every region is restored, keep the tokens and certificates of --config, even those that were revoked since")
 	return command

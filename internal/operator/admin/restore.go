@@ -121,12 +121,21 @@ func (r *Restore) rebuildAndFence(ctx context.Context) (_ *RestoreReport, err er
 	return r.runBuilder(ctx, local, stopTime)
 }
 
+// formatLostStoreAdvice says how to restore without the store of one region, and keep the restore points of the others.
+func (r *Restore) formatLostStoreAdvice() string {
+	if len(r.Regions) == 1 {
+		return "pass --full-history"
+	}
+	return fmt.Sprintf("give its region an empty one with the directory %s/REGION/confirmed-by-operator, or in S3 with the object %[1]s/REGION/probe. "+
+		"That keeps the writes that only the other regions' stores have", r.Cluster.ID)
+}
+
 func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTime time.Time) (*RestoreReport, error) {
 	planner := &backup.Planner{Builder: builder, Regions: r.Regions, DownRegions: r.DownRegions, PeerRegions: r.listPeers(), AcceptsFailedChecks: r.AcceptsFailedChecks}
 	if r.ReadObject != nil {
 		count, err := planner.LoadRestorePoints()
 		if err != nil {
-			return nil, fmt.Errorf("%w; the restoring machines need the store of every restored region. Only if that store is lost, pass --full-history", err)
+			return nil, fmt.Errorf("%w; the restoring machines need the store of every restored region. Only if that store is lost, %s", err, r.formatLostStoreAdvice())
 		}
 		r.Logger.Printf("%d of %d shards start from a restore point", count, len(r.Regions)*r.Cluster.ShardCount)
 	}

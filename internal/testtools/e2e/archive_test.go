@@ -193,6 +193,24 @@ func TestRestoreStartsAtRestorePoints(t *testing.T) {
 	c.requireBalances(t, map[string]int64{accountID: 120})
 }
 
+func TestJointRestoreWithOneLostStoreUsesTheOther(t *testing.T) {
+	c := startRecordingCluster(t)
+	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
+	accountID, _ := c.loseTwoDisksAfterRestorePoints(t)
+	c.applyRegionFault(t, "kill", "eu")
+	cluster, err := devcluster.LoadConfiguration(c.directory)
+	require.NoError(t, err)
+	store := devcluster.GetArchiveDirectory(c.directory)
+	require.NoError(t, os.RemoveAll(filepath.Join(store, cluster.ID, "eu")))
+	arguments := []string{"restore", "us", "eu", "--keep-credentials", "--accept-data-loss"}
+	output := c.requireFailure(t, arguments...)
+	require.Contains(t, output, cluster.ID+"/REGION/confirmed-by-operator")
+	require.NotContains(t, output, "--full-history")
+	require.NoError(t, os.MkdirAll(filepath.Join(store, cluster.ID, "eu", "confirmed-by-operator"), 0o700))
+	c.waitForOutput(t, "2 of 4 shards start from a restore point", arguments...)
+	c.requireBalances(t, map[string]int64{accountID: 120})
+}
+
 func TestRestoreAcceptsAStoreWithoutObjects(t *testing.T) {
 	c := startRecordingCluster(t)
 	// `escrowdb dev` creates the regions' directories in its default store. In any other, the nodes must.
