@@ -5,6 +5,7 @@ All failed for 120 s. Eight clients complete, and so do all with a timeout of 60
 
 **Cause.** A snapshot's scan ends with its attempt. A retry profits only from the cache, from which the other requests evict its openings.
 
-**Not attempted,** for lack of time. A snapshot cannot end early like a page. A fix must keep the openings for the retry, or admit only as many scans as fit the cache.
+**Not attempted.** A snapshot cannot end early like a page. A retry has a new cut, so it cannot adopt the earlier scan, only its openings. A fix must keep those, which is a second cache with the same
+problem at a higher load, or admit only as many scans as fit the cache, across all shards of a node. Both are new mechanisms, for a delay that has a workaround.
 
 **Test.** `TestRetryOfASnapshotContinuesItsScan` is expected to fail.
