@@ -12,6 +12,7 @@
 | A hold whose answer has no `hold_deadline` gets its whole timeout again. | Inherent. Its timestamp may have lagged by any amount, and only the lost region could have learnt by how much. An earlier expiry could refuse a capture that is in time. |
 | The lookup of a summarized adjustment had a `held_change` of 0. | Fixed: it omits that, as it does an unknown `expire_time`. |
 | The lookup of a lost void of an expired hold shows the remainder as `released`. | Open. No record has the expiry, so the replayed void precedes it. The hold's own totals are right. |
+| The retry of a hold that the `replay` of d572b19 has reopened has the timestamp of the reopening. | Fixed at cluster version 5 for new replays, whose parts are marked as restatements. Open for the earlier ones, which look like the completion of a partial hold, and whose timestamp later entries apply by. No fix was tried. `TestRetryOfAReopenedHoldHasItsFirstTimestamp` expects a failure. |
 | A replay that a second restore has summarized is `ambiguous`. | Fixed, unless the digest cannot prove it; see below. |
 
 **The unanswered payment.** Nothing proved that it was not a capture of a given hold, and reopening could have paid a merchant twice. The
