@@ -38,3 +38,27 @@ func splitByRegion(writes []*Write) (queues [][]*Write) {
 	}
 	return queues
 }
+
+// maxDebitChain limits the debits of a batch that run in sequence. Each can wait 1.5 s for an unreachable region, and a batch has a timeout.
+const maxDebitChain = 40
+
+// countUpToDebitChain returns the length of the longest prefix of writes in which at most maxDebitChain lost debits follow each other in
+// server.ReplayOrder.
+func countUpToDebitChain(writes []*Write) int {
+	order := server.NewReplayOrder[*int]()
+	for index, write := range writes {
+		chainLength := new(int)
+		for _, predecessor := range order.AddWrite(&wire.Request{Operation: write.operation, Account: write.Account, Payees: write.payees}, chainLength) {
+			if predecessor != nil {
+				*chainLength = max(*chainLength, *predecessor)
+			}
+		}
+		if write.mayNeedFunds && write.message.Answer != nil {
+			*chainLength++
+		}
+		if *chainLength > maxDebitChain {
+			return index
+		}
+	}
+	return len(writes)
+}

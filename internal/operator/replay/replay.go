@@ -203,7 +203,8 @@ func (w *Write) countIfInEffect(outcome pb.ReplayOutcome, counts map[string]int)
 func sendBatches(ctx context.Context, region int, writes []*Write, send SendFunc) (results []*pb.ReplayResult, _ error) {
 	for len(results) < len(writes) {
 		var batch []*pb.AnsweredWrite
-		for size := 0; len(results)+len(batch) < len(writes) && len(batch) < server.MaxReplayWrites && size < fullBatchSize; {
+		maxCount := countUpToDebitChain(writes[len(results):min(len(writes), len(results)+server.MaxReplayWrites)])
+		for size := 0; len(batch) < maxCount && size < fullBatchSize; {
 			message := writes[len(results)+len(batch)].message
 			batch, size = append(batch, message), size+proto.Size(message)
 		}

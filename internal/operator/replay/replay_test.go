@@ -179,6 +179,18 @@ func TestRunSplitsBatches(t *testing.T) {
 	require.Equal(t, []int{server.MaxReplayWrites, 1}, ledger.batchSizes)
 }
 
+func TestRunLimitsTheDebitsOfOneAccountInABatch(t *testing.T) {
+	ledger := fakeLedger{balance: 1000}
+	var lines []string
+	for index := range 2*maxDebitChain + 1 {
+		line := formatLine("withdraw", fmt.Sprint("us.w", index), 1, formatConfirmation(1+index))
+		lines = append(lines, line, strings.Replace(line, `"us.a"`, fmt.Sprintf(`"us.other-%d"`, index), 1))
+	}
+	_, err := Run(t.Context(), testCluster, []int{0}, parseLines(t, lines...), ledger.send)
+	require.NoError(t, err)
+	require.Equal(t, []int{2 * maxDebitChain, 2 * maxDebitChain, 2}, ledger.batchSizes)
+}
+
 func TestRunKeepsBatchesWithinTheRequestLimit(t *testing.T) {
 	line := strings.Replace(formatLine("deposit", "us.d", 1, formatConfirmation(1)), `"amount"`,
 		`"metadata":{"note":"`+strings.Repeat("x", 1020)+`"},"amount"`, 1)

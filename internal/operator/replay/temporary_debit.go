@@ -16,7 +16,7 @@ func (h unclosedHolds) fundTemporaryDebits(
 	ctx context.Context, cluster *config.Cluster, regions []int, answered []*Write, problems []Problem, counts map[string]int, send SendFunc,
 ) ([]Problem, error) {
 	// The missing money may be in the lost writes of a fenced region.
-	if cluster.CountRestores() == 0 || slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return region.Restore.IsFenced() }) {
+	if cluster.CountRestores() == 0 || cluster.HasFencedRegion() {
 		return problems, nil
 	}
 	histories, lastDebits, isAnswered := map[writeKey]*holdHistory{}, map[string]*Write{}, map[writeKey]bool{}

@@ -100,3 +100,26 @@ func TestReplayInAPartitionIsCompletedAfterTheHeal(t *testing.T) {
 		j.requireCompleteReplay()
 	}))
 }
+
+func TestReplayDoesNotWaitForTheRightsOfAFencedRegion(t *testing.T) {
+	t.Parallel()
+	const debitCount = 10
+	j := &jointLoss{restoreRun: restoreRun{newSimulation(Options{Seed: 1}), t}, lost: []int{0, 1}}
+	require.NoError(t, j.catchFailure(func() {
+		j.startFourRegions()
+		j.runWrites([]jointWrite{{1, `create_account {id: "eu.a" currency: "USD" opening_balance: 1000}`, func() {}}})
+		j.runFor(2 * time.Second)
+		j.changeIsolation(j.lost, 1)
+		j.record.Reset()
+		for index := range debitCount {
+			j.runWrites([]jointWrite{{0, fmt.Sprintf(`withdraw {account_id: "eu.a" id: "us.cash-%d" amount: 100}`, index), func() {}}})
+		}
+		j.cutPowerOfRegions(j.lost...)
+		j.changeIsolation(j.lost, -1)
+		j.restoreLostRegions([]int{0}, []int{1}, nil)
+		j.runFor(5 * time.Second)
+		startTime := j.now
+		require.Equal(t, map[string]int{"unfunded": debitCount}, j.replayRecord().Counts)
+		require.Less(t, j.now-startTime, debitCount*500*time.Millisecond, "a wait for an unreachable region takes 1.5 s")
+	}))
+}

@@ -99,6 +99,12 @@ func (t Ticket) ContinueWait(earlier Ticket) Ticket {
 	return Ticket{nonce: t.nonce, time: earlier.time, issueTime: t.issueTime}
 }
 
+// SkipWait returns t for a request that does not wait for the peers that are silent already.
+func (t Ticket) SkipWait() Ticket {
+	t.time -= link.UnreachableTimeout
+	return t
+}
+
 type peerState int
 
 const (

@@ -264,6 +264,10 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	if earlier, found := queue.expired[operation.PaymentId]; found {
 		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
 	}
+	if operation.Replay != nil && b.turn.Cluster.HasFencedRegion() {
+		// That region cannot answer, and the refusal of a replay is not final.
+		debit.ticket = debit.ticket.SkipWait()
+	}
 	debit.firstTicket = debit.ticket
 	b.trackDrawdown(debit)
 	index, _ := slices.BinarySearchFunc(queue.debits, debit.priority+1, func(queued *waitingDebit, priority cut.Timestamp) int {
