@@ -12,6 +12,7 @@
 - **Third fix.** A period has no digest if it was summed below cluster version 5, includes an earlier summary, or is too short for about 30 bytes, and as many per account with an advance. Nothing then tells whether a debt was repaid. Cancelling it instead would create money if it was not.
   So the restore now stops before the fence if it would replace such a period that has payments and follows the start of an earlier restore's lost period. A digest that only lacks space, and has no advance, stops nothing.
   On real processes, d572b19 made the first restore and the summary, and the second restore stopped with that error.
+  A model that read this found that the error preceded the other checks, whose failures the same flag then accepted unseen. It now lists those of all regions too (`TestUnknownAdvancesHideNoFailedCheck`).
 - **Cost of that.** It also stops if the earlier restore had no advance, which no surviving record proves: the advance itself may be in the summary.
 - **Open.** `--accept-failed-checks` continues, and lists the period in the report. The repayment is then withdrawn again, or the advance never. A net change has only each account's sum, which is the same for a repayment and
   a client's withdrawal, and no record has a line of a repayment.

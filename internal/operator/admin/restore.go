@@ -178,7 +178,7 @@ func (r *Restore) rebuildRegions(planner *backup.Planner) (*RestoreReport, error
 	switch {
 	case errors.Is(err, backup.ErrInconsistent):
 		return nil, fmt.Errorf("%w; repeat the restore without the backup or disk that has those records", err)
-	case errors.Is(err, backup.ErrUnknownAdvances):
+	case errors.Is(err, backup.ErrUnknownAdvances) && !errors.Is(err, backup.ErrCheckFailed):
 		return nil, fmt.Errorf("%w; add a backup or disk that has that period, or pass --accept-failed-checks, and after the replay "+
 			"correct the balances of the accounts that got an advance in an earlier restore or replay, if any did", err)
 	case errors.Is(err, backup.ErrCheckFailed):

@@ -146,7 +146,8 @@ func TestSourceFromBeforeAFenceDoesNotExtendTheFencedStream(t *testing.T) {
 	require.Len(t, warnings, 1)
 }
 
-func TestFailedCheckWritesNoDisk(t *testing.T) {
+// newPlannerWithSurplus returns a planner whose history has a credit without a debit, and its fence. Each opened disk increments *diskCount.
+func newPlannerWithSurplus(t *testing.T, diskCount *int) (*Planner, *config.Cluster) {
 	var records []byte
 	for _, posting := range []postings.Posting{
 		{Kind: postings.KindOpening, Timestamp: 1, AccountID: []byte("us.a"), Detail: postings.AppendOpeningDetail(nil, money.PackCurrency("USD"), nil)},
@@ -155,16 +156,21 @@ func TestFailedCheckWritesNoDisk(t *testing.T) {
 		records = stream.Cursor{}.Advance(records).AppendRecord(records, posting.AppendTo(nil))
 	}
 	records = stream.Cursor{}.Advance(records).AppendRecord(records, postings.AppendMarker(nil, &cut.Cut{Number: 1, Vector: cut.Vector{2}}, 0, 1))
-	diskCount := 0
 	planner := &Planner{Regions: []int{0}, Builder: &LocalBuilder{
 		Gatherer: Gatherer{Archive: newArchive(t, 0, records)}, Cluster: testCluster, OpenScratch: func() (storage.FS, error) { return memfs.New(), nil },
-		OpenDisk: func(config.NodeID) (storage.FS, error) { diskCount++; return memfs.New(), nil },
+		OpenDisk: func(config.NodeID) (storage.FS, error) { *diskCount++; return memfs.New(), nil },
 	}}
 	_, err := planner.GatherStreams()
 	require.NoError(t, err)
 	fence, err := planner.NewFence(testCluster, time.Now())
 	require.NoError(t, err)
-	_, err = planner.Rebuild(fence, 0, time.Now())
+	return planner, fence
+}
+
+func TestFailedCheckWritesNoDisk(t *testing.T) {
+	diskCount := 0
+	planner, fence := newPlannerWithSurplus(t, &diskCount)
+	_, err := planner.Rebuild(fence, 0, time.Now())
 	require.ErrorIs(t, err, ErrCheckFailed)
 	require.Zero(t, diskCount)
 

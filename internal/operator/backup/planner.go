@@ -260,14 +260,21 @@ var ErrInconsistent = errors.New("the sources contradict each other")
 // RebuildRegions calls Rebuild for each of regions, and starts again whenever one has dropped uncommitted records.
 func (p *Planner) RebuildRegions(fence *config.Cluster, regions []int, startRegion func(region int) (restoreTime time.Time)) ([]*RegionReport, error) {
 	var reports []*RegionReport
+	var checkErr error
 	for len(reports) < len(regions) {
 		region := regions[len(reports)]
 		report, err := p.Rebuild(fence, region, startRegion(region))
 		if reports = append(reports, report); errors.Is(err, errTailsLimited) {
-			reports = nil
+			reports, checkErr = nil, nil
+		} else if errors.Is(err, ErrUnknownAdvances) {
+			// The flag that accepts this also accepts the failed checks of the later regions, so those must be listed.
+			checkErr = errors.Join(checkErr, err)
 		} else if err != nil {
 			return nil, err
 		}
+	}
+	if checkErr != nil {
+		return nil, checkErr
 	}
 	return reports, nil
 }
@@ -322,14 +329,11 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 		return nil, err
 	}
 	unknownAdvances := p.listUnknownAdvances(fence)
-	if len(unknownAdvances) > 0 && !p.AcceptsFailedChecks {
-		return nil, fmt.Errorf("%w: %s", ErrUnknownAdvances, strings.Join(unknownAdvances, "; "))
-	}
 	if err := p.extendStreams(func(other int) RegionPlan { return p.newRegionPlan(fence, other, restoreTime) }); err != nil {
 		return nil, p.explainFailure(fence, err)
 	}
 	settings, plan := fence.Regions[region], p.newRegionPlan(fence, region, restoreTime)
-	shards, err := p.buildRegion(plan)
+	shards, err := p.buildRegion(plan, unknownAdvances)
 	if err != nil {
 		return nil, fmt.Errorf("rebuild region %s: %w", settings.Name, p.explainFailure(fence, err))
 	}
@@ -368,7 +372,7 @@ func (p *Planner) replayRegion(plan RegionPlan, roundCount int) error {
 	return err
 }
 
-func (p *Planner) buildRegion(plan RegionPlan) ([]BuiltShard, error) {
+func (p *Planner) buildRegion(plan RegionPlan, unknownAdvances []string) ([]BuiltShard, error) {
 	if err := p.replayRegion(plan, rebuild.RoundCount); err != nil {
 		return nil, err
 	}
@@ -377,8 +381,14 @@ func (p *Planner) buildRegion(plan RegionPlan) ([]BuiltShard, error) {
 		return nil, err
 	}
 	slices.SortFunc(shards, func(a, b BuiltShard) int { return cmp.Compare(a.Shard, b.Shard) })
-	if failures := listFailedChecks(shards); len(failures) > 0 && !p.AcceptsFailedChecks {
-		return nil, fmt.Errorf("%w: %s", ErrCheckFailed, strings.Join(failures, "; "))
+	if failures := listFailedChecks(shards); len(failures) > 0 {
+		err = fmt.Errorf("%w: %s", ErrCheckFailed, strings.Join(failures, "; "))
+	}
+	if len(unknownAdvances) > 0 {
+		err = errors.Join(err, fmt.Errorf("%w: %s", ErrUnknownAdvances, strings.Join(unknownAdvances, "; ")))
+	}
+	if err != nil && !p.AcceptsFailedChecks {
+		return nil, err
 	}
 	return shards, p.Builder.WriteDisks(shards)
 }
