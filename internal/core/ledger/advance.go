@@ -20,18 +20,13 @@ import (
 func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, answer *Answer, isRefusing bool) (isAdvanced bool, _ error) {
 	shortfall := amount - l.Accounts.GetShare(key, l.options.Region)
 	unfunded, limit := shortfall, l.Restores.SumReconstructedDebits(key, answer.Timestamp)
-	var returningAmount int64
 	if isRefusing && l.version >= version.V5 {
 		available := l.sumShares(key, ^answer.OpenMask)
-		if unfunded = max(1, amount-available); amount > available {
-			returningAmount = answer.ReturningAmount
+		// In an open region, a new write can take the returning money, so that justifies an advance only beside a reconstructed debit.
+		isOpen := answer.OpenMask&(1<<l.options.Region) != 0
+		if unfunded = max(1, amount-available); amount > available && (!isOpen || limit > 0) {
+			limit = max(limit, answer.ReturningAmount)
 		}
-	}
-	if answer.OpenMask&(1<<l.options.Region) == 0 {
-		limit = max(limit, returningAmount)
-	} else if limit > 0 {
-		// In an open region, a new write may have taken the money instead of those debits, so only what returns can repay the advance.
-		limit = returningAmount
 	}
 	if shortfall <= 0 || unfunded > limit-l.Restores.GetDebt(key) {
 		return false, nil

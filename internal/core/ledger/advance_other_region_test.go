@@ -14,7 +14,7 @@ import (
 )
 
 // The account has 100 in the share of eu, whose restore reconstructs a debit of 60. A lost hold of us precedes that. Once eu is open, it can
-// spend the other 40, which then cannot repay an advance. Once us is open, a new write may have taken the money.
+// spend the other 40, which then cannot repay an advance.
 func TestDebitReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
 	for _, test := range []struct {
 		amount, returningAmount int64
@@ -23,7 +23,7 @@ func TestDebitReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
 	}{
 		{100, 0, 0, pb.ReplayOutcome_applied}, {101, 0, 0, pb.ReplayOutcome_unfunded},
 		{60, 0, 1 << EU, pb.ReplayOutcome_applied}, {61, 0, 1 << EU, pb.ReplayOutcome_unfunded},
-		{60, 60, 1<<US | 1<<EU, pb.ReplayOutcome_applied}, {60, 59, 1<<US | 1<<EU, pb.ReplayOutcome_unfunded}, {1, 0, 1 << US, pb.ReplayOutcome_unfunded},
+		{60, 0, 1<<US | 1<<EU, pb.ReplayOutcome_applied}, {70, 70, 1<<US | 1<<EU, pb.ReplayOutcome_applied}, {70, 69, 1<<US | 1<<EU, pb.ReplayOutcome_unfunded},
 	} {
 		c := NewCluster(t)
 		c.RequireConfirmed(US, NewOpening(Payer, 0, 100), NewOpening(FarPayee, 0))

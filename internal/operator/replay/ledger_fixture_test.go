@@ -29,6 +29,7 @@ type ledgerFixture struct {
 	record []string
 	// lostPeriods are those of the configuration that the command gets.
 	lostPeriods []config.LostPeriod
+	openMask    uint32
 }
 
 func newLedgerFixture(t *testing.T) *ledgerFixture {
@@ -133,7 +134,7 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, Answer: answer, IsHoldReleased: new(found && index.IsReleased(&hold)), AccountKey: accountKey}
 	}
 	write.Answer = &ledger.Answer{
-		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount,
+		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount, OpenMask: f.openMask,
 		ReconcilesHold: replay.HoldRemaining != nil, HoldRemaining: replay.GetHoldRemaining(), Settlement: ledger.NewSettlement(replay.HoldSettlement, adjusted),
 		HoldAmount: cmp.Or(adjusted.GetAmount(), request.Amount), HoldStart: cmp.Or(adjusted.GetTimestamp(), replay.Timestamp),
 		HoldTimeout: uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout())),

@@ -15,14 +15,17 @@ import (
 // unfundedDebit is what the replay of a write will have changed by the last debit of its account.
 type unfundedDebit struct {
 	*Write
-	// spent leaves the account's shares. released is the part of a hold or adjustment that returns to them.
+	// spent leaves the account's shares, so it excludes what a hold has reserved already. released is the part of a hold or adjustment that returns to them.
 	spent, released int64
 	credits         []*pb.Payee
 }
 
 // listUnfundedDebits keeps the order of unfunded. Only the first line of a write has spent and credits.
 func listUnfundedDebits(unfunded []*Write, histories map[writeKey]*holdHistory, lastDebits map[string]*Write, isAnswered map[writeKey]bool) (debits []unfundedDebit) {
-	isSeen := map[writeKey]bool{}
+	isSeen, isUnfunded, isReserveCounted := map[writeKey]bool{}, map[writeKey]bool{}, map[writeKey]bool{}
+	for _, write := range unfunded {
+		isUnfunded[write.getKey()] = true
+	}
 	for _, write := range unfunded {
 		if !write.mayNeedFunds {
 			continue
@@ -51,9 +54,30 @@ func listUnfundedDebits(unfunded []*Write, histories map[writeKey]*holdHistory, 
 		if isSeen[key] {
 			debit.spent, debit.credits = 0, nil
 		}
+		if hold := write.getFollowedHold(); histories[hold] != nil && !isReserveCounted[hold] {
+			debit.spent, isReserveCounted[hold] = debit.spent-histories[hold].computeReserved(isUnfunded), true
+		}
 		isSeen[key], debits = true, append(debits, debit)
 	}
 	return debits
+}
+
+// computeReserved returns what the hold has taken from the shares, and not paid out, without its unfunded writes.
+func (h *holdHistory) computeReserved(isUnfunded map[writeKey]bool) int64 {
+	if isUnfunded[h.hold.getKey()] {
+		return 0
+	}
+	amount, captured := h.hold.message.Request.GetCreateHold().GetAmount(), int64(0)
+	for _, write := range h.followUps {
+		switch {
+		case isUnfunded[write.getKey()] || write.message.Answer.Status != pb.Status_confirmed:
+		case write.closesHold():
+			return 0
+		default:
+			amount, captured = cmp.Or(write.message.Request.GetAdjustHold().GetAmount(), amount), money.AddSaturating(captured, write.capturedAmount)
+		}
+	}
+	return max(0, amount-captured)
 }
 
 // setReturningAmounts sets that of each debit to what it releases, plus the later credits of its account. It omits the credits from an account

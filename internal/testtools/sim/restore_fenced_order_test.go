@@ -29,7 +29,9 @@ func TestReplayBeforeTheRestoreOfAFencedRegionLeavesItsTemporaryDebitsFunded(t *
 		"debit beside a hold": {writes: []string{fmt.Sprintf(hold, 50), `transfer {account_id: "us.a" id: "eu.out" to: "us.b" amount: 50}`}, withdrawn: 50, payeeBalance: 50},
 		"transfer back":       {writes: []string{transfer, `transfer {account_id: "us.b" id: "eu.back" to: "us.a" amount: 60}`}, withdrawn: 60, payeeBalance: 40},
 		"refund":              {writes: []string{transfer, `refund {account_id: "us.b" id: "eu.back" payer: "us.a" payment_id: "eu.out" amount: 60}`}, withdrawn: 60, payeeBalance: 40},
-		"missing funding":     {writes: []string{transfer, `transfer {account_id: "us.b" id: "eu.back" to: "us.a" amount: 60}`}, isIncomplete: true, withdrawn: 60, payeeBalance: 40},
+		"refunded excess": {writes: []string{fmt.Sprintf(hold, 50), `capture_hold {account_id: "us.a" id: "eu.capture" hold_id: "eu.hold" amount: 100 allow_excess: true}`,
+			`refund {account_id: "us.b" id: "eu.back" payer: "us.a" payment_id: "eu.capture" amount: 50}`}, withdrawn: 50, payeeBalance: 50},
+		"missing funding": {writes: []string{transfer, `transfer {account_id: "us.b" id: "eu.back" to: "us.a" amount: 60}`}, isIncomplete: true, withdrawn: 60, payeeBalance: 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
