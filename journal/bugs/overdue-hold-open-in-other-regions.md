@@ -18,6 +18,9 @@ A new leader of a shard with deleted history and open holds reports a delay in i
 
 **Open.** Version 4 has no field for that state, and the wire does not change below version 5.
 
+A region without a recent status answers from its copy, as it does for every other write of a region that it cannot hear. In one run with 2,500 archived holds, three regions and a slow or silent store, reads sent 0.7 s after
+`expire_time` showed the hold only during faults of links, in the first 0.4 s after a heal, and 6 times while nodes were killed and restarted. None did without such a fault, or after the upgrade.
+
 **Failed attempt.** Failing the reads whenever an expiry waited for the store made them fail for as long as archived holds came due beside a healthy store, like
 [slow-expiries-block-reads](slow-expiries-block-reads.md). `TestRequestDoesNotWaitForHoldsThatComeDueAfterIt` shows that. Failing every read of an overdue hold would stop reads in each partition, and `held` has no deadline to compare.
 
