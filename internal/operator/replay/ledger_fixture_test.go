@@ -157,6 +157,9 @@ func (f *ledgerFixture) replayRecord() (problems []string) {
 	cluster := testCluster.Clone()
 	cluster.ShardCount, cluster.Regions[ledgertest.US].Restore.LostPeriods = ledgertest.ShardCount, f.lostPeriods
 	cluster.Regions[ledgertest.US].Restore.Count = 1
+	if f.openMask == 0 {
+		cluster.Regions[ledgertest.US].Restore.State = config.RestoreClosed
+	}
 	writes, err := Parse(cluster, "record", strings.NewReader(strings.Join(f.record, "\n")))
 	require.NoError(f.T, err)
 	report, err := Run(f.T.Context(), cluster, []int{ledgertest.US}, writes,

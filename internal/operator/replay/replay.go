@@ -71,6 +71,11 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 			unanswered = append(unanswered, write)
 		}
 	}
+	// An open region without a line may be down.
+	regions = slices.DeleteFunc(slices.Clone(regions), func(region int) bool {
+		isOwn := func(write *Write) bool { return write.region == region }
+		return !cluster.IsClosed(region) && !slices.ContainsFunc(answered, isOwn) && !slices.ContainsFunc(unanswered, isOwn)
+	})
 	survivors, err := findSurvivors(ctx, cluster, unanswered, send)
 	if err != nil {
 		return nil, err
