@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -24,6 +25,9 @@ func (c *Client) recordLookupToken(pending *operation, result *pb.Result) error 
 	if err != nil {
 		return err
 	}
+	c.token.merges.mutex.RLock()
+	unlock := sync.OnceFunc(c.token.merges.mutex.RUnlock)
+	defer unlock()
 	own := c.token.loadComponents()
 	next := tokenChoice{isFixed: true, lookupResult: cmp.Or(choice.lookupResult, result)}
 	if choice.text != "" && choice.paymentToken == "" {
@@ -33,6 +37,8 @@ func (c *Client) recordLookupToken(pending *operation, result *pb.Result) error 
 	} else if next.text, next.paymentToken = formatReplacedComponents(own, components), text; next.text == "" || next.text == choice.text {
 		return c.token.merge(text, next.text != "")
 	}
+	// A closed client calls the application's callback at once.
+	unlock()
 	repeatedCall, repeated := *pending.call, *pending // A node's sender may still read pending.call.
 	repeatedCall.token, repeated.call = next, &repeatedCall
 	repeated.lastNode, repeated.dueTime = nil, time.Now()

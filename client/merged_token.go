@@ -17,8 +17,8 @@ const maxCheckedTokens = 4096
 
 // mergeState keeps the maximum of two tokens that the application merges from hiding a lost write.
 type mergeState struct {
-	// mutex serializes those merges, and guards checkedTokens.
-	mutex sync.Mutex
+	// mutex serializes those merges, and guards checkedTokens. A response holds it for reading between its check and its merge.
+	mutex sync.RWMutex
 	// checkedTokens has the results of formatHiddenComponents that a node has accepted, or whose loss has been reported.
 	checkedTokens map[string]bool
 	// count is the number of merges. A call that has started before one has not sent its token.
@@ -42,9 +42,9 @@ func (t *sessionToken) mergeApplicationToken(text string) (hiddenTokens []string
 	}
 	t.merges.mutex.Lock()
 	defer t.merges.mutex.Unlock()
-	t.merges.count.Add(1)
 	previous := t.loadComponents()
 	err = t.merge(text, false)
+	t.merges.count.Add(1)
 	merged := t.loadComponents()
 	for _, source := range [][]uint64{previous, components} {
 		if hidden := formatHiddenComponents(source, merged); hidden != "" && !t.merges.checkedTokens[hidden] {

@@ -108,6 +108,24 @@ func TestWriteInFlightKeepsTheLossOfAMergedToken(t *testing.T) {
 	require.Equal(t, marked, ledger.Load().GetConsistencyToken())
 }
 
+func TestRepeatedWriteKeepsTheLossOfAMergedToken(t *testing.T) {
+	surviving, lost := token.Format([]uint64{survivingComponent}), token.Format([]uint64{firstLostComponent})
+	later, marked := token.Format([]uint64{laterComponent}), token.Format([]uint64{laterComponent, 0, 3})
+	var ledger atomic.Pointer[client.Client]
+	ledger.Store(openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, _ *operation) *result {
+		responseToken := later
+		// The application merges during each attempt with the client's token. Only the first merge changes that.
+		if sent := b.GetConsistencyToken(); sent != "" && ledger.Load().MergeConsistencyToken(lost) == nil && sent == lost {
+			responseToken = marked
+		}
+		return clienttest.NewWriteResult(&pb.WriteResponse{Status: pb.Status_confirmed, ConsistencyToken: responseToken})
+	}}))
+	require.NoError(t, ledger.Load().MergeConsistencyToken(surviving))
+	_, err := ledger.Load().Deposit(t.Context(), "us.a", 1, client.WithConsistencyToken(""))
+	require.NoError(t, err)
+	require.Equal(t, marked, ledger.Load().GetConsistencyToken())
+}
+
 // Such a restore has left no gap between the components.
 func TestMergeReportsAWriteThatARestoreAtVersion3HasLost(t *testing.T) {
 	ledger := openClient(t, client.Options{}, newRestoredNode(new(atomic.Int64)))

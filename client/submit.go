@@ -32,6 +32,8 @@ type call struct {
 	done                func(index int, result *pb.Result, err error)
 	// mergeCount is mergeState.count at startTime.
 	mergeCount uint64
+	// clientComponents is the client's token at the start of a write's repetition.
+	clientComponents []uint64
 }
 
 func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Time) (*call, error) {

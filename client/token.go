@@ -182,13 +182,12 @@ func (c *Client) recordToken(pending *operation, result *pb.Result) error {
 	write, payment := result.GetWrite(), result.GetPayment()
 	text := cmp.Or(write.GetConsistencyToken(), payment.GetConsistencyToken())
 	if text != "" && !c.options.DisableConsistencyToken && write.GetStatus() != Refused && payment.GetStatus() != Refused {
-		choice := pending.call.token
-		// The call may have been sent before a merge by the application, and so without the client's present token.
-		choice.isFixed = choice.isFixed || pending.call.mergeCount != c.token.merges.count.Load()
-		if payment != nil && choice.isFixed {
+		if payment != nil && pending.call.token.isFixed {
 			return c.recordLookupToken(pending, result)
 		}
-		if err := c.mergeResponseToken(text, choice); err != nil {
+		if err := c.mergeResponseToken(text, pending.call); payment != nil && errors.Is(err, errClientTokenNeedsNode) {
+			return c.recordLookupToken(pending, result)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -206,9 +205,20 @@ func (c *Client) recordToken(pending *operation, result *pb.Result) error {
 
 // mergeResponseToken merges text, the token of a call's response, into the client's. If the call has not sent that, and a restore lies
 // between the two, their maximum could hide a lost write. A node must then merge them.
-func (c *Client) mergeResponseToken(text string, choice tokenChoice) error {
+func (c *Client) mergeResponseToken(text string, source *call) error {
+	c.token.merges.mutex.RLock()
+	defer c.token.merges.mutex.RUnlock()
+	choice := source.token
+	// The call may have been sent before a merge by the application, and so without the client's present token.
+	choice.isFixed = choice.isFixed || source.mergeCount != c.token.merges.count.Load()
 	switch {
 	case choice.sendsClientToken:
+		// Only a change of the components that the response replaces counts, so other merges cannot repeat a write without end.
+		components, err := parseToken(text)
+		replaced := formatReplacedComponents(c.token.loadComponents(), components)
+		if err == nil && replaced != "" && replaced != formatReplacedComponents(source.clientComponents, components) {
+			return errClientTokenNeedsNode
+		}
 		return cmp.Or(c.token.merge(text, true), errTokenNeedsNode)
 	case choice.isFixed:
 		components, err := parseToken(text)
@@ -248,6 +258,7 @@ func isComponentSeparatedByRestore(sent, written uint64) bool {
 func (c *Client) repeatWithCallToken(pending *operation, sendsClientToken bool) {
 	repeatedCall, repeated := *pending.call, *pending
 	repeatedCall.token.isCheckedByNode, repeatedCall.token.sendsClientToken, repeated.call = !sendsClientToken, sendsClientToken, &repeatedCall
+	repeatedCall.clientComponents = c.token.loadComponents()
 	repeated.failureCount++ // No later error may claim that the write was not executed.
 	repeated.lastNode, repeated.dueTime = nil, time.Now()
 	c.addToRetryQueue([]*operation{&repeated})

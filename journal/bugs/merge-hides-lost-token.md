@@ -8,6 +8,8 @@
   A node sets the loss mark when it merges two tokens of one request.
 - **Regression** (merge-in-closed-region-reports-loss, found by a model that tested the fix). The check read an account that need not exist. A closed region answers that with a retryable error, so a surviving token
   was reported after 2 s. It now reads the end of the feed, which names no account.
+- **A gap** (merge-during-repeated-write-hides-loss, found likewise). A lost token that was merged while a write was being repeated with the client's token was hidden by that response, in 16% of the trials. The write is now
+  repeated again if the components that it replaces have changed. A response's check and merge exclude a merge by the application, which costs each confirmed write a read lock.
 - **Rejected.** Reporting without asking a node. That fails for every surviving write, and without any restore for two tokens that are 14 months apart. Keeping the lower component until a read has sent it
   leaves the higher one's write uncovered in that read, and in an exported token.
 - **Cost.** Such a merge blocks for a read. If no node answers within `AttemptTimeout`, it reports a write that may have survived. A client reports one loss mark once, whichever user's token has it.
