@@ -4471,7 +4471,7 @@ type AnsweredWrite struct {
 	// Without an answer: the result also has the unpaid_advances of the write's shard, after all that these regions have replayed.
 	ReplayedRegions *ReplayedRegions `protobuf:"bytes,7,opt,name=replayed_regions,json=replayedRegions,proto3,oneof" json:"replayed_regions,omitempty"`
 	// For a confirmed debit, from cluster version 5: what the replay of later writes will credit to its account, or release of its hold.
-	// If the account lacks at most this amount, it gets an advance, which those writes repay.
+	// If the region is closed and the account lacks at most this amount, it gets an advance, which those writes repay.
 	ReturningAmount *int64 `protobuf:"varint,8,opt,name=returning_amount,json=returningAmount,proto3,oneof" json:"returning_amount,omitempty"`
 	// From cluster version 5: a digest proves that the summarized period which ends at the answer's timestamp has the write.
 	IsSummarized  *bool `protobuf:"varint,9,opt,name=is_summarized,json=isSummarized,proto3,oneof" json:"is_summarized,omitempty"`

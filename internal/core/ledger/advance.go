@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -11,20 +12,23 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-// advanceReplay deposits what the local share lacks for amount, if reconstructed debits after answer have taken that much.
+// advanceReplay deposits what the local share lacks for amount, if reconstructed debits after write have taken that much.
 // Their own funding may in turn depend on the replayed debit, so no order of replays could fund it.
 //
-// A debit borrows only if the shares cover all of it. So from version.V5, for one that isRefusing, those debits or answer.ReturningAmount need
-// to explain only what the local share and those of the closed regions lack. The rest of its advance is repaid from the latter. An open region
-// could spend its share first.
-func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, answer *Answer, isRefusing bool) (isAdvanced bool, _ error) {
-	shortfall := amount - l.Accounts.GetShare(key, l.options.Region)
+// A debit borrows only if the shares cover all of it. So from version.V5, before the refusal of write, those debits need to explain only what
+// several shares lack together. The rest of its advance is repaid from the other regions' shares, so those must not be spent first. In a closed
+// region, Answer.ReturningAmount can stand in for those debits.
+func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, write *Write, isRefusing bool) (isAdvanced bool, _ error) {
+	answer, shortfall := write.Answer, amount-l.Accounts.GetShare(key, l.options.Region)
 	unfunded, limit := shortfall, l.Restores.SumReconstructedDebits(key, answer.Timestamp)
 	if isRefusing && l.version >= version.V5 {
-		available := l.sumShares(key, ^answer.OpenMask)
-		// In an open region, a new write can take the returning money, so that justifies an advance only beside a reconstructed debit.
-		isOpen := answer.OpenMask&(1<<l.options.Region) != 0
-		if unfunded = max(1, amount-available); amount > available && (!isOpen || limit > 0) {
+		isOpen, regionMask := answer.OpenMask&(1<<l.options.Region) != 0, ^answer.OpenMask
+		if isOpen && write.Refusal == pb.Reason_insufficient_funds {
+			// Every region has just answered, and an open one collects its debts at once.
+			regionMask = math.MaxUint32
+		}
+		available := l.sumShares(key, regionMask)
+		if unfunded = max(1, amount-available); amount > available && !isOpen {
 			limit = max(limit, answer.ReturningAmount)
 		}
 	}

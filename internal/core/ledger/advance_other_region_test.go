@@ -23,20 +23,10 @@ func TestDebitReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
 	}{
 		{100, 0, 0, pb.ReplayOutcome_applied}, {101, 0, 0, pb.ReplayOutcome_unfunded},
 		{60, 0, 1 << EU, pb.ReplayOutcome_applied}, {61, 0, 1 << EU, pb.ReplayOutcome_unfunded},
-		{60, 0, 1<<US | 1<<EU, pb.ReplayOutcome_applied}, {70, 70, 1<<US | 1<<EU, pb.ReplayOutcome_applied}, {70, 69, 1<<US | 1<<EU, pb.ReplayOutcome_unfunded},
+		{60, 0, 1<<US | 1<<EU, pb.ReplayOutcome_applied}, {61, 61, 1<<US | 1<<EU, pb.ReplayOutcome_unfunded},
 	} {
-		c := NewCluster(t)
-		c.RequireConfirmed(US, NewOpening(Payer, 0, 100), NewOpening(FarPayee, 0))
-		c.Replicate()
-		c.GetReplica(US, Payer).Restores.EnableReplay(time.Unix(0, 0))
-		hold := NewHold(Payer, "hold", FarPayee, test.amount)
-		hold.Answer, hold.Refusal = &ledger.Answer{Timestamp: c.Now + 1, OpenMask: test.openMask, ReturningAmount: test.returningAmount}, pb.Reason_rights_unavailable
-		c.Now += 10
-		debit := NewTransfer(Payer, "order", FarPayee, 60).Posting
-		debit.Role, debit.Account, debit.AccountID, debit.Timestamp = postings.RolePartial, c.GetKey(EU, Payer), nil, c.Now
-		require.NoError(t, c.GetReplica(EU, Payer).AppendPosting(&debit))
-		c.Replicate()
-		require.Equal(t, test.expected, c.ApplyWrites(US, hold)[0].Replay, "%+v", test)
+		answer := ledger.Answer{OpenMask: test.openMask, ReturningAmount: test.returningAmount}
+		require.Equal(t, test.expected, replayBeforeReconstructedDebit(t, test.amount, answer, pb.Reason_rights_unavailable), "%+v", test)
 	}
 }
 
@@ -58,4 +48,26 @@ func TestGrantReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
 		c.RequireConfirmed(US, NewWrite(postings.KindWithdrawal, Payer, "cash", 60, nil))
 		require.Equal(t, expected, c.ApplyWrites(US, hold)[0].Replay, "a hold of %d", amount)
 	}
+}
+
+// Only insufficient_funds proves that the share of eu is current and within reach, and only an open region collects it at once.
+func TestOpenRegionCountsTheSharesOfPeersThatHaveAnswered(t *testing.T) {
+	for openMask, expected := range map[uint32]pb.ReplayOutcome{1<<US | 1<<EU: pb.ReplayOutcome_applied, 1 << EU: pb.ReplayOutcome_unfunded} {
+		require.Equal(t, expected, replayBeforeReconstructedDebit(t, 100, ledger.Answer{OpenMask: openMask}, pb.Reason_insufficient_funds), "mask %d", openMask)
+	}
+}
+
+func replayBeforeReconstructedDebit(t *testing.T, amount int64, answer ledger.Answer, refusal pb.Reason) pb.ReplayOutcome {
+	c := NewCluster(t)
+	c.RequireConfirmed(US, NewOpening(Payer, 0, 100), NewOpening(FarPayee, 0))
+	c.Replicate()
+	c.GetReplica(US, Payer).Restores.EnableReplay(time.Unix(0, 0))
+	hold := NewHold(Payer, "hold", FarPayee, amount)
+	answer.Timestamp, hold.Answer, hold.Refusal = c.Now+1, &answer, refusal
+	c.Now += 10
+	debit := NewTransfer(Payer, "order", FarPayee, 60).Posting
+	debit.Role, debit.Account, debit.AccountID, debit.Timestamp = postings.RolePartial, c.GetKey(EU, Payer), nil, c.Now
+	require.NoError(t, c.GetReplica(EU, Payer).AppendPosting(&debit))
+	c.Replicate()
+	return c.ApplyWrites(US, hold)[0].Replay
 }

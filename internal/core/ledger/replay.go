@@ -120,7 +120,7 @@ func (l *Ledger) replayWithAdvance(write Write) (pb.ReplayOutcome, error) {
 	if err != nil || l.results[last].Outcome != ShareTooSmall || write.Answer.ReconcilesHold {
 		return outcome, err
 	}
-	isAdvanced, err := l.advanceReplay(l.results[last].Account, write.Amount-l.results[last].PaidAmount, write.Answer, isRefusing)
+	isAdvanced, err := l.advanceReplay(l.results[last].Account, write.Amount-l.results[last].PaidAmount, &write, isRefusing)
 	if err != nil || (!isAdvanced && !isRefusing) {
 		return outcome, err
 	}
