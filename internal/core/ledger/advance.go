@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -16,18 +15,13 @@ import (
 // Their own funding may in turn depend on the replayed debit, so no order of replays could fund it.
 //
 // A debit borrows only if the shares cover all of it. So from version.V5, before the refusal of write, those debits need to explain only what
-// several shares lack together. The rest of its advance is repaid from the other regions' shares, so those must not be spent first. In a closed
+// the local share and those of the closed regions lack. The rest of its advance is repaid from the latter, which no write can spend first. In a closed
 // region, Answer.ReturningAmount can stand in for those debits.
 func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, write *Write, isRefusing bool) (isAdvanced bool, _ error) {
 	answer, shortfall := write.Answer, amount-l.Accounts.GetShare(key, l.options.Region)
 	unfunded, limit := shortfall, l.Restores.SumReconstructedDebits(key, answer.Timestamp)
 	if isRefusing && l.version >= version.V5 {
-		isOpen, regionMask := answer.OpenMask&(1<<l.options.Region) != 0, ^answer.OpenMask
-		if isOpen && write.Refusal == pb.Reason_insufficient_funds {
-			// Every region has just answered, and an open one collects its debts at once.
-			regionMask = math.MaxUint32
-		}
-		available := l.sumShares(key, regionMask)
+		isOpen, available := answer.OpenMask&(1<<l.options.Region) != 0, l.sumShares(key, ^answer.OpenMask)
 		if unfunded = max(1, amount-available); amount > available && !isOpen {
 			limit = max(limit, answer.ReturningAmount)
 		}

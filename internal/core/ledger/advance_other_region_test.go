@@ -50,10 +50,10 @@ func TestGrantReconstructedInAnotherRegionFundsAnEarlierReplay(t *testing.T) {
 	}
 }
 
-// Only insufficient_funds proves that the share of eu is current and within reach, and only an open region collects it at once.
-func TestOpenRegionCountsTheSharesOfPeersThatHaveAnswered(t *testing.T) {
-	for openMask, expected := range map[uint32]pb.ReplayOutcome{1<<US | 1<<EU: pb.ReplayOutcome_applied, 1 << EU: pb.ReplayOutcome_unfunded} {
-		require.Equal(t, expected, replayBeforeReconstructedDebit(t, 100, ledger.Answer{OpenMask: openMask}, pb.Reason_insufficient_funds), "mask %d", openMask)
+// eu could spend its share before us has collected it.
+func TestAdvanceDoesNotRelyOnAnOpenPeerThatHasAnswered(t *testing.T) {
+	for _, openMask := range []uint32{1<<US | 1<<EU, 1 << EU} {
+		require.Equal(t, pb.ReplayOutcome_unfunded, replayBeforeReconstructedDebit(t, 100, ledger.Answer{OpenMask: openMask}, pb.Reason_insufficient_funds), "mask %d", openMask)
 	}
 }
 

@@ -123,6 +123,20 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	return answer
 }
 
+// computeRequiredShare returns the local share for which a debit with a ShareTooSmall result must borrow. A replay into an open region needs none for the
+// part that reconstructed debits have taken, which the ledger then advances. No advance can rely on the shares of its open peers.
+func (l *Leader) computeRequiredShare(operation *call.Operation, result *ledger.Result) int64 {
+	amount, replay := operation.Amount-result.PaidAmount, operation.Replay
+	if replay == nil || replay.HoldRemaining != nil || l.turn.Cluster.IsClosed(l.turn.Region) {
+		return amount
+	}
+	advance := max(0, l.ledger.Restores.SumReconstructedDebits(result.Account, replay.Timestamp)-l.ledger.Restores.GetDebt(result.Account))
+	if amount-advance <= l.ledger.Accounts.GetShare(result.Account, l.turn.Region) {
+		return amount
+	}
+	return amount - advance
+}
+
 // newReplayFailure returns the response to a replay that left no record.
 func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Response {
 	cause := fmt.Sprintf("it fails with %v", result.Refusal)

@@ -174,7 +174,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		return
 	}
 	if result.Outcome == ledger.ShareTooSmall {
-		l.borrower.EnqueueDebit(operation, result.Account, operation.Amount-result.PaidAmount)
+		l.borrower.EnqueueDebit(operation, result.Account, l.computeRequiredShare(operation, result))
 		return
 	}
 	if result.IsConfirmed() {

@@ -35,6 +35,7 @@ func listUnfundedDebits(unfunded []*Write, histories map[writeKey]*holdHistory, 
 		switch history := cmp.Or(histories[key], histories[write.getFollowedHold()]); {
 		case history == nil && write.getFollowedHold().id != "": // The record lacks its hold.
 		case refund != nil && !isAnswered[writeKey{account: refund.Payer, id: refund.PaymentId}]: // The record lacks its payment.
+		case write.operation == wire.Operation_CAPTURE && history.lacksRaise():
 		case write.operation == wire.Operation_CAPTURE:
 			if debit.spent, debit.credits = write.capturedAmount, write.payees; len(debit.credits) == 0 {
 				debit.credits = []*pb.Payee{{To: history.hold.payees[0].To, Amount: write.capturedAmount}}
@@ -60,6 +61,17 @@ func listUnfundedDebits(unfunded []*Write, histories map[writeKey]*holdHistory, 
 		isSeen[key], debits = true, append(debits, debit)
 	}
 	return debits
+}
+
+// lacksRaise reports whether the confirmed captures without allow_excess exceed the hold's total in the record.
+func (h *holdHistory) lacksRaise() bool {
+	var captured int64
+	for _, write := range h.followUps {
+		if write.message.Answer.Status == pb.Status_confirmed && !write.message.Request.GetCaptureHold().GetAllowExcess() {
+			captured = money.AddSaturating(captured, write.capturedAmount)
+		}
+	}
+	return captured > h.getAmount()
 }
 
 // computeReserved returns what the hold has taken from the shares, and not paid out, without its unfunded writes.

@@ -50,3 +50,13 @@ func TestCreditWhoseFundingTheRecordLacksJustifiesNoAdvance(t *testing.T) {
 	require.Equal(t, []string{"unfunded us.rent", "unfunded us.relay", "unfunded us.gift"}, f.replayRecord())
 	require.Zero(t, f.GetReplica(ledgertest.US, ledgertest.Payer).Restores.CountDebtors())
 }
+
+func TestCaptureAboveTheRecordedTotalOfItsHoldReturnsNothing(t *testing.T) {
+	for amount, expectedCount := range map[int]int{25: 1, 26: 0} {
+		writes := parseLines(t,
+			`{"request":{"create_hold":{"account_id":"us.a","id":"us.hold","to":"us.b","amount":"25"}},"answer":`+formatConfirmation(1)+`}`,
+			fmt.Sprintf(`{"request":{"capture_hold":{"account_id":"us.a","id":"us.capture","hold_id":"us.hold","amount":"%d"}},"answer":%s}`, amount, formatConfirmation(2)))
+		debits := listUnfundedDebits(writes[1:], map[writeKey]*holdHistory{writes[0].getKey(): listHoldHistories(writes)[0]}, map[string]*Write{"us.a": writes[1]}, nil)
+		require.Len(t, debits[0].credits, expectedCount, "a capture of %d", amount)
+	}
+}
