@@ -5,7 +5,7 @@
   A replay then applied the 900 on an advance, and exited with 0.
 - **Cause.** Reconstructed debits had to explain only what the whole balance lacked. That included the shares of open regions, which can spend them before they repay the advance.
 - **Fix.** From cluster version 5, the leader proposes each replay with the set of open regions. The shares of the other ones do not count. An open region advances only for reconstructed debits,
-  and its replay first borrows the rest of the amount.
+  and its replay first borrows [what the open regions have](late-replay-advances-covered-debit.md).
 - **Open.** In an open region, nothing in the ledger tells whether a reconstructed debit or a new write has taken the money. As in the last release, the advance can then stay unpaid, up to the amount of the reconstructed debits.
   The report now [lists it](k05-advance-is-unfunded.md).
 - **Failed attempts.** Giving no advance in an open region left a hold before a reconstructed debit `unfunded` without any new write (`late-replay-gets-no-advance`). Giving one only for money that the record shows to return

@@ -21,7 +21,7 @@ func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, write *Wri
 	answer, shortfall := write.Answer, amount-l.Accounts.GetShare(key, l.options.Region)
 	unfunded, limit := shortfall, l.Restores.SumReconstructedDebits(key, answer.Timestamp)
 	if isRefusing && l.version >= version.V5 {
-		isOpen, available := answer.OpenMask&(1<<l.options.Region) != 0, l.sumShares(key, ^answer.OpenMask)
+		isOpen, available := answer.OpenMask&(1<<l.options.Region) != 0, l.SumShares(key, ^answer.OpenMask)
 		if unfunded = max(1, amount-available); amount > available && !isOpen {
 			limit = max(limit, answer.ReturningAmount)
 		}
@@ -32,8 +32,8 @@ func (l *Ledger) advanceReplay(key postings.AccountKey, amount int64, write *Wri
 	return true, l.postAdvance(key, shortfall)
 }
 
-// sumShares returns the sum of the local share and those of the regions in regionMask.
-func (l *Ledger) sumShares(key postings.AccountKey, regionMask uint32) (sum int64) {
+// SumShares returns the sum of the local share and those of the regions in regionMask.
+func (l *Ledger) SumShares(key postings.AccountKey, regionMask uint32) (sum int64) {
 	for region, share := range new(l.Accounts.GetAccount(key)).Shares {
 		if region == l.options.Region || regionMask&(1<<region) != 0 {
 			sum = money.AddSaturating(sum, max(0, share.Clamp()))
@@ -53,7 +53,7 @@ func (l *Ledger) postAdvance(key postings.AccountKey, amount int64) error {
 // maxListedAdvances keeps a list of them within the size of a response.
 const maxListedAdvances = 10_000
 
-// ListUnpaidAdvances returns the debts to this region, starting with those that exceed the sumShares of regionMask most. With accountIDs, it
+// ListUnpaidAdvances returns the debts to this region, starting with those that exceed the SumShares of regionMask most. With accountIDs, it
 // returns those of the known accounts among them instead, also if they are 0.
 func (l *Ledger) ListUnpaidAdvances(regionMask uint32, accountIDs []string) *pb.UnpaidAdvanceList {
 	var keys []postings.AccountKey
@@ -68,7 +68,7 @@ func (l *Ledger) ListUnpaidAdvances(regionMask uint32, accountIDs []string) *pb.
 	var advances []*pb.UnpaidAdvance
 	for _, key := range keys {
 		advances = append(advances, &pb.UnpaidAdvance{
-			AccountId: string(l.Accounts.GetAccountID(key)), Amount: l.Restores.GetDebt(key), Available: l.sumShares(key, regionMask),
+			AccountId: string(l.Accounts.GetAccountID(key)), Amount: l.Restores.GetDebt(key), Available: l.SumShares(key, regionMask),
 		})
 	}
 	slices.SortStableFunc(advances, func(a, b *pb.UnpaidAdvance) int { return cmp.Compare(b.Amount-b.Available, a.Amount-a.Available) })

@@ -103,11 +103,7 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	answer.Settlement = ledger.NewSettlement(replay.HoldSettlement, adjusted)
 	answer.HoldAmount, answer.HoldStart = cmp.Or(adjusted.GetAmount(), request.Amount), cmp.Or(adjusted.GetTimestamp(), replay.Timestamp)
 	answer.HoldTimeout = uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout()))
-	for region := range l.turn.RegionCount {
-		if l.turn.ClusterVersion >= version.V5 && !l.turn.Cluster.IsClosed(region) {
-			answer.OpenMask |= 1 << region
-		}
-	}
+	answer.OpenMask = l.getOpenMask()
 	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods
 	if replay.IsUpperBound {
 		answer.Bound = ledger.BoundUpper
@@ -123,18 +119,29 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	return answer
 }
 
-// computeRequiredShare returns the local share for which a debit with a ShareTooSmall result must borrow. A replay into an open region needs none for the
-// part that reconstructed debits have taken, which the ledger then advances. No advance can rely on the shares of its open peers.
+// computeRequiredShare returns the local share for which a debit with a ShareTooSmall result must borrow. If the open regions lack only what
+// reconstructed debits have taken, a replay into one borrows all of their shares, on which no advance can rely, and the ledger advances the rest.
 func (l *Leader) computeRequiredShare(operation *call.Operation, result *ledger.Result) int64 {
 	amount, replay := operation.Amount-result.PaidAmount, operation.Replay
 	if replay == nil || replay.HoldRemaining != nil || l.turn.Cluster.IsClosed(l.turn.Region) {
 		return amount
 	}
 	advance := max(0, l.ledger.Restores.SumReconstructedDebits(result.Account, replay.Timestamp)-l.ledger.Restores.GetDebt(result.Account))
-	if amount-advance <= l.ledger.Accounts.GetShare(result.Account, l.turn.Region) {
+	available := l.ledger.SumShares(result.Account, l.getOpenMask())
+	if available < amount-advance || available <= l.ledger.Accounts.GetShare(result.Account, l.turn.Region) {
 		return amount
 	}
-	return amount - advance
+	return min(amount, available)
+}
+
+// getOpenMask returns a bit for each open region, or 0 before version.V5.
+func (l *Leader) getOpenMask() (mask uint32) {
+	for region := range l.turn.RegionCount {
+		if l.turn.ClusterVersion >= version.V5 && !l.turn.Cluster.IsClosed(region) {
+			mask |= 1 << region
+		}
+	}
+	return mask
 }
 
 // newReplayFailure returns the response to a replay that left no record.

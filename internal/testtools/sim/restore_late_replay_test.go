@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,11 +12,14 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// A lost hold of 1000 precedes a reconstructed transfer of 600. After the opening, the other 400 move to eu.
-func TestLateReplayBorrowsWhatNoReconstructedDebitHasTaken(t *testing.T) {
-	t.Parallel()
+// loseHoldAndOpen loses a hold of holdAmount and its void, which precede a reconstructed transfer of transferAmount out of 1000.
+// After the opening, the rest moves to eu.
+func loseHoldAndOpen(t *testing.T, holdAmount, transferAmount int) (sourceFixture, []*pb.AnsweredWrite) {
 	f := startSourceFixture(t)
 	execute := func(region int, format string, arguments ...any) *pb.AnsweredWrite {
 		line := &pb.AnsweredWrite{Request: new(pb.Operation)}
@@ -26,8 +30,8 @@ func TestLateReplayBorrowsWhatNoReconstructedDebitHasTaken(t *testing.T) {
 	}
 	const hold, void = `create_hold {account_id: %q id: %q to: %q amount: %d}`, `void_hold {account_id: %q hold_id: %q id: "%[2]s-void"}`
 	f.loss.changeIsolation(1)
-	record := []*pb.AnsweredWrite{execute(regionUS, hold, ledgertest.Payer, "us.hold", ledgertest.FarPayee, 1000), execute(regionUS, void, ledgertest.Payer, "us.hold")}
-	execute(regionUS, `transfer {account_id: %q id: "us.bill" to: %q amount: 600}`, ledgertest.Payer, ledgertest.FarPayee)
+	record := []*pb.AnsweredWrite{execute(regionUS, hold, ledgertest.Payer, "us.hold", ledgertest.FarPayee, holdAmount), execute(regionUS, void, ledgertest.Payer, "us.hold")}
+	execute(regionUS, `transfer {account_id: %q id: "us.bill" to: %q amount: %d}`, ledgertest.Payer, ledgertest.FarPayee, transferAmount)
 	f.runFor(time.Second)
 	leader, followers := f.findReplicas(ids.GetShard(ledgertest.Payer, f.cluster.ShardCount))
 	sources := f.loseDisks(append(followers, leader)...)
@@ -38,9 +42,69 @@ func TestLateReplayBorrowsWhatNoReconstructedDebitHasTaken(t *testing.T) {
 	f.runFor(time.Second)
 	execute(regionEU, `set_rights_regions {account_id: %q id: "eu.home" rights_regions: "eu"}`, ledgertest.Payer)
 	f.runFor(5 * time.Second)
-	require.Equal(t, "400", f.loss.requireAccount(regionUS, ledgertest.Payer).Rights["eu"])
+	require.Equal(t, fmt.Sprint(1000-transferAmount), f.loss.requireAccount(regionUS, ledgertest.Payer).Rights["eu"])
+	return f, record
+}
+
+func (f sourceFixture) requireAppliedLines(record []*pb.AnsweredWrite) {
 	for _, result := range f.loss.replayBatch(record) {
-		require.Equal(t, pb.ReplayOutcome_applied, result.Outcome, result.Message)
+		require.Equal(f.t, pb.ReplayOutcome_applied, result.Outcome, result.Message)
 	}
+}
+
+func (f sourceFixture) loseAndRestoreEU() {
+	for _, target := range f.regions[regionEU].nodes {
+		target.cutPower()
+	}
+	f.restoreRegion(regionEU, nil)
+	f.waitUntilRecovered()
+}
+
+func (f sourceFixture) countPayerAdvances() (count int) {
+	response := f.callNode(f.drawServer(regionUS), &wire.Request{Operation: wire.Operation_LIST_ENTRIES, Account: ledgertest.Payer, PageSize: 100})
+	require.NoError(f.t, server.ConvertError(response))
+	for _, entry := range response.Entries {
+		if strings.Contains(entry.PaymentId, "restore-advance") {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLateReplayBorrowsWhatNoReconstructedDebitHasTaken(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldAndOpen(t, 1000, 600)
+	f.requireAppliedLines(record)
 	f.requireBalances("400", "600")
+	require.Positive(t, f.countPayerAdvances())
+}
+
+// eu could spend its share before an advance is collected.
+func TestLateReplayThatAnOpenPeerCoversGetsNoAdvance(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldAndOpen(t, 500, 499)
+	f.requireAppliedLines(record)
+	f.requireBalances("501", "499")
+	require.Zero(t, f.countPayerAdvances())
+}
+
+// A closed region lends nothing to an open one.
+func TestLateReplayDoesNotWaitForTheShareOfAClosedPeer(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldAndOpen(t, 1000, 600)
+	f.loseAndRestoreEU()
+	f.requireAppliedLines(record)
+	f.openRegion(regionEU)
+	f.requireBalances("400", "600")
+}
+
+func TestLateReplayThatAClosedPeerCovers(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldAndOpen(t, 500, 499)
+	f.loseAndRestoreEU()
+	err := f.catchFailure(func() { f.requireAppliedLines(record) })
+	knownbugs.ExpectFailure(t, "late-replay-hangs-on-closed-peer", func(t require.TestingT) { require.NoError(t, err) })
+	f.openRegion(regionEU)
+	f.loss.replayBatch(record)
+	f.requireBalances("501", "499")
 }
