@@ -119,16 +119,16 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	return answer
 }
 
-// computeRequiredShare returns the local share for which a debit with a ShareTooSmall result must borrow. If the open regions lack only what
+// computeRequiredShare returns the local share for which a debit must borrow. If the open regions lack only what
 // reconstructed debits have taken, a replay into one borrows all of their shares, on which no advance can rely, and the ledger advances the rest.
-func (l *Leader) computeRequiredShare(operation *call.Operation, result *ledger.Result) int64 {
-	amount, replay := operation.Amount-result.PaidAmount, operation.Replay
+func (l *Leader) computeRequiredShare(operation *call.Operation, key postings.AccountKey, paidAmount int64) int64 {
+	amount, replay := operation.Amount-paidAmount, operation.Replay
 	if replay == nil || replay.HoldRemaining != nil || l.turn.Cluster.IsClosed(l.turn.Region) {
 		return amount
 	}
-	advance := max(0, l.ledger.Restores.SumReconstructedDebits(result.Account, replay.Timestamp)-l.ledger.Restores.GetDebt(result.Account))
-	available := l.ledger.SumShares(result.Account, l.getOpenMask())
-	if available < amount-advance || available <= l.ledger.Accounts.GetShare(result.Account, l.turn.Region) {
+	advance := max(0, l.ledger.Restores.SumReconstructedDebits(key, replay.Timestamp)-l.ledger.Restores.GetDebt(key))
+	available := l.ledger.SumShares(key, l.getOpenMask())
+	if available < amount-advance || available <= l.ledger.Accounts.GetShare(key, l.turn.Region) {
 		return amount
 	}
 	return min(amount, available)

@@ -17,9 +17,9 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// loseHoldAndOpen loses a hold of holdAmount and its void, which precede a reconstructed transfer of transferAmount out of 1000.
+// loseHoldsAndOpen loses holds of holdAmounts and then their voids, which precede a reconstructed transfer of transferAmount out of 1000.
 // After the opening, the rest moves to eu.
-func loseHoldAndOpen(t *testing.T, holdAmount, transferAmount int) (sourceFixture, []*pb.AnsweredWrite) {
+func loseHoldsAndOpen(t *testing.T, transferAmount int, holdAmounts ...int) (sourceFixture, []*pb.AnsweredWrite) {
 	f := startSourceFixture(t)
 	execute := func(region int, format string, arguments ...any) *pb.AnsweredWrite {
 		line := &pb.AnsweredWrite{Request: new(pb.Operation)}
@@ -30,7 +30,13 @@ func loseHoldAndOpen(t *testing.T, holdAmount, transferAmount int) (sourceFixtur
 	}
 	const hold, void = `create_hold {account_id: %q id: %q to: %q amount: %d}`, `void_hold {account_id: %q hold_id: %q id: "%[2]s-void"}`
 	f.loss.changeIsolation(1)
-	record := []*pb.AnsweredWrite{execute(regionUS, hold, ledgertest.Payer, "us.hold", ledgertest.FarPayee, holdAmount), execute(regionUS, void, ledgertest.Payer, "us.hold")}
+	var record []*pb.AnsweredWrite
+	for index, amount := range holdAmounts {
+		record = append(record, execute(regionUS, hold, ledgertest.Payer, fmt.Sprint("us.hold", index), ledgertest.FarPayee, amount))
+	}
+	for index := range holdAmounts {
+		record = append(record, execute(regionUS, void, ledgertest.Payer, fmt.Sprint("us.hold", index)))
+	}
 	execute(regionUS, `transfer {account_id: %q id: "us.bill" to: %q amount: %d}`, ledgertest.Payer, ledgertest.FarPayee, transferAmount)
 	f.runFor(time.Second)
 	leader, followers := f.findReplicas(ids.GetShard(ledgertest.Payer, f.cluster.ShardCount))
@@ -73,7 +79,7 @@ func (f sourceFixture) countPayerAdvances() (count int) {
 
 func TestLateReplayBorrowsWhatNoReconstructedDebitHasTaken(t *testing.T) {
 	t.Parallel()
-	f, record := loseHoldAndOpen(t, 1000, 600)
+	f, record := loseHoldsAndOpen(t, 600, 1000)
 	f.requireAppliedLines(record)
 	f.requireBalances("400", "600")
 	require.Positive(t, f.countPayerAdvances())
@@ -82,7 +88,7 @@ func TestLateReplayBorrowsWhatNoReconstructedDebitHasTaken(t *testing.T) {
 // eu could spend its share before an advance is collected.
 func TestLateReplayThatAnOpenPeerCoversGetsNoAdvance(t *testing.T) {
 	t.Parallel()
-	f, record := loseHoldAndOpen(t, 500, 499)
+	f, record := loseHoldsAndOpen(t, 499, 500)
 	f.requireAppliedLines(record)
 	f.requireBalances("501", "499")
 	require.Zero(t, f.countPayerAdvances())
@@ -91,7 +97,7 @@ func TestLateReplayThatAnOpenPeerCoversGetsNoAdvance(t *testing.T) {
 // A closed region lends nothing to an open one.
 func TestLateReplayDoesNotWaitForTheShareOfAClosedPeer(t *testing.T) {
 	t.Parallel()
-	f, record := loseHoldAndOpen(t, 1000, 600)
+	f, record := loseHoldsAndOpen(t, 600, 1000)
 	f.loseAndRestoreEU()
 	f.requireAppliedLines(record)
 	f.openRegion(regionEU)
@@ -100,11 +106,21 @@ func TestLateReplayDoesNotWaitForTheShareOfAClosedPeer(t *testing.T) {
 
 func TestLateReplayThatAClosedPeerCovers(t *testing.T) {
 	t.Parallel()
-	f, record := loseHoldAndOpen(t, 500, 499)
+	f, record := loseHoldsAndOpen(t, 499, 500)
 	f.loseAndRestoreEU()
 	err := f.catchFailure(func() { f.requireAppliedLines(record) })
 	knownbugs.ExpectFailure(t, "late-replay-hangs-on-closed-peer", func(t require.TestingT) { require.NoError(t, err) })
 	f.openRegion(regionEU)
 	f.loss.replayBatch(record)
 	f.requireBalances("501", "499")
+}
+
+// The first hold gets an advance of 250, which is collected while the second waits for 750.
+func TestLateReplayBorrowsLessAfterARepayment(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldsAndOpen(t, 250, 250, 750)
+	for _, line := range record {
+		f.requireAppliedLines([]*pb.AnsweredWrite{line})
+	}
+	f.requireBalances("750", "250")
 }
