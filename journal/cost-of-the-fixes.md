@@ -42,5 +42,22 @@ every byte twice, and all nodes share one disk.
 
 The medians of the CPU time lie within the ranges of `d572b19`. Those of the bytes written are 25% and 31% higher.
 
+`d572b19` and `f1655e5`, the last change of behaviour, ran in the same way after one untimed run each, without a violation:
+
+| Workload | Figure | `d572b19` | `f1655e5` |
+| --- | --- | --- | --- |
+| `peak`, 60,000/s | `on_time_share` | 0.988, 0.988, 0.988 | 0.988, 0.988, 0.988 |
+| | `local_p50_ms` | 4.8, 3.7, 4.2 | 3.9, 4.1, 3.9 |
+| | `local_p99_ms` | 16.1, 11.4, 12.3 | 12.5, 14.0, 11.2 |
+| | `cpu_us_per_payment` | 237, 240, 238 | 242, 247, 243 |
+| | `disk_bytes_per_payment` | 4,620, 5,010, 4,560 | 6,400, 6,040, 5,900 |
+| `bulk` | `confirmed_per_second` | 531,000, 518,000, 517,000 | 428,000, 418,000, 429,000 |
+| | `local_p99_ms` | 143, 243, 151 | 360, 667, 500 |
+| | `cpu_us_per_payment` | 31.0, 30.5, 30.8 | 32.8, 35.6, 33.3 |
+| | `disk_bytes_per_payment` | 3,400, 3,510, 3,370 | 4,390, 4,390, 4,320 |
+
+By the medians, `peak` keeps its latency, at 2% more CPU time and 31% more bytes written. `bulk` is 17% slower, with 8% more CPU time per payment and three times the p99.
+Five runs each of `3e33aab`, which differs only in replays, gave 403,000/s against 464,000/s, or 13% slower.
+
 These workloads have no fault, and few refusals. The costs elsewhere are in each bug's file, and the largest is that of
 [provable refusals](bugs/overdrawn-account-never-refuses.md). One-core machines and large clusters were not measured again.
