@@ -13,5 +13,6 @@
   Allowing either reason applied half of a cycle, of which only one account had a reconstructed debit, and created 900 (`late-advance-is-never-repaid`). Without the borrowing, late replays of two regions stayed `unfunded`.
   Counting the share of an open peer that had just answered let it spend that in the 450 ms before the debt's collection (`late-advance-races-with-peer-debit`).
   Models that did not write the code found all of these, and the attempts were reverted.
-- **Cost.** A late replay lists a debit as `unfunded` if its funding depends on itself, and a part of the money is in an open region that is out of reach, or while its own region is closed. Another replay after the heal or the opening applies it.
+- **Cost.** A late replay lists a debit as `unfunded` if its funding depends on itself, and a part of the money is in an open region while its own region is closed. Another replay after the opening applies it.
+  An open region [waits for an unreachable one](late-replay-in-partition-loses-hold.md).
 - **Tests.** `TestDebitReconstructedInAnotherRegionFundsAnEarlierReplay`, `TestAdvanceDoesNotRelyOnAnOpenPeerThatHasAnswered`, `TestLateReplayBorrowsWhatNoReconstructedDebitHasTaken`, and `TestLateReplayWhoseMoneyANewWriteHasTakenGetsNoAdvance`, which is expected to fail.

@@ -134,6 +134,25 @@ func (l *Leader) computeRequiredShare(operation *call.Operation, key postings.Ac
 	return min(amount, available)
 }
 
+// deferLateReplay reports whether it has queued a refused replay again, or answered it with a retryable error. In an open region, nothing funds
+// it once later replays have taken its money. The refusal has left no record.
+func (l *Leader) deferLateReplay(operation *call.Operation, result *ledger.Result) bool {
+	key, queuedAmount := l.borrower.GetQueuedDebit(operation)
+	amount := l.computeRequiredShare(operation, key, result.PaidAmount)
+	switch {
+	case l.turn.Cluster.IsClosed(l.turn.Region):
+		return false
+	case amount < queuedAmount: // A repayment during the wait has lowered the shares, and raised the possible advance.
+		l.borrower.EnqueueDebit(operation, key, amount)
+	case result.Refusal == pb.Reason_rights_unavailable && amount <= l.ledger.SumShares(key, l.getOpenMask()):
+		l.borrower.DequeueDebit(operation)
+		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "id %q needs the rights of a region that is unreachable", operation.GetWriteID())
+	default:
+		return false
+	}
+	return true
+}
+
 // getOpenMask returns a bit for each open region, or 0 before version.V5.
 func (l *Leader) getOpenMask() (mask uint32) {
 	for region := range l.turn.RegionCount {

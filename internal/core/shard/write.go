@@ -177,13 +177,8 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		l.borrower.EnqueueDebit(operation, result.Account, l.computeRequiredShare(operation, result.Account, result.PaidAmount))
 		return
 	}
-	if result.Replay == pb.ReplayOutcome_unfunded && operation.IsQueued {
-		// A repayment during the wait has lowered the shares, and raised the possible advance. The refusal has left no record.
-		key, queuedAmount := l.borrower.GetQueuedDebit(operation)
-		if amount := l.computeRequiredShare(operation, key, result.PaidAmount); amount < queuedAmount {
-			l.borrower.EnqueueDebit(operation, key, amount)
-			return
-		}
+	if result.Replay == pb.ReplayOutcome_unfunded && operation.IsQueued && l.deferLateReplay(operation, result) {
+		return
 	}
 	if result.IsConfirmed() {
 		if l.borrower.ObserveDecision(operation, result.Timestamp); operation.Operation == wire.Operation_SET_HINT {

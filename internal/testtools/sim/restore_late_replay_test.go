@@ -58,6 +58,13 @@ func (f sourceFixture) requireAppliedLines(record []*pb.AnsweredWrite) {
 	}
 }
 
+// requireLinesInEffect also accepts skipped lines, which the retries of an earlier batch have applied.
+func (f sourceFixture) requireLinesInEffect(record []*pb.AnsweredWrite) {
+	for _, result := range f.loss.replayBatch(record) {
+		require.Contains(f.t, []pb.ReplayOutcome{pb.ReplayOutcome_applied, pb.ReplayOutcome_skipped}, result.Outcome, result.Message)
+	}
+}
+
 func (f sourceFixture) loseAndRestoreEU() {
 	for _, target := range f.regions[regionEU].nodes {
 		target.cutPower()
@@ -111,7 +118,7 @@ func TestLateReplayThatAClosedPeerCovers(t *testing.T) {
 	err := f.catchFailure(func() { f.requireAppliedLines(record) })
 	knownbugs.ExpectFailure(t, "late-replay-hangs-on-closed-peer", func(t require.TestingT) { require.NoError(t, err) })
 	f.openRegion(regionEU)
-	f.loss.replayBatch(record)
+	f.requireLinesInEffect(record)
 	f.requireBalances("501", "499")
 }
 
@@ -123,4 +130,15 @@ func TestLateReplayBorrowsLessAfterARepayment(t *testing.T) {
 		f.requireAppliedLines([]*pb.AnsweredWrite{line})
 	}
 	f.requireBalances("750", "250")
+}
+
+// A refusal would let later writes of the record take the money of the hold.
+func TestLateReplayWaitsForTheShareOfAnUnreachablePeer(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldsAndOpen(t, 600, 1000)
+	f.loss.changeIsolation(1)
+	require.ErrorContains(t, f.catchFailure(func() { f.loss.replayBatch(record) }), "has no result")
+	f.loss.changeIsolation(-1)
+	f.requireLinesInEffect(record)
+	f.requireBalances("400", "600")
 }
