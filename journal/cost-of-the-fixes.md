@@ -42,7 +42,7 @@ every byte twice, and all nodes share one disk.
 
 The medians of the CPU time lie within the ranges of `d572b19`. Those of the bytes written are 25% and 31% higher.
 
-`d572b19` and `f1655e5`, the last change of behaviour, ran in the same way after one untimed run each, without a violation:
+`d572b19` and `f1655e5`, after which only replays changed, ran in the same way after one untimed run each, without a violation:
 
 | Workload | Figure | `d572b19` | `f1655e5` |
 | --- | --- | --- | --- |

@@ -20,7 +20,7 @@
   unanswered lines it completed 50 unanswered refusals, but not 100, and before it completed 150, but not 300. The digest also omitted refused freezes, unfreezes and rights changes, so `open` did not notice a missing one.
   After `open --accept-unreplayed`, their retries were still decided anew. A restricted shard now rejects such a write unless the digest excludes its name, or the second name that a refusal of it would have.
   So while hundreds of writes are unreplayed, a freeze needs a time-ordered ID, and without a digest one with the suffix that the error names.
-  A model that tested this found that the CLI then advised only a retry with the same ID, which fails until the replay is complete. It now says so, and when another ID is safe (`TestAdviceForAnUnknownOutcomeDependsOnItsCause`).
+  A model that tested this found (`freeze-with-default-id-rejected`) that the CLI then advised only a retry with the same ID, which fails until the replay is complete. It now says so, and when another ID is safe (`TestAdviceForAnUnknownOutcomeDependsOnItsCause`).
   Freezes are not exempt, since one can be refused for an unknown account or at the limit of freezes, and its retry would then take effect.
   An unanswered line also stood for a missing hold, adjustment or void with the same IDs on another account of the shard. Those postings have only the account's key, so they now add a name that is derived from it, and a lookup
   returns the key to the command. Beside 10,000 other unanswered lines, the search now completes 50 unanswered holds, but not 100. Before, it completed 150, but not 300.
