@@ -192,7 +192,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	case err != nil:
 		return 0, err
 	case result.Refusal != pb.Reason_none:
-		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: result.Refusal})
+		return pb.ReplayOutcome_unfunded, l.addResult(Result{Outcome: NotReplayed, Refusal: result.Refusal, PaidAmount: result.PaidAmount})
 	case isSummarized && result.Outcome == Decided:
 		result.Timestamp = answer.Timestamp
 		return pb.ReplayOutcome_recorded, l.recordWrite(&write.Posting, result)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
@@ -137,8 +138,41 @@ func TestLateReplayWaitsForTheShareOfAnUnreachablePeer(t *testing.T) {
 	t.Parallel()
 	f, record := loseHoldsAndOpen(t, 600, 1000)
 	f.loss.changeIsolation(1)
-	require.ErrorContains(t, f.catchFailure(func() { f.loss.replayBatch(record) }), "has no result")
+	err := f.catchFailure(func() { f.loss.replayBatch(record) })
+	require.ErrorContains(t, err, "has no result")
+	knownbugs.ExpectFailure(t, "late-replay-stops-at-down-region", func(t require.TestingT) { require.NoError(t, err) })
 	f.loss.changeIsolation(-1)
 	f.requireLinesInEffect(record)
 	f.requireBalances("400", "600")
+}
+
+// newLostLine returns a copy of line with another request, which the caller has not sent.
+func newLostLine(t *testing.T, line *pb.AnsweredWrite, id, format string, arguments ...any) *pb.AnsweredWrite {
+	lost := proto.CloneOf(line)
+	lost.Answer.Id = id
+	require.NoError(t, prototext.Unmarshal(fmt.Appendf(nil, format, arguments...), lost.Request))
+	return lost
+}
+
+// The hold has 300, and eu the other 699, so the open regions cover the raise to 900, but not its whole amount.
+func TestLateReplayOfARaiseWaitsForTheShareOfAnUnreachablePeer(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldsAndOpen(t, 1, 300)
+	f.requireAppliedLines(record[:1])
+	f.runFor(5 * time.Second)
+	raise := []*pb.AnsweredWrite{newLostLine(t, record[1], "us.raise", `adjust_hold {account_id: %q id: "us.raise" hold_id: "us.hold0" amount: 900}`, ledgertest.Payer)}
+	f.loss.changeIsolation(1)
+	require.ErrorContains(t, f.catchFailure(func() { f.loss.replayBatch(raise) }), "has no result")
+	f.loss.changeIsolation(-1)
+	f.requireLinesInEffect(raise)
+	require.Equal(t, "900", f.loss.requireAccount(regionUS, ledgertest.Payer).GetHeld())
+}
+
+func TestLateReplayThatNoRegionCoversIsListedInAPartition(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldsAndOpen(t, 1, 300)
+	f.loss.changeIsolation(1)
+	debit := newLostLine(t, record[0], "us.large", `withdraw {account_id: %q id: "us.large" amount: 5000}`, ledgertest.Payer)
+	debit.Answer.HoldDeadline = nil
+	require.Equal(t, pb.ReplayOutcome_unfunded, f.loss.replayBatch([]*pb.AnsweredWrite{debit})[0].Outcome)
 }
