@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 func TestCardWorkloadUnderPartitionsAndCrashes(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	spec, err := workload.Load("card")
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // addInboundDelay delays the messages from the other regions to region.
@@ -22,6 +23,7 @@ func (r *clockRun) addInboundDelay(region int, delay time.Duration) {
 }
 
 func TestDelayedLinksExpireNoHoldEarly(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	for _, delay := range []time.Duration{0, 600 * time.Millisecond, 5 * time.Second} {
 		for _, downtime := range []time.Duration{0, 10 * time.Second} {

@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -187,6 +188,7 @@ func (r *clockRun) runIsolatedClockError(duringError func()) {
 }
 
 func TestIsolatedRegionWithAClockAhead(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	for name, run := range map[string]func(r *clockRun){
 		"expires no hold early": func(r *clockRun) {

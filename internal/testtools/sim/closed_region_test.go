@@ -9,6 +9,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -23,6 +24,7 @@ func (r restoreRun) callUntilAnswered(region int, request *wire.Request) (respon
 }
 
 func TestRestoredRegionTakesNoWriteAndGrantsNothingUntilOpened(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	forEachRestoreSeed(t, func(r restoreRun) {
 		home, peer := r.cluster.Regions[0].Name, r.cluster.Regions[1].Name

@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -20,6 +21,7 @@ var longValue = strings.Repeat("x", 250)
 
 // Two running nodes lose files, and restart while the third is down.
 func TestFilesLostWhileOpenAreRepaired(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	for _, pattern := range []string{"wal.0*", "wal.manifest", "shard-*.stream-0", "shard-*.arrivals", "shard-*.index*", "shard-*.image-*", "*"} {
 		for _, loss := range fileLosses {

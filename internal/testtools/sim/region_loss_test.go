@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // runRegionLossAlone runs only the last phase of the restore fault, on a small cluster.
@@ -39,6 +40,7 @@ func TestRestoreFaultReachesEveryRepair(t *testing.T) {
 }
 
 func TestRestoreFaultVariants(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	for variant, counter := range map[lossVariant]string{
 		lossAtAnyRecord: "sim_restore_replay_applied", lossOfDeposedLeader: "sim_restore_ignored_copies",
 		lossTwice: "sim_restore_replay_applied", lossTwiceWithOldBackup: "sim_restore_ignored_copies",

@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/operator/replay"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // eu uses all 100 of us.a for a while, and us then withdraws what is left. Both are lost, and us is restored and replayed while eu is fenced.
 func TestReplayBeforeTheRestoreOfAFencedRegionLeavesItsTemporaryDebitsFunded(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	const (
 		hold     = `create_hold {account_id: "us.a" id: "eu.hold" to: "us.b" amount: %d timeout {seconds: 2}}`
 		transfer = `transfer {account_id: "us.a" id: "eu.out" to: "us.b" amount: 100}`

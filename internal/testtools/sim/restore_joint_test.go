@@ -20,6 +20,7 @@ import (
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/operator/replay"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 )
 
@@ -386,6 +387,7 @@ func runJointSeeds(t *testing.T, seedCount uint64, scenario func(*jointLoss)) {
 
 // Each stream of two or three lost regions survives up to a round of its own.
 func TestReplayAfterAJointRestoreGivesEveryBalance(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	runJointSeeds(t, 4**restoreSeedCount, func(j *jointLoss) { j.runScenario(j.drawWrite) })
 }
 

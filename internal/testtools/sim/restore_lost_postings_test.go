@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // loseTwoRegions cuts the nodes of regions 0 and 1 off from the other regions in a random order, and then cuts their power.
@@ -44,6 +45,7 @@ func (r restoreRun) rebuildTwoRegions(sources ...*backup.Archive) (repairs []reb
 }
 
 func TestRestoreOfTwoRegionsConservesMoney(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	test := func(r restoreRun) {
 		if len(r.regions) < 3 {
 			r.t.Skip("no region would survive")

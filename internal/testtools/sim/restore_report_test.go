@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 func TestReportListsASummarizedPeriodFromBeforeItsRestorePoint(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	forEachArchivingSeed(t, func(r restoreRun) {
 		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation}}
 		loss.changeIsolation(1)

@@ -19,6 +19,7 @@ import (
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -122,6 +123,7 @@ func TestRestoreFromADeposedLeaderDropsItsOverwrittenAttempt(t *testing.T) {
 }
 
 func TestRepeatedRestoreKeepsItsRestorePoints(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	forEachArchivingSeed(t, func(r restoreRun) {
 		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation}}
 		loss.changeIsolation(1)

@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -181,6 +182,7 @@ func TestHotAccountLastsThroughPartition(t *testing.T) {
 
 // The account becomes busy before the first dated cut of some regions has arrived.
 func TestSharesOfAHotAccountInANewClusterCoverAPartition(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	const warmUp, partition = 30 * time.Second, 10 * time.Minute
 	weights := []float64{regionUS: 1, regionEU: 8, regionSA: 2, regionAP: 5, regionAF: 3}

@@ -13,6 +13,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/witness"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -132,6 +133,7 @@ func TestRolledBackHostIgnoresRaftUntilItsPeersAnswer(t *testing.T) {
 }
 
 func TestRolledBackRegionStaysDownWithOneWitnessInReach(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	for _, layout := range []struct{ nodeCount, shardCount int }{{3, 1}, {6, 2}, {9, 3}} {
 		for witnessIndex := range layout.nodeCount {

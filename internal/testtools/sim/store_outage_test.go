@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -300,6 +301,7 @@ func TestScrubFillsAGapInTheMirror(t *testing.T) {
 
 // Each seed loses the store of its first region during the load, for good.
 func TestPaymentsAndConvergenceUnderFaultsWhileAStoreStaysDown(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 7; seed += 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
