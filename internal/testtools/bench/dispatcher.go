@@ -83,6 +83,8 @@ type dispatcher struct {
 	sender sender
 	// metrics is nil while accounts are being opened.
 	metrics *loadMetrics
+	// stalls is nil unless deadlines are checked.
+	stalls *stallMonitor
 
 	inboxMutex sync.Mutex
 	answers    []answer
@@ -297,6 +299,9 @@ func (d *dispatcher) sendDueRetries() {
 
 func (d *dispatcher) handleAnswer(item *request) {
 	d.inFlightCount--
+	if d.stalls != nil {
+		item.attempt.Timeout += d.stalls.computeDelay(item.attempt)
+	}
 	if item.result == unsentResult {
 		d.metrics.unsentAttemptCount++
 	}

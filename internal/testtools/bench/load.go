@@ -220,6 +220,11 @@ func (r *run) waitForAccountCount(ctx context.Context, minimum uint64) (highest 
 func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error {
 	r.progress.StartPhase("running "+r.Spec.Name, int64(r.Duration))
 	cpuTimeBefore := getProcessCPUTime()
+	if r.CheckDeadlines {
+		monitorCtx, stopMonitor := context.WithCancel(ctx)
+		defer stopMonitor()
+		dispatch.stalls = startStallMonitor(monitorCtx, r.clock)
+	}
 	if r.Observer != nil {
 		r.Observer.ObserveLoadStart()
 	}
@@ -228,7 +233,10 @@ func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error
 	}
 	dispatch.metrics.cpuTime = getProcessCPUTime() - cpuTimeBefore
 	r.progress.StartPhase("resolving unknown outcomes", progress.UnknownTotal)
-	return dispatch.drainRequests(ctx)
+	if err := dispatch.drainRequests(ctx); err != nil || dispatch.stalls == nil {
+		return err
+	}
+	return dispatch.stalls.checkTotalDuration(r.Duration)
 }
 
 // applyLoad sends the workload's operations until the run's duration has passed.
