@@ -66,15 +66,18 @@ func formatReplacedComponents(own, found []uint64) string {
 }
 
 // deferLookupToken handles a node's rejection of the client's components in a repeated lookup. Every read with the client's token then
-// fails. The payment's enters it together with markToken, or without one once a read has reported the loss.
-func (c *Client) deferLookupToken(pending *operation, markToken string) {
+// fails. The payment's enters it with the loss mark or the gap ends in message, or without those once a read has reported the loss.
+func (c *Client) deferLookupToken(pending *operation, message string) {
 	choice := pending.call.token
 	c.token.deferred.CompareAndSwap(nil, new(sessionToken))
 	_ = c.token.deferred.Load().merge(choice.paymentToken, true) // recordLookupToken has parsed it.
 	components, _ := parseToken(choice.paymentToken)
-	// The client's token has changed if a concurrent read has reported the loss.
-	if formatReplacedComponents(c.token.loadComponents(), components) == choice.text {
-		c.token.mergeWithLossMark(choice.paymentToken, markToken)
+	c.token.recordGapEnds(message)
+	if marked := formatMarkedToken(choice.paymentToken, message); marked != "" {
+		_ = c.token.merge(marked, true)
+	} else if formatReplacedComponents(c.token.loadComponents(), components) == choice.text {
+		// The client's token has changed if a concurrent read has reported the loss.
+		c.token.mergeWithLossMark(choice.paymentToken, token.FindLossMark(message))
 	} else if c.recordLookupToken(pending, choice.lookupResult) != nil {
 		return
 	}

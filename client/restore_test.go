@@ -15,7 +15,6 @@ import (
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/token"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func TestTokenOfALostWriteFailsOneRead(t *testing.T) {
@@ -181,7 +180,7 @@ func TestClientTokenCoversALookupWithoutATokenAfterARestore(t *testing.T) {
 	require.Equal(t, paymentToken, ledger.GetConsistencyToken())
 }
 
-// The node returns no loss mark, as with over 14 regions.
+// The node returns no loss mark and no gap ends, as below cluster version 5.
 func TestClientTokenCoversALookupOnceItsLossIsReported(t *testing.T) {
 	const restoredTimestamp = testTimestamp + token.MinRestoreShift
 	var lookupTokens []string
@@ -200,15 +199,9 @@ func TestClientTokenCoversALookupOnceItsLossIsReported(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, pb.Status_confirmed, payment.GetStatus())
 	require.Equal(t, []string{"", token.Format([]uint64{testTimestamp})}, lookupTokens)
-	other := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: handleOperation})
-	require.NoError(t, other.MergeConsistencyToken(ledger.GetConsistencyToken()))
 	_, err = ledger.GetAccount(t.Context(), "us.a")
 	require.ErrorIs(t, err, client.ErrRestored)
 	require.Equal(t, token.Format([]uint64{restoredTimestamp + 9, testTimestamp}), ledger.GetConsistencyToken())
-
-	_, err = other.GetAccount(t.Context(), "us.a")
-	require.ErrorIs(t, err, client.ErrRestored)
-	knownbugs.ExpectFailure(t, "lookup-omits-its-token", func(t require.TestingT) { require.Equal(t, ledger.GetConsistencyToken(), other.GetConsistencyToken()) })
 }
 
 func TestLookupRaisesTheLossMarkAboveOneThatWasReported(t *testing.T) {

@@ -247,7 +247,7 @@ func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
 	}
 	// The node has rejected the client's token, which the caller has not asked to send. The next read with it reports that.
 	if pending.call.token.paymentToken != "" && (errors.Is(failure, ErrInvalid) || token.FindReplacement(failure.message) != "") {
-		c.deferLookupToken(pending, token.FindLossMark(failure.message))
+		c.deferLookupToken(pending, failure.message)
 		return
 	}
 	c.token.replaceLostToken(failure, pending.call.token)

@@ -26,6 +26,7 @@ type sessionToken struct {
 	// deferred has the tokens of payments that lookups have found, and that would hide a loss in components.
 	deferred atomic.Pointer[sessionToken]
 	merges   mergeState
+	gaps     gapState
 }
 
 // merge adds the token text. coversOwn means that a node has made it from t.
@@ -41,8 +42,11 @@ func (t *sessionToken) merge(text string, coversOwn bool) error {
 
 func (t *sessionToken) raiseComponents(components []uint64) {
 	for index, component := range components {
-		for current := t.components[index].Load(); current < component; current = t.components[index].Load() {
-			t.components[index].CompareAndSwap(current, component)
+		for {
+			current := t.components[index].Load()
+			if merged := t.mergeComponents(index, current, component); merged == current || t.components[index].CompareAndSwap(current, merged) {
+				break
+			}
 		}
 	}
 }
@@ -85,7 +89,11 @@ func (t *sessionToken) markLoss(index int) {
 // replaceLostToken moves past the writes that failure reports as lost, if any, so that only calls in flight fail too. sent is the
 // token of the failed call.
 func (t *sessionToken) replaceLostToken(failure *attemptError, sent tokenChoice) {
-	if !sent.isFixed && errors.Is(failure, ErrRestored) {
+	if !errors.Is(failure, ErrRestored) {
+		return
+	}
+	t.recordGapEnds(failure.message)
+	if !sent.isFixed {
 		previous := t.loadComponents()
 		_ = t.merge(token.FindReplacement(failure.message), true) // The caller gets failure in either case.
 		t.merges.recordCheckedToken(formatHiddenComponents(previous, t.loadComponents()))

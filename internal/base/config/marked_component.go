@@ -1,18 +1,8 @@
 package config
 
-import "woodhaven.example/escrowdb/internal/base/token"
-
-// A consistency token without room for the loss mark has a marked component instead. That lies in the middle of the gap that a restore
-// leaves between the components, so a read reports it as lost, and clients that merge by the maximum keep it over the lost component, and
-// keep its replacement over it. Its offset gives the timestamp of the write that replaced the lost one, which the replacement must cover.
-
-const (
-	// markResolution is the time in nanoseconds for which the offset of a marked component rises by 1.
-	markResolution = 1 << 10
-	// markRangeSize has offsets for 73 years.
-	markRangeSize = 1 << 51
-	// markRangeDistance is from the start of the marked components to the end of their gap.
-	markRangeDistance = token.MinRestoreShift/2 + markRangeSize
+import (
+	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // GetMaxTokenRounding returns by how many nanoseconds a token, or its replacement, may exceed the timestamp of the write that it covers.
@@ -20,7 +10,7 @@ func GetMaxTokenRounding(regionCount int) uint64 {
 	if hasRoomForLossMark(regionCount) {
 		return 0
 	}
-	return (token.MaxRounding + 2) * markResolution
+	return (token.MaxRounding + 2) * token.MarkResolution
 }
 
 // hasRoomForLossMark reports whether a token can have the history ID and the loss mark after the components of the regions.
@@ -28,31 +18,32 @@ func hasRoomForLossMark(regionCount int) bool { return regionCount+2 <= token.Ma
 
 // markComponent returns the marked component that covers the components sent and written. It is 0 if the last restore left no gap.
 func (r *Restore) markComponent(sent, written uint64) uint64 {
-	if len(r.LostPeriods) == 0 || r.LostPeriods[len(r.LostPeriods)-1].TokenShift == 0 {
+	gapEnd := r.getGapEnd()
+	if gapEnd == 0 {
 		return 0
 	}
-	gapEnd := r.getGapEnd()
-	offset := (max(written, gapEnd) - gapEnd + markResolution - 1) / markResolution
-	marked := gapEnd - markRangeDistance + min(max(offset, 1), markRangeSize-1)
-	if sent-(gapEnd-markRangeDistance) < markRangeSize {
+	marked := token.MarkComponent(gapEnd, written)
+	if token.UnmarkComponent(gapEnd, sent) != 0 {
 		return max(sent, marked)
 	}
 	return marked
 }
 
-// getGapEnd returns the highest component that the last restore has made invalid.
+// getGapEnd returns the highest component that the last restore has made invalid, or 0 if it left no gap.
 func (r *Restore) getGapEnd() uint64 {
+	if len(r.LostPeriods) == 0 || r.LostPeriods[len(r.LostPeriods)-1].TokenShift == 0 {
+		return 0
+	}
 	after := r.LostPeriods[len(r.LostPeriods)-1].After
 	return after + r.sumTokenShifts(after+1)
 }
 
 // unmarkComponent returns a component that covers the write of a marked one, and 0 for any other.
 func (r *Restore) unmarkComponent(component uint64) uint64 {
-	for index, period := range r.LostPeriods {
+	for index := range r.LostPeriods {
 		atRestore := Restore{LostPeriods: r.LostPeriods[:index+1]}
-		gapEnd := atRestore.getGapEnd()
-		if offset := component - (gapEnd - markRangeDistance); period.TokenShift != 0 && offset < markRangeSize {
-			return gapEnd + offset*markResolution
+		if written := token.UnmarkComponent(atRestore.getGapEnd(), component); written != 0 {
+			return written
 		}
 	}
 	return 0
@@ -67,4 +58,18 @@ func (c *Cluster) ReplaceLostComponent(region int, component uint64) uint64 {
 		timestamp = max(timestamp, writtenTimestamp)
 	}
 	return restore.EncodeToken(timestamp)
+}
+
+// FormatLostTokenMessage is token.FormatLostMessage with the history ID, and with the gap ends if the cluster uses marked components. It may
+// modify replacement.
+func (c *Cluster) FormatLostTokenMessage(regionName string, replacement []uint64) string {
+	message := token.FormatLostMessage(regionName, c.AppendHistoryID(replacement))
+	if hasRoomForLossMark(len(c.Regions)) || c.GetClusterVersion() < version.V5 {
+		return message
+	}
+	gapEnds := make([]uint64, len(c.Regions))
+	for region := range c.Regions {
+		gapEnds[region] = c.Regions[region].Restore.getGapEnd()
+	}
+	return token.AddGapEnds(message, gapEnds)
 }

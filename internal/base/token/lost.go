@@ -45,17 +45,35 @@ func FindReplacement(message string) string {
 	return replacement
 }
 
-const lossMarkPrefix = " (its loss mark is "
+const lossMarkPrefix, gapEndsPrefix = " (its loss mark is ", " (the gap ends are "
 
 // AddLossMark inserts marked, a token with nothing but a history ID and a pending loss mark, into a result of FormatLostMessage. A client
 // that merges it keeps the report of the loss when it replaces the lost components.
 func AddLossMark(message string, marked []uint64) string {
-	return strings.Replace(message, replacementPrefix, lossMarkPrefix+Format(marked)+")"+replacementPrefix, 1)
+	return addAnnotation(message, lossMarkPrefix, marked)
 }
 
 // FindLossMark returns the token that AddLossMark has inserted into message, or "".
-func FindLossMark(message string) string {
-	_, remainder, _ := strings.Cut(message, lossMarkPrefix)
-	marked, _, _ := strings.Cut(remainder, ")")
-	return marked
+func FindLossMark(message string) string { return findAnnotation(message, lossMarkPrefix) }
+
+// AddGapEnds inserts gapEnds, the arguments of MarkComponent by region, into a result of FormatLostMessage.
+func AddGapEnds(message string, gapEnds []uint64) string {
+	return addAnnotation(message, gapEndsPrefix, gapEnds)
+}
+
+// FindGapEnds returns the text of the vector that AddGapEnds has inserted into message, or "".
+func FindGapEnds(message string) string { return findAnnotation(message, gapEndsPrefix) }
+
+func addAnnotation(message, prefix string, components []uint64) string {
+	text := Format(components)
+	if text == "" {
+		return message
+	}
+	return strings.Replace(message, replacementPrefix, prefix+text+")"+replacementPrefix, 1)
+}
+
+func findAnnotation(message, prefix string) string {
+	_, remainder, _ := strings.Cut(message, prefix)
+	text, _, _ := strings.Cut(remainder, ")")
+	return text
 }

@@ -140,7 +140,7 @@ func decodeToken(cluster *config.Cluster, request *wire.Request) (decoded *wire.
 		replacement[index]++
 	}
 	if replacement != nil {
-		message := token.FormatLostMessage(regionName, cluster.AppendHistoryID(replacement))
+		message := cluster.FormatLostTokenMessage(regionName, replacement)
 		// The SDK checks its token with a lookup before it merges the payment's.
 		if index := cluster.GetLossMarkIndex(); request.Operation == wire.Operation_GET_PAYMENT && lossMark != 0 && index < token.MaxComponents {
 			message = token.AddLossMark(message, cluster.AppendHistoryID(append(make([]uint64, index), lossMark)))

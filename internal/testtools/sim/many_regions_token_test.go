@@ -55,7 +55,17 @@ func TestLostTokenIsReportedWithTheMostRegions(t *testing.T) {
 	require.Equal(t, "1", readBalance(keptToken))
 	require.Equal(t, wire.Code_RESTORED, f.loss.readAccount(regionEU, ledgertest.Payer, lostToken).GetCode())
 	require.Equal(t, "2", readBalance(sendDeposit("us.valid", keptToken)))
-	response := f.loss.readAccount(regionEU, ledgertest.Payer, sendDeposit("us.later", lostToken))
+	markedToken := sendDeposit("us.later", lostToken)
+	response := f.loss.readAccount(regionEU, ledgertest.Payer, markedToken)
 	require.Equal(t, wire.Code_RESTORED, response.GetCode())
 	require.Equal(t, "3", readBalance(token.FindReplacement(response.GetMessage())))
+
+	// The SDK derives the same replacement from the gap ends in the error of an earlier read.
+	gapEnds, err := token.Parse(token.FindGapEnds(f.loss.readAccount(regionEU, ledgertest.Payer, lostToken).GetMessage()))
+	require.NoError(t, err)
+	require.Len(t, gapEnds, config.MaxRegions)
+	components, err := token.Parse(markedToken)
+	require.NoError(t, err)
+	components[regionUS] = token.UnmarkComponent(gapEnds[regionUS], components[regionUS])
+	require.Equal(t, token.FindReplacement(response.GetMessage()), token.Format(components))
 }
