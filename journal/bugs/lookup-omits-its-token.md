@@ -18,8 +18,9 @@ version 5. The SDK does not know the mark's index otherwise. It sets the mark an
 
 **Rejected.** Failing the lookup with `ErrRestored`. For a lookup that also means that the payment's ID is lost, and the replacement would not be that of the call's token.
 
-**Open** with over 14 regions, where a token has no room for the mark. A marked component must encode the payment's timestamp, which a node that rejects the lookup does not have. That needs a new field of the
-request, or the node's encoding in the SDK. Neither was built.
+**Third fix.** With over 14 regions, a token has no room for the mark, and a node that rejects the lookup does not have the payment's timestamp for a marked component. Its error now has the
+[gap ends](replacement-omits-concurrent-write.md), from which the SDK computes that component. Below cluster version 5, an exported token still lacks the payment, with any number of regions.
+After a restore at version 3, which left no gap, a lookup hides a loss [as a merge does](merge-hides-lost-token.md).
 
 **Tests.** `TestClientTokenCoversALookupWithoutATokenAfterARestore`, `TestClientTokenCoversALookupOnceItsLossIsReported`, `TestClientTokenCoversALookupButNotItsCallToken`,
-`TestLookupRaisesTheLossMarkAboveOneThatWasReported` and, on real nodes, `TestClientsPassOnTokensAfterTheRestoreOfARegion`. The second expects a failure for the open case.
+`TestLookupRaisesTheLossMarkAboveOneThatWasReported`, `TestExportedTokenCoversALookupWithManyRegions` and, on real nodes, `TestClientsPassOnTokensAfterTheRestoreOfARegion`.

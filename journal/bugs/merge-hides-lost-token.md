@@ -13,6 +13,10 @@
 - **Rejected.** Reporting without asking a node. That fails for every surviving write, and without any restore for two tokens that are 14 months apart. Keeping the lower component until a read has sent it
   leaves the higher one's write uncovered in that read, and in an exported token.
 - **Cost.** Such a merge blocks for a read. If no node answers within `AttemptTimeout`, it reports a write that may have survived. A client reports one loss mark once, whichever user's token has it.
-- **Open.** A restore at cluster version 3 left no gap, so its lost components look like any earlier ones. Only a read at every merge could find them, which would make each merge need a node.
+- **Open.** A restore at cluster version 3 left no gap, so its lost components look like any earlier ones. A lookup or a write with its own token hides them likewise.
+- **Failed attempt.** The merge checked every component that the maximum hides, not only those across a gap. That reported the loss. But it applies to every cluster, restored or not: a merge of two tokens
+  of a cut-off region, 1 µs apart, blocked for 2 s at a mock node, and returned a false `ErrRestored`. Returning nil after a timeout would hide the loss again.
+- **Why the SDK cannot do it alone.** Two tokens from before and after such a restore are, byte for byte, tokens that a cluster without a restore could have issued. So the merge needs either a node, or the lost periods
+  from a node that it has reached before. The API does not have those, and a merge right after `New` precedes every response.
 - **Tests.** Those in `client/merged_token_test.go`, of which `TestMergeReportsAWriteThatARestoreAtVersion3HasLost` is expected to fail; `TestSecondTokenOfARequestKeepsTheLossOfTheFirst`; and
   `TestClientsPassOnTokensAfterTheRestoreOfARegion`.

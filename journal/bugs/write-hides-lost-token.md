@@ -16,8 +16,11 @@
 - **Cost.** A client that only writes hands out the mark until it has read once, as it always did with a lost component of another region. After a restore of all regions, a read can report
   a write that has survived. For a merge by the application, see [merge-hides-lost-token](merge-hides-lost-token.md).
   With over 14 regions, the SDK cannot mark a token of a discarded history that the application merges into a newer one. It dropped that silently, and
-  `MergeConsistencyToken` now returns `ErrRestored` instead (`TestMergeReportsADiscardedHistoryWithManyRegions`). See also [lookup-omits-its-token](lookup-omits-its-token.md).
+  `MergeConsistencyToken` now returns `ErrRestored` instead (`TestMergeReportsADiscardedHistoryWithManyRegions`). See also [lookup-omits-its-token](lookup-omits-its-token.md) and [replacement-omits-concurrent-write](replacement-omits-concurrent-write.md).
 - **Open.** A restore below cluster version 4 left no gap. Its lost components reach up to the first valid one, so no value lies between them, and with over 14 regions there is no further component.
   `TestWriteMarksAComponentThatARestoreAtVersion3HasLost` is expected to fail there.
+- **Failed attempt at that.** A marked component needs unused values above the lost ones, so the configuration got a later gap, as an empty lost period with a token shift. The write was then marked. But a restore stops its region
+  while the gap appears, and an upgrade does not. A confirmed write of a node without the new configuration was reported as lost, and such a node read a new token as 2.3 years ahead. A gap that starts in the future needs
+  every node to have it by then, which a partition prevents. The period also counted as a restore for `IsBeforeRestore` and `FindRestoreTime`, on which net changes and replays depend.
 - **Tests.** `TestWriteKeepsTheLostComponentOfItsToken`, `TestWriteMarksTheLostComponentOfItsTokenWithManyRegions`, `TestLostTokenIsReportedWithTheMostRegions`, and in the SDK
   `TestCallWithItsOwnTokenKeepsTheLossInTheClientToken`, `TestWriteWithACallTokenFromBeforeARestoreLetsANodeMergeIt`, `TestReplacementOfACallTokenDoesNotEnterTheClientToken` and `TestTokenOfADiscardedHistoryFailsOneRead`.

@@ -90,3 +90,13 @@ func TestWriteMarksAComponentThatARestoreAtVersion3HasLost(t *testing.T) {
 	mark := computeLossMark(15)
 	knownbugs.ExpectFailure(t, "write-hides-lost-token", func(t require.TestingT) { require.NotZero(t, mark) })
 }
+
+// The released SDKs merge by the maximum, and ignore the gap ends.
+func TestMaximumWithAnEarlierReplacementCoversAMarkedWrite(t *testing.T) {
+	atBackup := newClusterWithRegions(config.MaxRegions - 1)
+	restored, lostText := restoreRegions(atBackup, false, 1, 100), formatWriteToken(atBackup, 50)
+	marked := parseTokenText(t, formatMarkedToken(t, restored, lostText, 120))[0]
+	timestamp, isLost := restored.Regions[0].Restore.DecodeToken(max(marked, restored.ReplaceLostComponent(0, getTimestamp(50))))
+	require.False(t, isLost)
+	knownbugs.ExpectFailure(t, "replacement-omits-concurrent-write", func(t require.TestingT) { require.GreaterOrEqual(t, timestamp, getTimestamp(120)) })
+}
