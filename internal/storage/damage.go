@@ -20,13 +20,16 @@ func (e *DamageError) Error() string {
 
 func (e *DamageError) Unwrap() error { return ErrCorrupt }
 
-var errUnlinked = errors.New("it has been deleted or replaced while open")
+var (
+	errUnlinked  = errors.New("it has been deleted or replaced while open")
+	errTruncated = errors.New("it has only")
+)
 
 // IsUnlinked reports whether Name no longer refers to the open file, which may be intact.
 func (e *DamageError) IsUnlinked() bool { return errors.Is(e.cause, errUnlinked) }
 
 func newTruncationError(name string, size, minSize int64) error {
-	return &DamageError{name, size - size%blockSize, minSize, fmt.Errorf("it has only %d bytes", size)}
+	return &DamageError{name, size - size%blockSize, minSize, fmt.Errorf("%w %d bytes", errTruncated, size)}
 }
 
 // NewMemoryDamage returns the damage of structure, which is in memory and is stored in the file name.

@@ -12,12 +12,18 @@ import (
 
 // WriteFile atomically and durably replaces name with data, a format version and a checksum. It blocks.
 func WriteFile(fs FS, name string, data []byte) error {
-	temporaryName := name + ".tmp"
+	return writeAtomically(fs, name, addTrailer(data))
+}
+
+const temporarySuffix = ".tmp"
+
+func writeAtomically(fs FS, name string, content []byte) error {
+	temporaryName := name + temporarySuffix
 	file, err := fs.Create(temporaryName)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeDurably(file, addTrailer(data), 0), file.Close()); err != nil {
+	if err := errors.Join(writeDurably(file, content, 0), file.Close()); err != nil {
 		return err
 	}
 	if err := fs.Rename(temporaryName, name); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 )
 
 const (
@@ -35,11 +36,12 @@ type Log struct {
 	scheduler Scheduler
 	name      string
 	seed      uint32
-	file      File   // set by LaneHistory for a new log; the event loop uses it only after a write has finished
+	file      File   // set by LaneHistory for a new log; the event loop uses it only after a write has finished or hasFile is set
 	laneFile  File   // the file of LaneHistory, which RestoreFile replaces earlier than file
 	blocks    []byte // encoding buffer, owned by LaneHistory
 	laneSize  int64  // the least size of laneFile unless another program has truncated it, owned by LaneHistory
 	fileCopy  fileCopy
+	hasFile   atomic.Bool
 	// truncations holds the results of writeBlocks until TakeTruncations.
 	truncations []*DamageError
 
@@ -91,6 +93,7 @@ func OpenLog(fs FS, s Scheduler, name string, state LogState) (*Log, error) {
 		s.Schedule(LaneHistory, func() (err error) {
 			l.file, err = fs.Create(name)
 			l.laneFile = l.file
+			l.hasFile.Store(err == nil)
 			return err
 		}, nil)
 		l.Append(state.Tail)
@@ -107,6 +110,7 @@ func OpenLog(fs FS, s Scheduler, name string, state LogState) (*Log, error) {
 		}
 	}
 	l.file, l.laneFile, l.laneSize, l.isDirectorySynced = file, file, expectedSize, true
+	l.hasFile.Store(true)
 	l.Append(state.Tail)
 	return l, nil
 }

@@ -59,6 +59,7 @@ func (l *Log) OpenSuffix(start uint64) *Log {
 	l.scheduler.Schedule(LaneHistory, func() (err error) {
 		suffix.file, err = openOrCreate(suffix.fs, suffix.name)
 		suffix.laneFile = suffix.file
+		suffix.hasFile.Store(err == nil)
 		return err
 	}, nil)
 	return suffix

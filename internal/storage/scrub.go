@@ -27,8 +27,18 @@ type FileRange struct {
 
 // Covers reports whether r, which was listed after earlier, still holds the bytes that earlier did.
 func (r FileRange) Covers(earlier FileRange) bool {
-	return r.Name == earlier.Name && r.fileID == earlier.fileID && r.owner == earlier.owner && r.content == earlier.content &&
-		r.firstSequence == earlier.firstSequence && r.Start <= earlier.Start && earlier.End <= r.End
+	return r.isSameFile(earlier) && r.firstSequence == earlier.firstSequence && r.Start <= earlier.Start && earlier.End <= r.End
+}
+
+func (r FileRange) isSameFile(other FileRange) bool {
+	return r.Name == other.Name && r.fileID == other.fileID && r.owner == other.owner && r.content == other.content
+}
+
+// ConfirmsDamage reports whether damage, which was found in earlier, still applies to r, which was listed later. The file may have been
+// removed or recycled meanwhile. A deletion or truncation outlasts the recycling of a WAL segment.
+func (r FileRange) ConfirmsDamage(earlier FileRange, damage *DamageError) bool {
+	isTruncated := errors.Is(damage.cause, errTruncated) && r.Start <= earlier.Start
+	return r.Covers(earlier) || r.isSameFile(earlier) && (damage.IsUnlinked() || isTruncated)
 }
 
 // CheckFile returns a DamageError if the file of r has been deleted, replaced or truncated. It reads no block. It blocks.
@@ -100,12 +110,16 @@ func (v *RangeVerifier) readAndVerify(fs FS, r FileRange) (err error) {
 	return err
 }
 
-// AppendRanges appends the written part of the log, unless RestoreFile is in progress.
+// AppendRanges appends the written part of the log, unless RestoreFile is in progress. That of a log without blocks is empty, so
+// that its deletion is found before a checkpoint depends on the file.
 func (l *Log) AppendRanges(ranges []FileRange) []FileRange {
-	if l.writtenLength <= l.start || l.isRestoring {
+	if !l.hasFile.Load() || l.isRestoring {
 		return ranges
 	}
 	start, size := getLogFileSize(l.start), getLogFileSize(l.writtenLength)
+	if size <= start {
+		start, size = 0, 0
+	}
 	return append(ranges, FileRange{
 		Name: l.name, Start: start, End: size, blockSize: blockSize, fileID: l.file.GetID(), minSize: size, deletedSize: start, owner: l,
 	})

@@ -201,9 +201,10 @@ func (h *Host) listHistoryLogs(shard int) (logs []*storage.Log) {
 	return logs
 }
 
-// RestoreDeletedFiles copies each open history log that has been deleted or replaced to its name. A driver calls it after the
+// RestoreDeletedFiles copies each open history log and WAL segment that has been deleted or replaced to its name. A driver calls it after the
 // scheduler has stopped, and before it closes the files, which may be the last copies. It blocks, and may be repeated after an error.
-func (h *Host) RestoreDeletedFiles() (err error) {
+func (h *Host) RestoreDeletedFiles() error {
+	err := h.disk.wal.RestoreDeletedFiles() // It comes first, since no peer has a copy.
 	for shard := range h.shards {
 		for _, log := range h.listHistoryLogs(shard) {
 			err = errors.Join(err, log.MoveDeletedFile())

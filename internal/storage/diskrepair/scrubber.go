@@ -128,8 +128,8 @@ func (s *Scrubber) verifyRanges(ranges []storage.FileRange, verify func(storage.
 	}, func() {
 		done()
 		for index, damage := range damages {
-			// The file may have been removed or recycled meanwhile.
-			if damage != nil && slices.ContainsFunc(s.options.ListRanges(), func(r storage.FileRange) bool { return r.Covers(ranges[index]) }) {
+			confirmsDamage := func(r storage.FileRange) bool { return r.ConfirmsDamage(ranges[index], damage) }
+			if damage != nil && slices.ContainsFunc(s.options.ListRanges(), confirmsDamage) {
 				s.options.OnDamage(damage)
 			}
 		}

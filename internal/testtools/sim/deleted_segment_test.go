@@ -5,17 +5,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
-	"woodhaven.example/escrowdb/internal/testtools/longtests"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
 
-// The seed deletes files on all replicas of eu, waits for the repairs, and cuts the power.
-func TestDiskSurvivesAPowerLossAfterTheRepairOfDeletedFiles(t *testing.T) {
-	longtests.SkipUnlessTimeoutSuffices(t)
-	t.Parallel()
-	result := Run(Options{Seed: 90287, Faults: ListFaults()})
-	if result.Err != nil {
-		require.ErrorContains(t, result.Err, "discarded an undamaged disk: open write-ahead log")
+// The open segments are the only copies when the storage fails. A node that discards its disk fails the run.
+func TestReopeningRestoresDeletedWAL(t *testing.T) {
+	r := startRepairRun(t)
+	for server, target := range r.servers {
+		for _, name := range r.listFiles(server, "wal.*") {
+			require.NoError(t, target.disk.Remove(name))
+		}
+		target.process.handleError(memfs.ErrInjected)
 	}
-	knownbugs.ExpectFailure(t, "deleted-log-segment-costs-disk", func(t require.TestingT) { require.NoError(t, result.Err) })
+	r.runFor(fileCheckTimeout)
+	r.requireIntactLedger()
 }

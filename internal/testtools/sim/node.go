@@ -228,7 +228,7 @@ func (p *process) closeHost() {
 	if p.host != nil {
 		p.host.Close()
 		if err := p.host.RestoreDeletedFiles(); err != nil {
-			p.s.logger.Warn("cannot copy deleted history", "node", p.name, "error", err)
+			p.s.logger.Warn("cannot copy deleted files", "node", p.name, "error", err)
 		}
 	}
 	p.killProcess()

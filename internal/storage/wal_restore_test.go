@@ -1,0 +1,103 @@
+package storage_test
+
+import (
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+)
+
+// interruptedWAL is a WAL whose scheduler has stopped at a random point. Record n of its only key is the number n.
+type interruptedWAL struct {
+	*storage.WAL
+	durableCount byte
+}
+
+// openInterruptedWAL calls injectFault before the last commits, and handles the damage as a node does.
+func openInterruptedWAL(t *testing.T, fs storage.FS, random *rand.Rand, injectFault func()) *interruptedWAL {
+	scheduler := new(memfs.Scheduler)
+	require.NoError(t, storage.FormatWAL(fs, smallWALOptions))
+	wal, _, err := storage.OpenWAL(fs, scheduler, smallWALOptions)
+	require.NoError(t, err)
+	w, appendedCount := &interruptedWAL{WAL: wal}, byte(0)
+	startCommit := func() {
+		appendedCount++
+		wal.Append(0, appendedCount%20 == 1 || len(wal.GetStaleKeys()) > 0, []byte{appendedCount})
+		wal.AfterSync(func() { w.durableCount++ })
+		wal.Flush()
+	}
+	for range 1 + random.IntN(60) {
+		startCommit()
+		require.NoError(t, scheduler.RunAll())
+	}
+	if injectFault(); random.IntN(2) == 0 {
+		for _, damage := range listDamages(t, fs, wal.AppendRanges(nil)) {
+			require.True(t, wal.SupersedeFile(damage.Name, func() {}))
+		}
+	}
+	for range random.IntN(30) {
+		startCommit()
+		require.NoError(t, scheduler.RunRandom(random))
+	}
+	return w
+}
+
+func (w *interruptedWAL) requireRecovery(t *testing.T, fs storage.FS) {
+	_, records, err := storage.OpenWAL(fs, new(memfs.Scheduler), smallWALOptions)
+	require.NoError(t, err)
+	require.NotEmpty(t, records[0])
+	require.GreaterOrEqual(t, records[0][len(records[0])-1][0], w.durableCount)
+}
+
+func TestWALRestoresDeletedFilesBeforeClosingThem(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, random *rand.Rand) {
+		seed := random.Uint64()
+		runLosses(t, map[string]fileLoss{"delete": deleteFile}, func(t *testing.T, fs storage.FS, loss fileLoss) {
+			w := openInterruptedWAL(t, fs, rand.New(rand.NewPCG(seed, 0)), func() {
+				for _, name := range listFiles(t, fs) {
+					loss(t, fs, name, nil)
+				}
+			})
+			require.NoError(t, w.RestoreDeletedFiles())
+			w.requireRecovery(t, fs)
+		})
+	})
+}
+
+func TestWALRestorationIsRepeatableAndDurable(t *testing.T) {
+	runSeeds(t, 200, func(t *testing.T, random *rand.Rand) {
+		fs := memfs.New()
+		w := openInterruptedWAL(t, fs, random, func() {
+			for _, name := range listFiles(t, fs) {
+				if random.IntN(2) == 0 {
+					deleteFile(t, fs, name, nil)
+				} else if name != "wal.manifest" && random.IntN(4) == 0 {
+					replaceFile(t, fs, name, readWholeFile(t, fs, name))
+				}
+			}
+			require.NoError(t, fs.SyncDirectory())
+		})
+		fs.SetFull(true)
+		if err := w.RestoreDeletedFiles(); err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+		}
+		fs.SetFull(false)
+		require.NoError(t, w.RestoreDeletedFiles())
+		fs.Crash(random)
+		w.requireRecovery(t, fs)
+	})
+}
+
+// A write would keep a node with a full disk from reopening its storage.
+func TestWALRestorationWritesNothingWithoutADeletion(t *testing.T) {
+	runSeeds(t, 200, func(t *testing.T, random *rand.Rand) {
+		fs := memfs.New()
+		w := openInterruptedWAL(t, fs, random, func() {})
+		fs.FailAfter(0)
+		require.NoError(t, w.RestoreDeletedFiles())
+	})
+}
