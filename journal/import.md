@@ -17,7 +17,7 @@ The old rule rejected only surplus cells that were not blank, and a shift into a
 Now a row has as many cells as its header. That leaves `us.a,USD,1,250`, from a writer that omits an empty last cell.
 Rejecting every such pair would reject any large file with a three-digit branch code after the balance. So the pair is an
 error only if no other row has three digits there after an amount that cannot be a leading group. `12,50` with an omitted
-last cell has no such test; only control totals find it.
+last cell has no such test; only control totals find it. That rule [missed decimals](bugs/import-accepts-three-decimals.md), so every such pair now needs control totals.
 
 ## Truncation
 

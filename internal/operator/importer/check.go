@@ -141,7 +141,7 @@ func (i *importer) reportAmbiguities(reader *Reader, defects *errorList) {
 	if len(i.ControlTotals.Balances) > 0 {
 		return
 	}
-	for _, err := range reader.splitAmounts.listErrors() {
+	if err := reader.splitAmounts.firstError; err != nil {
 		defects.add(err)
 	}
 	line := reader.lines.unterminatedLine

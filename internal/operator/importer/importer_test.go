@@ -118,9 +118,11 @@ func TestWholeFileIsCheckedBeforeAnyOpening(t *testing.T) {
 
 		"split amount":                {text: splitAmount + "us.b,USD,900,north\n", expectedError: "line 2, column 3: 1,250 is either one amount"},
 		"decimal comma":               {text: addColumn("reference") + "us.a,EUR,1200,5\nus.b,EUR,7,x\n", expectedError: "line 2, column 3: 1200,5 is either one amount"},
-		"decimal comma beside groups": {text: splitAmount + "us.b,USD,9000,251\nus.c,USD,12,50\n", expectedError: "12,50 is either one amount"},
+		"decimal comma beside groups": {text: addColumn("reference") + "us.b,USD,\"9000\",251\nus.c,USD,12,50\n", expectedError: "12,50 is either one amount"},
 		"decimals with a total":       {text: addColumn("reference") + "us.a,EUR,12,50\nus.b,EUR,7,x\n", totals: []string{"EUR=19"}},
-		"column of digit groups":      {text: splitAmount + "us.b,USD,9000,251\n"},
+		"column of digit groups":      {text: splitAmount + "us.b,USD,9000,251\n", expectedError: "1,250 is either one amount"},
+		"three decimals":              {text: addColumn("reference") + "us.a,TND,1250,500\n", expectedError: "1250,500 is either one amount"},
+		"four decimals":               {text: addColumn("reference") + "us.a,EUR,12,5000\n", expectedError: "12,5000 is either one amount"},
 		"digit group with a total":    {text: splitAmount + "us.b,USD,2,251\n", totals: []string{"USD=3"}},
 		"digit group after quotes":    {text: addColumn("reference") + "us.a,USD,\"1\",250\nus.b,USD,2,\n"},
 		"explicitly ignored columns": {
