@@ -119,6 +119,8 @@ type Client struct {
 	clusterVersion atomic.Uint32
 	versionLock    chan struct{}
 	versionTime    time.Time
+	// regionCount is 0 until checkTokenCluster has got it from a node.
+	regionCount atomic.Int64
 	// failureCallbackCount is the number of running callbacks that report an error.
 	failureCallbackCount atomic.Int64
 

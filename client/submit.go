@@ -254,7 +254,8 @@ func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
 	isDecidedWrite := pending.call.token.sendsClientToken || pending.call.token.isCheckedByNode
 	// A node of an earlier release has no other code for a write that a restore may have kept.
 	isRestoredWrite := pending.writeID != "" && errors.Is(failure, ErrRestored) && (pending.failureCount > 0 || token.FindReplacement(failure.message) == "")
-	if failure.isRetryable() || isDecidedWrite || isRestoredWrite || (pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized)) {
+	isRejectedRetry := pending.failureCount > 0 && (errors.Is(failure, ErrUnauthorized) || pending.writeID != "" && failure.isTokenRejection())
+	if failure.isRetryable() || isDecidedWrite || isRestoredWrite || isRejectedRetry {
 		// An earlier attempt may have been executed, so the error must not match one that rules that out.
 		c.abandonOperation(pending, errors.New(failure.Error()))
 		return

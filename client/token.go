@@ -135,9 +135,15 @@ func (c *Client) GetConsistencyToken() string {
 // If the restore of a region lies between text and the client's token, it asks a node whether the earlier one's writes have survived, which
 // blocks for up to [Options.AttemptTimeout] per token. It returns [ErrRestored] once unless the node confirms that, since no later read can
 // report the loss. With over 14 regions, it also does if a restore of all regions lies between them. The client then has the later token.
+//
+// If text does not fit the number of regions in the endpoints, it asks a node for that number, which can block likewise. It returns
+// [ErrInvalid] for a token of a cluster with another number, and leaves the client's unchanged.
 func (c *Client) MergeConsistencyToken(text string) error {
 	if c.options.DisableConsistencyToken {
 		return fmt.Errorf("%w: the client has the option DisableConsistencyToken", ErrInvalid)
+	}
+	if err := c.checkTokenCluster(text); err != nil {
+		return err
 	}
 	hiddenTokens, err := c.token.mergeApplicationToken(text)
 	for _, hidden := range hiddenTokens {

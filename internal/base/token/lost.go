@@ -24,6 +24,19 @@ func FindHistoryID(components []uint64) (historyID uint64, index int) {
 	return components[index], index
 }
 
+// FitsRegionCount reports whether the timestamps, history ID and loss mark of components have the indexes for regionCount regions.
+func FitsRegionCount(components []uint64, regionCount int) bool {
+	for index, component := range components {
+		switch {
+		case component >= maxHistoryID && index >= regionCount,
+			MinHistoryID <= component && component < maxHistoryID && index != regionCount,
+			0 < component && component < MinHistoryID && index >= regionCount && index != regionCount+1:
+			return false
+		}
+	}
+	return true
+}
+
 // IsLossPending takes the loss mark, which follows the history ID. It is odd if a write has replaced the component of a lost one, and
 // no read has reported that. The report raises it by 1, so clients merge marks by their maximum, like every component.
 func IsLossPending(mark uint64) bool { return mark%2 == 1 }

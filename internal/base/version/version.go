@@ -35,7 +35,7 @@ const (
 	Latest = V5
 )
 
-// CheckHeader is the gRPC metadata key that marks a status request which needs only the node's name and the cluster version. A node
+// CheckHeader is the gRPC metadata key that marks a status request which needs only the node's name, the regions and the cluster version. A node
 // answers it from its configuration, also in an overload.
 const CheckHeader = "version-check"
 

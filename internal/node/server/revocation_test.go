@@ -86,7 +86,7 @@ func TestVersionCheckNeedsNoSlot(t *testing.T) {
 	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.readHeader), version.CheckHeader, "true")
 	answer, err := f.client.GetStatus(ctx, new(pb.GetStatusRequest))
 	require.NoError(t, err)
-	requireProtoEqual(t, &pb.NodeStatus{Name: "us-1", Version: &pb.NodeVersion{ClusterVersion: version.Latest}}, answer)
+	requireProtoEqual(t, &pb.NodeStatus{Name: "us-1", Regions: []string{"us", "eu"}, Version: &pb.NodeVersion{ClusterVersion: version.Latest}}, answer)
 }
 
 // laggingBackend is that of a node whose clock is behind the cluster's.

@@ -90,7 +90,11 @@ func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (
 			return nil, err
 		}
 		cluster := s.cluster.Load()
-		return &pb.NodeStatus{Name: cluster.GetNodeOrTombstone(s.node).Name, Version: &pb.NodeVersion{ClusterVersion: cluster.GetClusterVersion()}}, nil
+		answer := &pb.NodeStatus{Name: cluster.GetNodeOrTombstone(s.node).Name, Version: &pb.NodeVersion{ClusterVersion: cluster.GetClusterVersion()}}
+		for index := range cluster.Regions {
+			answer.Regions = append(answer.Regions, cluster.Regions[index].Name)
+		}
+		return answer, nil
 	}
 	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetStatus, renderStatus)
 }
