@@ -1,16 +1,17 @@
 # The deadline check blamed the cluster for stalls of the generator
 
-- **Found by** CI, where `TestFullDisk`, `TestCorruptDisk` and `TestKillAndPauseLeaders` failed together in the first 7 s of the fault suite.
+- **Found by** CI, where `TestFullDisk`, `TestCorruptDisk` and `TestKillAndPauseLeaders` failed together in the first 10 s of the fault suite.
 - **Symptom.** SDK calls with a timeout of 2.5 s took up to 4.4 s, also in regions without a fault.
-- **Cause.** The test process did not run for most of about 4 s. It holds the generators, the SDK's timers and the proxies of all clusters.
-  The late calls of separate clients ended together, in bursts about 1.1 s apart, and requests were sent in the same bursts.
-  The nodes went on logging, and one reported that nothing had arrived through a proxy for 2 s. Some had lost elections without a fault in the second before.
-  Stopping the test process four times for 1.1 s with `SIGSTOP` gave the same failures, in four of four scenarios.
-  `bench` counted that time as the cluster's latency.
-- **Not found.** Why the process stalled. It happened while its heap grows, on a virtual machine where the first use of a page was up to six times slower than a later one.
-  Freeing 48 GiB, and writing, syncing and deleting 6 GB, stalled no process for 100 ms. One stop of 1.1 s caused no further stall, so the SDK and the proxies did not prolong it.
-- **Fix.** With `--check-deadlines`, `bench` records the periods of 100 ms or more in which a 10 ms heartbeat did not run. It deducts those that can have delayed a request's sending,
-  and those after its deadline. The limits, workloads, seeds and faults are unchanged, and so is every verdict of a run without such a stall. A run that is stalled for over half of its load fails.
-  With the same four stops, nine of nine scenarios passed.
+- **Cause.** The test process, which holds the generators, the SDK's timers and the proxies of all clusters, was stalled for most of about 3 s, and `bench` counted that as the cluster's latency.
+  The late calls of separate clients ended together, in a few bursts. The nodes went on logging, and one reported that nothing had arrived through a proxy for 2 s.
+  Some had lost elections without a fault just before, so they were short of CPU too. Stopping the test process four times for 1.1 s with `SIGSTOP` gave such failures in four of four scenarios.
+- **Not found.** Why the process stalled, so `SIGSTOP` only approximates it.
+  - Its heap grows at that time, on a virtual machine where the first use of a page was up to six times slower than a later one. Freeing 48 GiB, and writing, syncing and deleting 6 GB, stalled no process for 100 ms.
+  - A slow `exec` of a node blocks the garbage collector, and one restart could span the stall. Delayed `exec` calls stalled the process with `GOGC=10`, but not in two runs with the default.
+- **Fix.** With `--check-deadlines`, `bench` records the periods of 100 ms or more in which a 10 ms heartbeat did not run, and the process used under an eighth of its processors. It deducts those that can have
+  delayed a request's sending, and those after its deadline. The fault suite logs them. The limits, workloads, seeds and faults are unchanged, and so is every verdict of a run without such a stall.
+  A run that is stalled for over half of its load fails. With the same four stops, on a machine with twice as many runnable threads as cores, 15 of 16 scenarios passed; one call was 0.1 s over the limit.
+- **Failed attempt.** The first version deducted every gap between heartbeats. A model that did not write it planted two defects in the SDK that then passed: a storm of goroutines, and a raw system call that blocks
+  the garbage collector. The limit on CPU time excludes the first, and a test of the SDK's imports the second.
 - **Left.** A stall of the test process also cuts the links between its regions. That can still fail the 5 s of convergence after a heal, or a scenario that assumes a healthy cluster.
-- **Tests.** `TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout`, `TestGeneratorThatIsMostlyStalledFailsTheRun`.
+- **Tests.** `TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout`, `TestGapOfABusyProcessIsNoStall`, `TestSDKCannotStallAnIdleProcess`, `TestGeneratorThatIsMostlyStalledFailsTheRun`.

@@ -300,7 +300,8 @@ func (d *dispatcher) sendDueRetries() {
 func (d *dispatcher) handleAnswer(item *request) {
 	d.inFlightCount--
 	if d.stalls != nil {
-		item.attempt.Timeout += d.stalls.computeDelay(item.attempt)
+		d.stalls.recordHeartbeat(d.Now(), getProcessCPUTime) // After a stall, an answer can precede the next heartbeat.
+		item.attempt.ClientDelay = d.stalls.computeDelay(item.attempt)
 	}
 	if item.result == unsentResult {
 		d.metrics.unsentAttemptCount++

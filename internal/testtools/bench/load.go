@@ -236,6 +236,11 @@ func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error
 	if err := dispatch.drainRequests(ctx); err != nil || dispatch.stalls == nil {
 		return err
 	}
+	if r.Observer != nil {
+		for _, stall := range dispatch.stalls.listStalls() {
+			r.Observer.ObserveStall(stall.String())
+		}
+	}
 	return dispatch.stalls.checkTotalDuration(r.Duration)
 }
 

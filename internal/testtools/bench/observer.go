@@ -16,6 +16,8 @@ type Observer interface {
 	ObserveLoadStart()
 	// ObserveConfirmation is called for each confirmed payment, but not for its duplicates.
 	ObserveConfirmation(confirmation Confirmation)
+	// ObserveStall is called after the load, for each period that the deadline check counted as a stall of this process.
+	ObserveStall(description string)
 }
 
 // Confirmation describes a confirmed payment of the load.

@@ -73,6 +73,7 @@ func TestCollectorFindsViolationsInOtherPartsRecords(t *testing.T) {
 // cancelingObserver cancels its run at the start of the load.
 type cancelingObserver struct{ cancel context.CancelFunc }
 
+func (cancelingObserver) ObserveStall(string)              {}
 func (o cancelingObserver) ObserveLoadStart()              { o.cancel() }
 func (cancelingObserver) ObserveConfirmation(Confirmation) {}
 

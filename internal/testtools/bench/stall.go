@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,45 +15,63 @@ const (
 	heartbeatInterval = 10 * time.Millisecond
 	// minStallDuration is the shortest time between two heartbeats that counts as a stall. deadlineSlack covers shorter ones.
 	minStallDuration = 100 * time.Millisecond
+	// maxStallUtilization is the share of GOMAXPROCS from which the process counts as busy. Goroutines delay a heartbeat
+	// only by occupying every processor, whereas a thread in a slow page fault is charged for one.
+	maxStallUtilization = 0.125
 )
 
 // stallMonitor records the periods in which this process did not run. In those, it can neither send a request nor
 // timestamp an answer, whatever the cluster does. It is safe for concurrent use.
 type stallMonitor struct {
-	mutex           sync.Mutex
-	lastHeartbeatAt time.Duration
-	stalls          []stallPeriod
+	processorCount int
+
+	mutex                        sync.Mutex
+	lastHeartbeatAt, lastCPUTime time.Duration
+	stalls                       []stallPeriod
 }
 
-type stallPeriod struct{ start, end time.Duration }
+type stallPeriod struct{ start, end, cpuTime time.Duration }
+
+func (p stallPeriod) String() string {
+	return fmt.Sprintf("from %v to %v with %v of CPU time", p.start, p.end, p.cpuTime)
+}
 
 func startStallMonitor(ctx context.Context, runClock clock) *stallMonitor {
-	monitor := &stallMonitor{lastHeartbeatAt: runClock.Now()}
+	monitor := &stallMonitor{processorCount: runtime.GOMAXPROCS(0), lastHeartbeatAt: runClock.Now(), lastCPUTime: getProcessCPUTime()}
 	go func() {
 		for sleepFor(ctx, heartbeatInterval) {
-			monitor.recordHeartbeat(runClock.Now())
+			monitor.recordHeartbeat(runClock.Now(), getProcessCPUTime)
 		}
 	}()
 	return monitor
 }
 
-// recordHeartbeat records that the process ran at now.
-func (m *stallMonitor) recordHeartbeat(now time.Duration) {
+// recordHeartbeat records that the process ran at now. A gap in which the process was busy is no stall, since the
+// SDK's goroutines may have caused it.
+func (m *stallMonitor) recordHeartbeat(now time.Duration, getCPUTime func() time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if now-m.lastHeartbeatAt >= minStallDuration {
-		m.stalls = append(m.stalls, stallPeriod{m.lastHeartbeatAt, now})
+	gap := now - m.lastHeartbeatAt
+	if gap < heartbeatInterval {
+		return
 	}
-	m.lastHeartbeatAt = max(m.lastHeartbeatAt, now)
+	cpuTime := getCPUTime() - m.lastCPUTime
+	if gap >= minStallDuration && cpuTime.Seconds() < maxStallUtilization*float64(m.processorCount)*gap.Seconds() {
+		m.stalls = append(m.stalls, stallPeriod{m.lastHeartbeatAt, now, cpuTime})
+	}
+	m.lastHeartbeatAt, m.lastCPUTime = now, m.lastCPUTime+cpuTime
+}
+
+func (m *stallMonitor) listStalls() []stallPeriod {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clip(m.stalls)
 }
 
 // computeDelay returns the time by which stalls can have delayed the sending of attempt, or the timestamp of its answer
 // past the deadline. A stall between the sending and the deadline delays neither.
 func (m *stallMonitor) computeDelay(attempt checker.Attempt) (delay time.Duration) {
-	m.recordHeartbeat(attempt.AnsweredAt) // After a stall, an answer can precede the next heartbeat.
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, stall := range m.stalls {
+	for _, stall := range m.listStalls() {
 		start := max(stall.start, attempt.SentAt)
 		if runningTime := start - attempt.SentAt - delay; runningTime >= minStallDuration {
 			start = max(start, attempt.SentAt+delay+attempt.Timeout)
@@ -63,10 +83,8 @@ func (m *stallMonitor) computeDelay(attempt checker.Attempt) (delay time.Duratio
 
 // checkTotalDuration returns an error if the stalls took over half of loadDuration, which leaves too few deadlines checked.
 func (m *stallMonitor) checkTotalDuration(loadDuration time.Duration) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	var total time.Duration
-	for _, stall := range m.stalls {
+	for _, stall := range m.listStalls() {
 		total += stall.end - stall.start
 	}
 	if total > loadDuration/2 {

@@ -93,6 +93,8 @@ func TestCheck(t *testing.T) {
 		{"invalid answer", func(f fixture) { f.RecordAnswer(paid, later, Invalid) }, RuleValidAnswer},
 		{"answer within slack", func(f fixture) { f.RecordAnswer(paid, Attempt{AnsweredAt: 15, Timeout: 10}, Unknown) }, ""},
 		{"late answer", func(f fixture) { f.RecordAnswer(paid, Attempt{AnsweredAt: 16, Timeout: 10}, Unknown) }, RuleDeadline},
+		{"answer delayed by client", func(f fixture) { f.RecordAnswer(paid, Attempt{AnsweredAt: 18, Timeout: 10, ClientDelay: 3}, Unknown) }, ""},
+		{"late despite client delay", func(f fixture) { f.RecordAnswer(paid, Attempt{AnsweredAt: 19, Timeout: 10, ClientDelay: 3}, Unknown) }, RuleDeadline},
 
 		{"exact balance spent", func(f fixture) { f.recordPayment(newTransfer(alice, bob, 70), laterInEU, Confirmed) }, ""},
 		{"overdraft", func(f fixture) { f.recordPayment(newTransfer(alice, bob, 71), laterInEU, Confirmed) }, RuleOverdraft},

@@ -133,6 +133,8 @@ type Attempt struct {
 	SentAt, AnsweredAt time.Duration
 	// Timeout is the timeout that the request carried. Zero skips the deadline check, as for a paused node.
 	Timeout time.Duration
+	// ClientDelay is the part of the latency that stalls of the client's process can have caused.
+	ClientDelay time.Duration
 	// Token applies to reads: a confirmed write that the request's consistency token covers, or 0.
 	Token WriteIndex
 }
@@ -272,9 +274,9 @@ func (c *Checker) RecordChangedBody(index WriteIndex, attempt Attempt, outcome O
 }
 
 func (c *Checker) checkDeadline(attempt Attempt) {
-	if latency := attempt.AnsweredAt - attempt.SentAt; attempt.Timeout > 0 && latency > attempt.Timeout+c.options.DeadlineSlack {
-		c.violations.addViolation(RuleDeadline, "request sent to %s at %v took %v with timeout %v",
-			c.options.Regions[attempt.Region], attempt.SentAt, latency, attempt.Timeout)
+	if latency := attempt.AnsweredAt - attempt.SentAt; attempt.Timeout > 0 && latency-attempt.ClientDelay > attempt.Timeout+c.options.DeadlineSlack {
+		c.violations.addViolation(RuleDeadline, "request sent to %s at %v took %v with timeout %v and a client delay of %v",
+			c.options.Regions[attempt.Region], attempt.SentAt, latency, attempt.Timeout, attempt.ClientDelay)
 	}
 }
 

@@ -114,6 +114,10 @@ func startCluster(t *testing.T, regionCount int, nodeArguments ...string) *testC
 
 func (c *testCluster) ObserveLoadStart() { close(c.loadStarted) }
 
+func (c *testCluster) ObserveStall(description string) {
+	c.t.Log("the test process was stalled", description)
+}
+
 // runLoad calls injectFaults during a run of bench, and requires that no promise was broken.
 func (c *testCluster) runLoad(workloadName string, options bench.Options, injectFaults func()) {
 	var err error
