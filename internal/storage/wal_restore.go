@@ -7,18 +7,25 @@ import (
 	"slices"
 )
 
+var errSegmentUnreadable = errors.New("the open segment is unreadable although its directory is writable")
+
 // RestoreDeletedFiles copies each live segment that has been deleted or replaced to its name, since closing it would discard the last copy of
 // its frames. It then replaces a manifest that OpenWAL could not use. It writes nothing if no file was deleted or replaced. All other work
 // must have ended, and the WAL cannot be used afterwards. It blocks, and may be repeated after an error.
+//
+// A segment that stays unreadable is skipped, and so is the manifest. OpenWAL then finds the WAL damaged, or none on a new disk.
 func (w *WAL) RestoreDeletedFiles() error {
 	var needed []manifestEntry
+	isComplete := true
 	for _, s := range w.live {
-		if err := s.restoreFile(w.fs); err != nil {
+		if err := s.restoreFile(w.fs); errors.Is(err, errSegmentUnreadable) {
+			isComplete = false
+		} else if err != nil {
 			return err
 		}
 		needed = append(needed, s.manifestEntry)
 	}
-	if !isManifestOutdated(w.fs, needed) {
+	if !isComplete || !isManifestOutdated(w.fs, needed) {
 		return nil
 	}
 	// No other segment has a frame that recovery needs.
@@ -31,13 +38,15 @@ func (s *segment) restoreFile(fs FS) error {
 	if isLinked, err := hasName(fs, s.file, s.getName()); isLinked || err != nil {
 		return err
 	}
-	size, err := s.file.Size()
+	content, err := s.readOpenFile()
 	if err != nil {
-		return err
-	}
-	content := allocateAligned(int(size - size%blockSize))
-	if err := readFull(s.file, s.getName(), content, 0); err != nil {
-		return err
+		// Unless the directory accepts a write, the whole device may have failed for a while.
+		if probeErr := probeDevice(fs); probeErr != nil {
+			return errors.Join(err, probeErr)
+		}
+		if content, err = s.readOpenFile(); err != nil {
+			return errSegmentUnreadable
+		}
 	}
 	if err := writeAtomically(fs, s.getName(), content); err != nil {
 		return errors.Join(err, removeIfPresent(fs, s.getName()+temporarySuffix))
@@ -49,6 +58,15 @@ func (s *segment) restoreFile(fs FS) error {
 	deleted := s.file
 	s.file = restored
 	return deleted.Close() // This frees the space for the next copy.
+}
+
+func (s *segment) readOpenFile() ([]byte, error) {
+	size, err := s.file.Size()
+	if err != nil {
+		return nil, err
+	}
+	content := allocateAligned(int(size - size%blockSize))
+	return content, readFull(s.file, s.getName(), content, 0)
 }
 
 // isManifestOutdated reports whether the stored manifest is missing, omits one of needed, or lists a missing file.

@@ -101,3 +101,27 @@ func TestWALRestorationWritesNothingWithoutADeletion(t *testing.T) {
 		require.NoError(t, w.RestoreDeletedFiles())
 	})
 }
+
+// A missing segment makes the node discard its disk, and an error makes it retry for as long as it runs.
+func TestWALRestorationEndsOnlyIfASegmentStaysUnreadable(t *testing.T) {
+	for _, isTemporary := range []bool{false, true} {
+		runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
+			disk := memfs.New()
+			fs := &badBlockFS{FS: disk}
+			w := openInterruptedWAL(t, fs, random, func() {})
+			fs.name, fs.isTemporary = w.AppendRanges(nil)[0].Name, isTemporary
+			deleteFile(t, disk, fs.name, nil)
+			disk.FailAfter(0)
+			require.ErrorIs(t, w.RestoreDeletedFiles(), syscall.EIO)
+			disk.FailAfter(-1)
+			fs.name = w.AppendRanges(nil)[0].Name // The failed Create has ended a temporary failure.
+			require.NoError(t, w.RestoreDeletedFiles())
+			if isTemporary {
+				w.requireRecovery(t, disk)
+			} else {
+				_, _, err := storage.OpenWAL(disk, new(memfs.Scheduler), smallWALOptions)
+				require.ErrorIs(t, err, storage.ErrCorrupt)
+			}
+		})
+	}
+}

@@ -48,8 +48,7 @@ func confirmUnreadable(fs FS, name string, offsets []int64) error {
 	if len(offsets) == 0 {
 		return nil
 	}
-	const probeName = "probe"
-	if err := errors.Join(WriteFile(fs, probeName, nil), removeIfPresent(fs, probeName)); err != nil {
+	if err := probeDevice(fs); err != nil {
 		return err
 	}
 	file, err := fs.OpenDirect(name)
@@ -65,4 +64,10 @@ func confirmUnreadable(fs FS, name string, offsets []int64) error {
 		return err
 	}
 	return fmt.Errorf("file %s was unreadable for a while: %w", name, syscall.EIO)
+}
+
+// probeDevice returns nil if the device completes a write.
+func probeDevice(fs FS) error {
+	const probeName = "probe"
+	return errors.Join(WriteFile(fs, probeName, nil), removeIfPresent(fs, probeName))
 }
