@@ -14,7 +14,7 @@ import (
 // CallNode calls call with the plain gRPC client of the node at address, on a connection of its own and without
 // retries. It is for administration, where it matters which node answers.
 func CallNode(ctx context.Context, endpoints *Endpoints, address string, call func(context.Context, pb.LedgerClient) error) error {
-	connection, err := newConnection(address, endpoints, newRevocationSet(endpoints.RevokedCertificates))
+	connection, err := newConnection(address, "", endpoints, newRevocationSet(endpoints.RevokedCertificates))
 	if err != nil {
 		return fmt.Errorf("connect to %s: %w", address, err)
 	}

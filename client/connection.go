@@ -35,7 +35,8 @@ type connection struct {
 	serialNumber atomic.Pointer[string]
 }
 
-func newConnection(address string, endpoints *Endpoints, revoked *revocationSet) (*connection, error) {
+// newConnection connects to address. Unless regionName is "", a node of another region rejects every call.
+func newConnection(address, regionName string, endpoints *Endpoints, revoked *revocationSet) (*connection, error) {
 	c := &connection{}
 	transport, err := c.newTransportCredentials(address, endpoints, revoked)
 	if err != nil {
@@ -44,6 +45,7 @@ func newConnection(address string, endpoints *Endpoints, revoked *revocationSet)
 	c.channel, err = grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transport),
 		grpc.WithPerRPCCredentials(bearerToken(endpoints.Token)),
+		grpc.WithPerRPCCredentials(expectedRegion(regionName)),
 		grpc.WithContextDialer(c.dialSocket),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: initialBackoff, Multiplier: 2, Jitter: 0.2, MaxDelay: maxBackoff},
@@ -129,3 +131,12 @@ func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]
 
 // RequireTransportSecurity is false because loopback connections may have no TLS; all others always do.
 func (bearerToken) RequireTransportSecurity() bool { return false }
+
+// expectedRegion adds the Expected-Region header to every call, since an address of the endpoints may now belong to another region.
+type expectedRegion string
+
+func (r expectedRegion) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"expected-region": string(r)}, nil
+}
+
+func (expectedRegion) RequireTransportSecurity() bool { return false }

@@ -14,7 +14,7 @@ func (c *Client) getNodes() []*node { return *c.nodes.Load() }
 
 // addNode must not be called concurrently with itself.
 func (c *Client) addNode(name, address string) (*node, error) {
-	connection, err := newConnection(address, c.endpoints, c.revoked)
+	connection, err := newConnection(address, c.options.Region, c.endpoints, c.revoked)
 	if err != nil {
 		return nil, err
 	}

@@ -17,8 +17,8 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
-// openClientOfTwoRegions returns a client of a real API server. Its endpoints omit the second region.
-func openClientOfTwoRegions(t *testing.T) *client.Client {
+// openClientOfTwoRegions returns a client of a real API server of the region us. Its endpoints have only that node, under regionName.
+func openClientOfTwoRegions(t *testing.T, regionName string) *client.Client {
 	cluster := &config.Cluster{ID: "test", ShardCount: 1, Regions: []config.Region{
 		{Name: "us", Nodes: []config.Node{{Name: "us-1"}}}, {Name: "eu", Nodes: []config.Node{{Name: "eu-1"}}},
 	}}
@@ -31,7 +31,7 @@ func openClientOfTwoRegions(t *testing.T) *client.Client {
 	require.NoError(t, err)
 	t.Cleanup(func() { apiServer.Stop(t.Context()) })
 	nodes := []client.NodeEndpoint{{Name: "us-1", GRPC: grpcListener.Addr().String()}}
-	ledger, err := client.New(&client.Endpoints{Token: secret, Regions: map[string]client.RegionEndpoints{"us": {Nodes: nodes}}},
+	ledger, err := client.New(&client.Endpoints{Token: secret, Regions: map[string]client.RegionEndpoints{regionName: {Nodes: nodes}}},
 		client.Options{Timeout: testTimeout, AttemptTimeout: testTimeout, SilenceTimeout: testTimeout})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, ledger.Close()) })
@@ -39,7 +39,7 @@ func openClientOfTwoRegions(t *testing.T) *client.Client {
 }
 
 func TestMergeRejectsATokenOfAnotherRegionCount(t *testing.T) {
-	ledger, ownToken := openClientOfTwoRegions(t), token.Format([]uint64{0, testTimestamp, 0, 2})
+	ledger, ownToken := openClientOfTwoRegions(t, "us"), token.Format([]uint64{0, testTimestamp, 0, 2})
 	require.NoError(t, ledger.MergeConsistencyToken(ownToken))
 	for _, components := range [][]uint64{
 		{0, 0, testTimestamp}, {testTimestamp, 0, 0, testHistoryID}, {testTimestamp, 0, 0, 0, 3}, {testTimestamp, testHistoryID}, {testTimestamp, 0, 3},
@@ -53,7 +53,7 @@ func TestMergeRejectsATokenOfAnotherRegionCount(t *testing.T) {
 
 // The other cluster has had a restore of all regions.
 func TestMergeOfAForeignTokenWithTheSameRegionCountFailsNoWrite(t *testing.T) {
-	ledger := openClientOfTwoRegions(t)
+	ledger := openClientOfTwoRegions(t, "us")
 	require.NoError(t, ledger.MergeConsistencyToken(token.Format([]uint64{testTimestamp, 0, testHistoryID})))
 	_, err := ledger.Deposit(t.Context(), "us.a", 1)
 	require.ErrorContains(t, err, "invalid request: invalid consistency_token ", "isTokenRejection depends on this text")

@@ -26,6 +26,7 @@ const (
 	acceptLargeHeader   = "Accept-Large-Response"
 	acceptPaceHeader    = "Accept-Pace"
 	hintFenceHeader     = "Hint-Fence"
+	regionHeader        = "Expected-Region"
 )
 
 // callOptions holds the parsed HTTP headers or gRPC metadata of a call.
@@ -60,6 +61,13 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 		return ctx, s.metrics.countRejection(err)
 	}
 	markConnectionAuthenticated(ctx)
+	for _, name := range getValues(regionHeader) {
+		cluster, ownRegion := options.cluster, s.node.Region()
+		if region, isKnown := cluster.FindRegion(name); isKnown && region != ownRegion {
+			return ctx, status.Errorf(codes.Unavailable, "this is node %s of region %s, and the client expects region %s; update its endpoints",
+				cluster.GetNodeOrTombstone(s.node).Name, cluster.Regions[ownRegion].Name, name)
+		}
+	}
 	for _, text := range getValues(tokenHeader) {
 		if options.token, err = s.converter.MergeToken(options.token, tokenHeader, text); err != nil {
 			return ctx, err

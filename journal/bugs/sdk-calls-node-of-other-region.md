@@ -1,0 +1,9 @@
+# A client read from a node of another region that had taken a removed node's address
+
+- **Found by** a model that did not write the code, testing the clients.
+- **Symptom.** With an outdated endpoints file, `account get --region us` showed a balance without a deposit that `us` had confirmed, and valid cursors got final errors.
+- **Cause.** Nothing compared a node's region with the client's. The token and the authority are the same in all regions.
+- **Fix.** The SDK sends `Expected-Region` with every call and stream. A node of another region answers `UNAVAILABLE`, so the client treats the address as dead. A name that is no region of the cluster is ignored,
+  since an endpoints file with such a label worked before.
+- **Limits.** It needs this release on both sides. Other clients must send the header themselves. `CallNode`, which administration uses for one address, sends no region.
+- **Test.** `TestNodeOfAnotherRegionServesNoCall`.
