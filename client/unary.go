@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -142,14 +143,18 @@ func callUnary[Request proto.Message, Response any](
 	}
 
 	var lastNode *node
-	var lastError *attemptError
+	var lastError, lastUnavailableError *attemptError
 	for failureCount := 0; ; {
 		cause := current.checkExpiry(time.Now())
 		if c.lifetime.Err() != nil {
 			cause = ErrClosed
 		}
 		if cause != nil {
-			return nil, newNoAnswerError("", withLastAttempt(cause, c.explainDelay(lastError)))
+			cause = withLastAttempt(cause, c.explainDelay(lastError))
+			if lastUnavailableError != nil && lastUnavailableError != lastError { // The error of an aborted attempt has no cause.
+				cause = fmt.Errorf("%w (earlier error: %s)", cause, lastUnavailableError.Error())
+			}
+			return nil, newNoAnswerError("", cause)
 		}
 		target := c.selectNode("", lastNode, c.rotation.Add(1))
 		if target == nil {
@@ -167,6 +172,9 @@ func callUnary[Request proto.Message, Response any](
 		if !lastError.isRetryable() {
 			c.token.replaceLostToken(lastError, current.token)
 			return nil, convertFinalFailure(request, lastError, failureCount)
+		}
+		if lastError.code == codes.Unavailable {
+			lastUnavailableError = lastError
 		}
 		failureCount++
 		timing.WaitFor(ctx, max(lastError.retryDelay, computeBackoff(failureCount, lastError.code)))

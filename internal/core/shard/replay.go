@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -146,11 +147,23 @@ func (l *Leader) deferLateReplay(operation *call.Operation, result *ledger.Resul
 		l.borrower.EnqueueDebit(operation, key, amount)
 	case result.Refusal == pb.Reason_rights_unavailable && amount <= l.ledger.SumShares(key, l.getOpenMask()):
 		l.borrower.DequeueDebit(operation)
-		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "id %q needs the rights of a region that is unreachable", operation.GetWriteID())
+		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "id %q needs rights of account %q that are in the unreachable regions %v",
+			operation.GetWriteID(), operation.Account, l.listUnreachableLenders(key))
 	default:
 		return false
 	}
 	return true
+}
+
+// listUnreachableLenders returns the names of the open regions that have a share of the account key and are unreachable.
+func (l *Leader) listUnreachableLenders(key postings.AccountKey) (names []string) {
+	for region := range l.turn.RegionCount {
+		hasShare := region != l.turn.Region && l.ledger.Accounts.GetShare(key, region) > 0
+		if hasShare && !l.turn.Cluster.IsClosed(region) && l.links.GetState(region) == link.Unreachable {
+			names = append(names, l.turn.Cluster.Regions[region].Name)
+		}
+	}
+	return names
 }
 
 // getOpenMask returns a bit for each open region, or 0 before version.V5.

@@ -176,3 +176,19 @@ func TestLateReplayThatNoRegionCoversIsListedInAPartition(t *testing.T) {
 	debit.Answer.HoldDeadline = nil
 	require.Equal(t, pb.ReplayOutcome_unfunded, f.loss.replayBatch([]*pb.AnsweredWrite{debit})[0].Outcome)
 }
+
+func TestLateReplayNamesTheUnreachablePeer(t *testing.T) {
+	t.Parallel()
+	f, record := loseHoldsAndOpen(t, 1, 300)
+	f.requireAppliedLines(record[:1])
+	f.runFor(5 * time.Second)
+	f.loss.changeIsolation(1)
+	f.runFor(5 * time.Second)
+	request := new(wire.Request)
+	raise := newLostLine(t, record[1], "us.raise", `adjust_hold {account_id: %q id: "us.raise" hold_id: "us.hold0" amount: 900}`, ledgertest.Payer)
+	require.NoError(t, f.regions[regionUS].converter.ConvertReplay(raise, request))
+	f.authenticateReplay(request)
+	response := f.callNode(f.drawServer(regionUS), request)
+	require.Equal(t, wire.Code_UNAVAILABLE, response.Code)
+	require.Equal(t, fmt.Sprintf(`id "us.raise" needs rights of account %q that are in the unreachable regions [eu]`, ledgertest.Payer), response.Message)
+}
