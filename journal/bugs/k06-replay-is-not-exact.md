@@ -8,12 +8,19 @@
 | One summarized payment without an answer kept all holds of its shard released, and blocked all plain IDs and the refunds of all earlier payments. | Fixed; see below. |
 | A replay ignores freezes. | No bug: the write was confirmed, and a later freeze must not undo that. |
 | A lost write is dated at its replay, and its retry has that `timestamp`. | Inherent. The restored region's next cut passes the first timestamp before any replay can run, and statements up to a cut are final. Entries at the first timestamp would change those. |
-| A lost hint stays lost. | Inherent in the record's format. A hint has no ID, no timestamp in its answer and no line in the record. So two histories that differ only in a lost hint leave the same sources and records, and no replay is right for both. Only a new API could log it. It changes no balance. |
+| A lost hint stays lost. | Inherent in the record's format. A hint has no ID, no timestamp in its answer and no line in the record. So two histories that differ only in a lost hint leave the same sources and records, and no replay is right for both. Only a new API could log it. It changes no balance. See below. |
 | A hold whose answer has no `hold_deadline` gets its whole timeout again. | Inherent. Its timestamp may have lagged by any amount, and only the lost region could have learnt by how much. An earlier expiry could refuse a capture that is in time. |
 | The lookup of a summarized adjustment had a `held_change` of 0. | Fixed: it omits that, as it does an unknown `expire_time`. |
 | The lookup of a lost void of an expired hold shows the remainder as `released`. | Open. No record has the expiry, so the replayed void precedes it. The hold's own totals are right. |
-| The retry of a hold that the `replay` of d572b19 has reopened has the timestamp of the reopening. | Fixed at cluster version 5 for new replays, whose parts are marked as restatements. Open for the earlier ones, which look like the completion of a partial hold, and whose timestamp later entries apply by. No fix was tried. `TestRetryOfAReopenedHoldHasItsFirstTimestamp` expects a failure. |
+| The retry of a hold that the `replay` of d572b19 has reopened has the timestamp of the reopening. | Fixed at cluster version 5 for new replays, whose parts are marked as restatements. Fixed for the earlier ones too; see below. |
 | A replay that a second restore has summarized is `ambiguous`. | Fixed, unless the digest cannot prove it; see below. |
+
+**The reopened hold.** The reopening is a further completion, and a lookup by name returns the newest part. Giving that the first part's timestamp passed the ledger's and the replay's tests, but committed entries
+apply by that field, as in `isMissedByReopenedHold`, so replicas of two releases could diverge. The lookup therefore returns it in `Record.AnswerTimestamp`, which only the answer to a retry uses. That is the timestamp of the earliest
+whole part, which a retry had before the reopening. No format or state changes. `TestRetryOfAReopenedHoldHasItsFirstTimestamp` shows it; it was not run on real processes.
+
+**The hint.** A client could add a line for it, but a replay could not order that line. Take a lost hint A and a surviving hint B for the same account and region. Only one that is confirmed later replaces the other, and their answers
+have no timestamp. A may also precede B: A lost by a first restore, and B set after it. Sending A again is right in one history, and revives a replaced hint in the other. Nor does the answer have the start of its duration.
 
 **The unanswered payment.** Nothing proved that it was not a capture of a given hold, and reopening could have paid a merchant twice. The
 [name digest](k01-accept-unreplayed-pays-twice.md) of the period now does, since it has the name of the hold of every summarized follow-up. A hold stays released only if the digest may contain its name. That is so

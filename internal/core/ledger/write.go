@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -31,7 +32,9 @@ func (l *Ledger) applyWrite(write *Write) error {
 			return l.completeWrite(*write, first)
 		}
 		if found && first.HasSameBody(&write.Posting) {
-			return l.addResult(getRetryResult(&first.Posting))
+			result := getRetryResult(&first.Posting)
+			result.Timestamp = cmp.Or(first.AnswerTimestamp, result.Timestamp)
+			return l.addResult(result)
 		}
 		if found || write.Kind == postings.KindOpening {
 			return l.addResult(Result{Outcome: Conflict})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 
@@ -256,7 +257,9 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 		(operation.Replay != nil && record.IsRefused() != (operation.Replay.Reason != pb.Reason_none)) {
 		return wire.NewFailure(wire.Code_CONFLICT, ""), nil
 	}
-	response.CrossRegion = record.CrossRegion && operation.IsWrite()
+	if operation.IsWrite() {
+		response.CrossRegion, response.Timestamp = record.CrossRegion, cmp.Or(record.AnswerTimestamp, record.Timestamp)
+	}
 	l.setPayeeShards(operation, record.GetPayees())
 	return response, nil
 }

@@ -8,7 +8,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func TestRetryOfAReopenedHoldHasItsFirstTimestamp(t *testing.T) {
@@ -24,6 +23,8 @@ func TestRetryOfAReopenedHoldHasItsFirstTimestamp(t *testing.T) {
 	require.Equal(t, pb.ReplayOutcome_recorded, f.replayWrite(&pb.AnsweredWrite{Request: hold, Answer: first}).Outcome)
 	require.Equal(t, pb.ReplayOutcome_applied, f.replayWrite(&pb.AnsweredWrite{Request: hold, Answer: first, HoldRemaining: new(int64(300))}).Outcome)
 	f.RequireBalance(ledgertest.US, ledgertest.Payer, 1000, 300)
-	retry := f.executeOperation(hold)
-	knownbugs.ExpectFailure(t, "k06-replay-is-not-exact", func(t require.TestingT) { require.Equal(t, first.Timestamp, retry.Timestamp) })
+	require.Equal(t, first.Timestamp, f.executeOperation(hold).Timestamp)
+	require.Equal(t, pb.Status_confirmed, f.executeOperation(newCapture("capture", 300, 0)).Status)
+	require.Equal(t, first.Timestamp, f.executeOperation(hold).Timestamp)
+	f.RequireBalance(ledgertest.US, ledgertest.Payer, 700, 0)
 }

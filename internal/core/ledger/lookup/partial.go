@@ -33,6 +33,10 @@ func (x *Index) mergeParts(key Key, record *postings.Record, matches func() bool
 			x.expandCompletion(&record.Posting)
 		}
 		if !record.IsPartial() {
+			// Below version.V5, a replay reopens a hold with a further completion, by whose Timestamp later entries apply.
+			if record.Kind == postings.KindHold && record.Role == postings.RoleCompletion && !record.IsRestatement() {
+				record.AnswerTimestamp = parts[slices.IndexFunc(parts, func(part postings.Record) bool { return !part.IsPartial() })].Timestamp
+			}
 			return nil
 		}
 	}

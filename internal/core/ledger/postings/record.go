@@ -41,6 +41,8 @@ type Record struct {
 	Ordinal uint64
 	// StreamHash is the running hash of the origin's stream after the posting.
 	StreamHash uint32
+	// AnswerTimestamp is the timestamp for the answer to a retry, if that is not Timestamp. Only a lookup by name sets it, and nothing stores it.
+	AnswerTimestamp cut.Timestamp
 }
 
 // DecodeStreamRecord decodes the first of records.
