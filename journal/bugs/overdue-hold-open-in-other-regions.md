@@ -24,4 +24,9 @@ A region without a recent status answers from its copy, as it does for every oth
 **Failed attempt.** Failing the reads whenever an expiry waited for the store made them fail for as long as archived holds came due beside a healthy store, like
 [slow-expiries-block-reads](slow-expiries-block-reads.md). `TestRequestDoesNotWaitForHoldsThatComeDueAfterIt` shows that. Failing every read of an overdue hold would stop reads in each partition, and `held` has no deadline to compare.
 
+**Attempt at version 4, not kept.** That version has one signal: a region of this release withholds its barrier answers while an expiry waits. So `deferUntilPeerExpiry` made every read of an account with a held amount in
+another region wait for a barrier. The overdue hold then no longer showed in the simulator. But the reader cannot tell a healthy region from one with a failing store, so all such reads waited: 97 ms instead of 8 ms with healthy links
+and stores, and 1.5 s instead of 6 ms during a partition. By the code, they also time out while the other region has no leader, and a leader of d572b19 still answers at once. Version 4 is the state during the
+node-by-node upgrade, in which leaders change most, and the change was not run through one. It was dropped for that risk, not because it is impossible.
+
 **Tests.** `TestHoldThatCannotExpireCausesNoWrongAnswer`, `TestReadsWhileAnExpiryWaitsForASlowStore` and `TestRegionWithoutTheLinkStatusShowsNoOverdueHold`. The last expects a failure at version 4.

@@ -16,5 +16,10 @@
 - **Cost of that.** It also stops if the earlier restore had no advance, which no surviving record proves: the advance itself may be in the summary.
 - **Open.** `--accept-failed-checks` continues, and lists the period in the report. The repayment is then withdrawn again, or the advance never. A net change has only each account's sum, which is the same for a repayment and
   a client's withdrawal, and no record has a line of a repayment.
+- **Failed attempt.** A debtor repays whenever it has a local share, so the rebuild cancelled the debt of each account that had one after the summary. That passed the expected-failure test, in which the account keeps 300.
+  But once it had also spent those 300, it still owed 900 instead of 0, and after repaying 800 it owed 900 instead of 100. By the code, a grant that the lost region had not applied also leaves a share beside an unpaid debt,
+  whose cancellation would create money. It was reverted.
+- **No rebuild can be right.** With a debt of 900, take two deposits of 400 and their repayments, or two of 450 and theirs. Both periods have four payments and a sum of 0, so their summaries without a digest are equal.
+  The debts are 100 and 0. The clients' record has the deposits, but without a digest nothing shows which of them the lost replay had applied.
 - **Tests.** `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestDebtsOfManyAdvancesSurviveASummaryWithOpenings` covers the second fix.
   `TestRestoreStopsIfASummaryMayHideAnAdvance` covers the third. `TestRepaymentInASummaryWithoutADigestIsNotRepeated` rebuilds despite it, and is expected to fail.
