@@ -17,7 +17,8 @@
 
 **The reopened hold.** The reopening is a further completion, and a lookup by name returns the newest part. Giving that the first part's timestamp passed the ledger's and the replay's tests, but committed entries
 apply by that field, as in `isMissedByReopenedHold`, so replicas of two releases could diverge. The lookup therefore returns it in `Record.AnswerTimestamp`, which only the answer to a retry uses. That is the timestamp of the earliest
-whole part, which a retry had before the reopening. No format or state changes. `TestRetryOfAReopenedHoldHasItsFirstTimestamp` shows it; it was not run on real processes.
+whole part, which a retry had before the reopening. No format or state changes. `TestRetryOfAReopenedHoldHasItsFirstTimestamp` shows it. On real processes, after a restore and replay by d572b19, the retry had its first timestamp in both regions,
+at versions 4 and 5 and after a capture. Without the fix it never had.
 
 **The hint.** A client could add a line for it, but a replay could not order that line. Take a lost hint A and a surviving hint B for the same account and region. Only one that is confirmed later replaces the other, and their answers
 have no timestamp. A may also precede B: A lost by a first restore, and B set after it. Sending A again is right in one history, and revives a replaced hint in the other. Nor does the answer have the start of its duration.
