@@ -8,10 +8,12 @@
 - **Not found.** Why the process stalled, so `SIGSTOP` only approximates it.
   - Its heap grows at that time, on a virtual machine where the first use of a page was up to six times slower than a later one. Freeing 48 GiB, and writing, syncing and deleting 6 GB, stalled no process for 100 ms.
   - A slow `exec` of a node blocks the garbage collector, and one restart could span the stall. Delayed `exec` calls stalled the process with `GOGC=10`, but not in two runs with the default.
-- **Fix.** With `--check-deadlines`, `bench` records the periods of 100 ms or more in which a 10 ms heartbeat did not run, and the process used under an eighth of its processors. It deducts those that can have
-  delayed a request's sending, and those after its deadline. The fault suite logs them. The limits, workloads, seeds and faults are unchanged, and so is every verdict of a run without such a stall.
-  A run that is stalled for over half of its load fails. With the same four stops, on a machine with twice as many runnable threads as cores, 15 of 16 scenarios passed; one call was 0.1 s over the limit.
-- **Failed attempt.** The first version deducted every gap between heartbeats. A model that did not write it planted two defects in the SDK that then passed: a storm of goroutines, and a raw system call that blocks
-  the garbage collector. The limit on CPU time excludes the first, and a test of the SDK's imports the second.
-- **Left.** A stall of the test process also cuts the links between its regions. That can still fail the 5 s of convergence after a heal, or a scenario that assumes a healthy cluster.
-- **Tests.** `TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout`, `TestGapOfABusyProcessIsNoStall`, `TestSDKCannotStallAnIdleProcess`, `TestGeneratorThatIsMostlyStalledFailsTheRun`.
+- **Fix.** With `--check-deadlines`, `bench` records the periods of 100 ms or more in which a 10 ms heartbeat did not run, and the process used under half a core. It deducts those that can have
+  delayed a request's sending, and those after its deadline. The fault suite logs every stall with its CPU time. The limits, workloads, seeds and faults are unchanged, and so is every verdict of a run without such a stall.
+  A run that is stalled for over half of its load fails.
+  CI also syncs the disk before the suite, and runs three scenarios at a time instead of five, since the stall came when five began their load together. Whether that prevents it is unknown.
+- **Failed attempts.** Two models that did not write the change planted defects in the SDK.
+  - The first version deducted every gap between heartbeats. It missed a storm of goroutines, and a raw system call that blocks the garbage collector. A test of the SDK's imports now excludes the second.
+  - The second deducted gaps with under an eighth of the processors busy. It missed a 1 GiB `copy` and a dump of 130,000 stacks, which stop the world on one core. Its reviewer proposed and tried the limit of half a core, which catches both.
+- **Left.** A stall that is charged as CPU time, as a slow page fault can be, still fails the check. A stall of the test process also cuts the links between its regions. That can still fail the 5 s of convergence after a heal, or a scenario that assumes a healthy cluster.
+- **Tests.** `TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout`, `TestStallOfABusyProcessIsNotDeducted`, `TestSDKCannotStallAnIdleProcess`, `TestGeneratorThatIsMostlyStalledFailsTheRun`.

@@ -16,7 +16,7 @@ type Observer interface {
 	ObserveLoadStart()
 	// ObserveConfirmation is called for each confirmed payment, but not for its duplicates.
 	ObserveConfirmation(confirmation Confirmation)
-	// ObserveStall is called after the load, for each period that the deadline check counted as a stall of this process.
+	// ObserveStall is called after the load, with CheckDeadlines, for each stall of this process.
 	ObserveStall(description string)
 }
 

@@ -13,7 +13,7 @@ import (
 
 // recordHeartbeats records the heartbeats of a process that runs in each period, given in milliseconds.
 func recordHeartbeats(periods ...[2]time.Duration) *stallMonitor {
-	monitor := &stallMonitor{processorCount: 1}
+	monitor := new(stallMonitor)
 	for _, period := range periods {
 		for now := period[0] * time.Millisecond; now <= period[1]*time.Millisecond; now += heartbeatInterval {
 			monitor.recordHeartbeat(now, func() time.Duration { return 0 })
@@ -53,11 +53,13 @@ func TestGeneratorThatIsMostlyStalledFailsTheRun(t *testing.T) {
 	require.ErrorContains(t, monitor.checkTotalDuration(5*time.Second), "stalled for 3s during a load of 5s")
 }
 
-func TestGapOfABusyProcessIsNoStall(t *testing.T) {
-	monitor := &stallMonitor{processorCount: 32}
-	monitor.recordHeartbeat(time.Second, func() time.Duration { return 4 * time.Second })
-	monitor.recordHeartbeat(2*time.Second, func() time.Duration { return 5 * time.Second })
-	require.Equal(t, []stallPeriod{{start: time.Second, end: 2 * time.Second, cpuTime: time.Second}}, monitor.listStalls())
+func TestStallOfABusyProcessIsNotDeducted(t *testing.T) {
+	monitor := new(stallMonitor)
+	monitor.recordHeartbeat(time.Second, func() time.Duration { return 500 * time.Millisecond })
+	monitor.recordHeartbeat(2*time.Second, func() time.Duration { return 999 * time.Millisecond })
+	require.Len(t, monitor.listStalls(), 2)
+	require.Equal(t, time.Second, monitor.computeDelay(checker.Attempt{Timeout: time.Second, AnsweredAt: 2 * time.Second}))
+	require.Zero(t, monitor.computeDelay(checker.Attempt{Timeout: time.Millisecond, AnsweredAt: time.Second}))
 }
 
 // A raw system call or a fork can block the garbage collector, which stalls the process without using CPU time.
