@@ -123,6 +123,11 @@ func TestWholeFileIsCheckedBeforeAnyOpening(t *testing.T) {
 		"column of digit groups":      {text: splitAmount + "us.b,USD,9000,251\n", expectedError: "1,250 is either one amount"},
 		"three decimals":              {text: addColumn("reference") + "us.a,TND,1250,500\n", expectedError: "1250,500 is either one amount"},
 		"four decimals":               {text: addColumn("reference") + "us.a,EUR,12,5000\n", expectedError: "12,5000 is either one amount"},
+		"trailing space":              {text: addColumn("reference") + "us.a,USD,1,250 \n", expectedError: "is either one amount"},
+		"currency sign":               {text: addColumn("reference") + "us.a,EUR,12,50 €\n", expectedError: "is either one amount"},
+		"trailing minus":              {text: addColumn("reference") + "us.a,USD,1,250.00-\n", expectedError: "is either one amount"},
+		"exponent":                    {text: addColumn("reference") + "us.a,EUR,1,25E+11\n", expectedError: "is either one amount"},
+		"date and UUID":               {text: addColumn("reference") + "us.a,EUR,1,2020-01-31\nus.b,EUR,1,550e8400-e29b-41d4-a716-446655440000\n"},
 		"digit group with a total":    {text: splitAmount + "us.b,USD,2,251\n", totals: []string{"USD=3"}},
 		"digit group after quotes":    {text: addColumn("reference") + "us.a,USD,\"1\",250\nus.b,USD,2,\n"},
 		"explicitly ignored columns": {

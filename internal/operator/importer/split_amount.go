@@ -6,8 +6,9 @@ import (
 	"regexp"
 )
 
-// digitGroupPattern matches what can follow a thousands separator or a decimal comma.
-var digitGroupPattern = regexp.MustCompile(`^(\d+|\d{3}\.\d+)$`)
+// digitGroupPattern matches what can follow a thousands separator or a decimal comma: a number, and any suffix without digits, such as
+// padding, a sign or a currency.
+var digitGroupPattern = regexp.MustCompile(`^\d+(\.\d+)?([eE][+-]?\d+)?\D*$`)
 
 // splitAmountDetector finds an unquoted "1,250" or "12,50" in a row that omits its empty last cell, and so has as many cells as the header.
 //
