@@ -116,6 +116,10 @@ func selectReplayRegions(operator *admin.Operator, name string) (regions []int, 
 		if len(regions) == 1 && index != regions[0] && operator.Cluster.IsClosed(regions[0]) && operator.Cluster.IsClosed(index) && !other.Restore.IsFenced() {
 			return nil, fmt.Errorf("region %s is closed too, and a replay of only %s could take the money of its earlier writes; omit --region", other.Name, name)
 		}
+		if len(regions) == 1 && index != regions[0] && areOpenAfterOverlappingLosses(operator.Cluster, regions[0], index) {
+			return nil, fmt.Errorf("region %s was lost at the same time, and a replay of only %s could take the money of its earlier writes; "+
+				"open any closed region, and omit --region. If %[1]s is down and has been replayed, also omit the lines of its IDs", other.Name, name)
+		}
 	}
 	switch {
 	case len(regions) > 0:
@@ -127,6 +131,19 @@ func selectReplayRegions(operator *admin.Operator, name string) (regions []int, 
 		return nil, err
 	}
 	return nil, fmt.Errorf("region %s has not been restored, so there is nothing to replay", name)
+}
+
+// areOpenAfterOverlappingLosses reports whether the regions first and second are open, and their last lost periods overlap.
+func areOpenAfterOverlappingLosses(cluster *config.Cluster, first, second int) bool {
+	var periods []config.LostPeriod
+	for _, region := range []int{first, second} {
+		restore := &cluster.Regions[region].Restore
+		if cluster.IsClosed(region) || restore.IsFenced() || len(restore.LostPeriods) == 0 {
+			return false
+		}
+		periods = append(periods, restore.LostPeriods[len(restore.LostPeriods)-1])
+	}
+	return periods[0].After < periods[1].Until && periods[1].After < periods[0].Until
 }
 
 func readRecords(cluster *config.Cluster, paths []string) (writes []*replay.Write, err error) {

@@ -16,10 +16,10 @@ import (
 )
 
 // eu holds all of an account and captures 40, and us withdraws the other 60. Both are lost, and us is restored first, with eu fenced.
-// If it is opened meanwhile, a new withdrawal takes all 100 instead.
+// If it is opened meanwhile, a new withdrawal takes all 100 instead. With opensBeforeLastReplay, both are opened before eu is replayed.
 func TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T) {
 	t.Parallel()
-	countUnfunded := func(t *testing.T, replaysWhileFenced, opensWhileFenced bool) int {
+	countUnfunded := func(t *testing.T, replaysWhileFenced, opensWhileFenced, opensBeforeLastReplay bool) int {
 		run, f, loss := startTwoRegionLoss(t)
 		var record []byte
 		recordWrite := func(region int, text string) {
@@ -65,6 +65,11 @@ func TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T)
 		}
 		restoreRegion(regionEU)
 		f.waitUntilRecovered()
+		if opensBeforeLastReplay {
+			f.openRegion(regionUS)
+			f.openRegion(regionEU)
+			return len(replayRecord(regionUS, regionEU).Problems)
+		}
 		report := replayRecord(regionUS, regionEU)
 		require.Len(t, report.Problems, report.Counts[pb.ReplayOutcome_unfunded.String()])
 		require.Equal(t, 4, report.Counts["applied"]+report.Counts["skipped"]+report.Counts["unfunded"], "%v", report.Counts)
@@ -76,8 +81,10 @@ func TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T)
 		require.Equal(t, len(report.Problems) == 0, loss.requireAccount(regionSA, "us.a").Balance == "40")
 		return len(report.Problems)
 	}
-	require.Zero(t, countUnfunded(t, false, false))
-	require.Zero(t, countUnfunded(t, true, false))
-	unfundedCount := countUnfunded(t, true, true)
+	require.Zero(t, countUnfunded(t, false, false, false))
+	require.Zero(t, countUnfunded(t, true, false, false))
+	unfundedCount := countUnfunded(t, true, true, false)
 	knownbugs.ExpectFailure(t, "replay-of-one-region-starves-another", func(t require.TestingT) { require.Zero(t, unfundedCount) })
+	lateCount := countUnfunded(t, true, false, true)
+	knownbugs.ExpectFailure(t, "late-replay-of-one-region-starves-other", func(t require.TestingT) { require.Zero(t, lateCount) })
 }
