@@ -121,6 +121,8 @@ type Client struct {
 	versionTime    time.Time
 	// regionCount is 0 until checkTokenCluster has got it from a node.
 	regionCount atomic.Int64
+	// hasRequestedRegionCount means that a request for it has ended. No other is sent while no node is responsive.
+	hasRequestedRegionCount atomic.Bool
 	// failureCallbackCount is the number of running callbacks that report an error.
 	failureCallbackCount atomic.Int64
 

@@ -14,6 +14,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 const (
@@ -136,6 +137,10 @@ func (bearerToken) RequireTransportSecurity() bool { return false }
 type expectedRegion string
 
 func (r expectedRegion) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	// Such a label is no region of the cluster, and may be invalid as metadata.
+	if isName := ids.ValidateName(string(r)) == nil; !isName {
+		return map[string]string{}, nil
+	}
 	return map[string]string{"expected-region": string(r)}, nil
 }
 

@@ -20,12 +20,13 @@ func (c *Client) checkTokenCluster(text string) error {
 	if err != nil || c.regionCount.Load() == 0 && token.FitsRegionCount(components, len(c.endpoints.Regions)) {
 		return err
 	}
-	if c.regionCount.Load() == 0 {
+	if c.regionCount.Load() == 0 && (!c.hasRequestedRegionCount.Load() || c.hasResponsiveNode()) {
 		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(c.lifetime, version.CheckHeader, "true"), c.options.AttemptTimeout)
 		defer cancel()
 		// Without an answer the count stays unknown, and the merge proceeds.
 		status, _ := callUnary(ctx, c, pb.LedgerClient.GetStatus, new(pb.GetStatusRequest), c.options.AttemptTimeout, []CallOption{WithConsistencyToken("")})
 		c.regionCount.CompareAndSwap(0, int64(len(status.GetRegions())))
+		c.hasRequestedRegionCount.Store(true)
 	}
 	if regionCount := int(c.regionCount.Load()); regionCount != 0 && !token.FitsRegionCount(components, regionCount) {
 		return fmt.Errorf("%w: consistency_token %.200q is of another cluster, expected one for %d regions", ErrInvalid, text, regionCount)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -78,4 +79,20 @@ func TestRejectedTokenOfARetryDeniesNoExecutedWrite(t *testing.T) {
 			require.NotErrorIs(t, err, client.ErrInvalid)
 		}
 	}
+}
+
+func TestMergeAsksARegionThatIsDownOnlyOnce(t *testing.T) {
+	// The listener accepts no connection, so the node never answers.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	nodes := []client.NodeEndpoint{{Name: "us-1", GRPC: listener.Addr().String()}}
+	ledger, err := client.New(&client.Endpoints{Regions: map[string]client.RegionEndpoints{"us": {Nodes: nodes}}}, client.Options{AttemptTimeout: 100 * time.Millisecond})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, ledger.Close()) })
+	// With a request for each, these merges would take hours, and exceed the timeout of the test binary.
+	for offset := range uint64(100_000) {
+		require.NoError(t, ledger.MergeConsistencyToken(token.Format([]uint64{0, testTimestamp + offset})))
+	}
+	require.Equal(t, token.Format([]uint64{0, testTimestamp + 99_999}), ledger.GetConsistencyToken())
 }

@@ -6,7 +6,8 @@
 - **Fix.** A write whose retry is rejected for its token has an unknown outcome. The merge rejects a token whose timestamps, history ID or loss mark do not fit the number of regions. An endpoints file may omit regions,
   so the SDK first asks a node for that number, once, and only for a token that does not fit the file.
 - **Rejected.** Dropping the excess components after a node's rejection. They have overwritten the history ID and the loss mark by then, so that could hide a lost write.
-- **Cost.** With a partial endpoints file, one merge blocks for a status request, and each does until a node answers.
+- **Cost.** With a partial endpoints file, the first merges block for a status request. At first every merge did while the region was down, for 2 s, as a model that tested the fix measured.
+  A failed request is now repeated only while a node is responsive (`TestMergeAsksARegionThatIsDownOnlyOnce`).
 - **Open.** A token has no cluster ID, and released SDKs reject a longer one. So the merge accepts a foreign token that has the right indexes, or any if no node answers. If the other cluster has had a restore, the client's
   calls can then fail until it is replaced. By reading, a foreign history ID that is later than this cluster's makes the SDK discard its components, so that its token covers no later write.
 - **Tests.** `TestMergeRejectsATokenOfAnotherRegionCount` and `TestRejectedTokenOfARetryDeniesNoExecutedWrite`. `TestMergeOfAForeignTokenWithTheSameRegionCountFailsNoWrite` is expected to fail.
