@@ -7,18 +7,22 @@ import (
 	"slices"
 )
 
-var errSegmentUnreadable = errors.New("the open segment is unreadable although its directory is writable")
+var errSegmentUnreadable = errors.New("the frames of the open segment cannot be read")
 
 // RestoreDeletedFiles copies each live segment that has been deleted or replaced to its name, since closing it would discard the last copy of
-// its frames. It then replaces a manifest that OpenWAL could not use. It writes nothing if no file was deleted or replaced. All other work
+// its frames. It restores truncated filler, and replaces a manifest that OpenWAL could not use. It writes nothing if no file is lost. All other work
 // must have ended, and the WAL cannot be used afterwards. It blocks, and may be repeated after an error.
 //
-// A segment that stays unreadable is skipped, and so is the manifest. OpenWAL then finds the WAL damaged, or none on a new disk.
+// A segment that stays unreadable or has lost frames is skipped, and so is the manifest. OpenWAL then finds the WAL damaged, or none on a new disk.
 func (w *WAL) RestoreDeletedFiles() error {
 	var needed []manifestEntry
 	isComplete := true
 	for _, s := range w.live {
-		if err := s.restoreFile(w.fs); errors.Is(err, errSegmentUnreadable) {
+		err := s.restoreFile(w.fs)
+		if err == nil {
+			err = s.restoreFiller(w.fs)
+		}
+		if errors.Is(err, errSegmentUnreadable) {
 			isComplete = false
 		} else if err != nil {
 			return err
@@ -60,6 +64,19 @@ func (s *segment) restoreFile(fs FS) error {
 	return deleted.Close() // This frees the space for the next copy.
 }
 
+// restoreFiller gives a truncated segment the size that OpenWAL requires, but only if all its durable frames are intact.
+func (s *segment) restoreFiller(fs FS) error {
+	size, err := s.file.Size()
+	if err != nil || size >= s.preparedSize {
+		return err
+	}
+	frames := FileRange{Name: s.getName(), End: s.durableOffset, blockSize: blockSize, firstSequence: s.firstSequence}
+	if size < s.durableOffset || new(RangeVerifier).readAndVerify(fs, frames) != nil {
+		return errSegmentUnreadable
+	}
+	return writeFiller(s.file, size-size%blockSize, s.preparedSize)
+}
+
 func (s *segment) readOpenFile() ([]byte, error) {
 	size, err := s.file.Size()
 	if err != nil {
@@ -69,7 +86,7 @@ func (s *segment) readOpenFile() ([]byte, error) {
 	return content, readFull(s.file, s.getName(), content, 0)
 }
 
-// isManifestOutdated reports whether the stored manifest is missing, omits one of needed, or lists a missing file.
+// isManifestOutdated reports whether the stored manifest is missing, omits one of needed, or lists a missing or truncated file.
 // It leaves other errors to OpenWAL.
 func isManifestOutdated(fs FS, needed []manifestEntry) bool {
 	data, err := ReadFile(fs, walManifestName)
@@ -79,7 +96,7 @@ func isManifestOutdated(fs FS, needed []manifestEntry) bool {
 	stored, _ := decodeManifest(data) // An error yields no entries, and so omits needed.
 	return slices.ContainsFunc(needed, func(entry manifestEntry) bool { return !slices.Contains(stored, entry) }) ||
 		slices.ContainsFunc(stored, func(entry manifestEntry) bool {
-			_, err := fs.Stat(entry.getName())
-			return errors.Is(err, os.ErrNotExist)
+			info, err := fs.Stat(entry.getName())
+			return errors.Is(err, os.ErrNotExist) || err == nil && info.Size < entry.preparedSize
 		})
 }

@@ -9,6 +9,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // interruptedWAL is a WAL whose scheduler has stopped at a random point. Record n of its only key is the number n.
@@ -124,4 +125,43 @@ func TestWALRestorationEndsOnlyIfASegmentStaysUnreadable(t *testing.T) {
 			}
 		})
 	}
+}
+
+// openTruncatedWAL truncates each segment to getSize of the end of its frames, while the disk is full and the scheduler has stopped.
+func openTruncatedWAL(t *testing.T, random *rand.Rand, getSize func(frameEnd int64) int64) (*interruptedWAL, *memfs.FS) {
+	fs := memfs.New()
+	w := openInterruptedWAL(t, fs, random, func() {})
+	for _, r := range w.AppendRanges(nil) {
+		if r.Name != "wal.manifest" {
+			truncateFile(t, fs, r.Name, getSize(r.End))
+		}
+	}
+	fs.SetFull(true)
+	if err := w.RestoreDeletedFiles(); err != nil {
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+	fs.SetFull(false)
+	require.NoError(t, w.RestoreDeletedFiles())
+	return w, fs
+}
+
+func TestWALRestoresTruncatedFiller(t *testing.T) {
+	runSeeds(t, 200, func(t *testing.T, random *rand.Rand) {
+		w, fs := openTruncatedWAL(t, random, func(frameEnd int64) int64 { return frameEnd + random.Int64N(blockSize) })
+		w.requireRecovery(t, fs)
+	})
+}
+
+func TestWALRestorationNeverHidesTruncatedFrames(t *testing.T) {
+	runSeeds(t, 200, func(t *testing.T, random *rand.Rand) {
+		_, fs := openTruncatedWAL(t, random, func(frameEnd int64) int64 { return max(frameEnd-1-random.Int64N(2*blockSize), 0) })
+		_, _, err := storage.OpenWAL(fs, new(memfs.Scheduler), smallWALOptions)
+		require.ErrorIs(t, err, storage.ErrCorrupt)
+	})
+}
+
+func TestWALWithTruncatedFramesSurvivesAFullDisk(t *testing.T) {
+	_, fs := openTruncatedWAL(t, rand.New(rand.NewPCG(1, 1)), func(int64) int64 { return 0 })
+	_, _, err := storage.OpenWAL(fs, new(memfs.Scheduler), smallWALOptions)
+	knownbugs.ExpectFailure(t, "truncated-wal-quarantined-on-full-disk", func(t require.TestingT) { require.NoError(t, err) })
 }
