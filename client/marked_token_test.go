@@ -162,3 +162,14 @@ func TestExportedTokenCoversALookupWithManyRegions(t *testing.T) {
 		}
 	})
 }
+
+func TestMergeDuringAMarkedWriteKeepsItCovered(t *testing.T) {
+	runWithMarkingFixtures(t, func(t *testing.T, f *markingFixture, ledger *client.Client) {
+		mergeErrors := make(chan error, 1)
+		f.beforeWrite.Store(new(func() { mergeErrors <- ledger.MergeConsistencyToken(f.formatWriteToken("", restoreTimestamp+1)) }))
+		_, err := ledger.Deposit(t.Context(), "us.a", 1)
+		require.NoError(t, err)
+		require.ErrorIs(t, <-mergeErrors, client.ErrRestored)
+		f.requireCoveredWrite(t, ledger)
+	})
+}

@@ -245,7 +245,7 @@ func TestMergeReportsADiscardedHistoryWithManyRegions(t *testing.T) {
 		}
 		discarded, present := formatToken(testHistoryID), formatToken(testHistoryID+1)
 		for _, mergedTokens := range [][2]string{{discarded, present}, {present, discarded}, {formatToken(0), present}} {
-			ledger := openClient(t, client.Options{}, new(clienttest.Node))
+			ledger := openClient(t, client.Options{}, newRestoredNode(new(atomic.Int64)))
 			require.NoError(t, ledger.MergeConsistencyToken(mergedTokens[0]))
 			require.ErrorIs(t, ledger.MergeConsistencyToken(mergedTokens[1]), client.ErrRestored)
 			require.Equal(t, present, ledger.GetConsistencyToken())

@@ -113,6 +113,12 @@ func (t *sessionToken) loadComponents() []uint64 {
 
 func (t *sessionToken) format() string { return token.Format(t.loadComponents()) }
 
+func (t *sessionToken) formatDiscarded() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return token.Format(t.discarded)
+}
+
 func parseToken(text string) ([]uint64, error) {
 	timestamps, err := token.Parse(text)
 	if err != nil {
@@ -152,6 +158,8 @@ func (c *Client) MergeConsistencyToken(text string) error {
 	if err != nil || !c.token.hasUnmarkedLoss.Swap(false) {
 		return err
 	}
+	// A write in flight may return a marked component, which only the gap ends in a node's rejection decode. The loss is reported anyway.
+	_ = c.checkHiddenToken(c.token.formatDiscarded())
 	return fmt.Errorf("%w: a restore of all regions may have lost the writes of the merged consistency token, or of the client's", ErrRestored)
 }
 

@@ -7,6 +7,8 @@
 - **Cause.** The write returns a marked component, which is below every valid one. The read's replacement is that of the lost component, so the maximum drops the write's timestamp.
 - **Fix.** From cluster version 5, the error of a lost token in such a cluster has the end of each region's gap. With it the SDK decodes a marked component that a valid one outranks, in either
   order of arrival (`client/marked_token.go`). The decoded value is the replacement that a node would give. The SDK uses it only where the maximum is already above the gap, so it hides no report.
+- **A gap** (merge-omits-write-after-full-restore, found on real nodes by a model that tested the fix). A merge across a restore of all regions reported the loss without a node, so no gap ends arrived, and a write in
+  flight stayed uncovered. That merge now also reads with the discarded components, and so can block like the others (`TestMergeDuringAMarkedWriteKeepsItCovered`).
 - **Rejected.** Dropping the replacement if the client's token has changed: under steady writes it always has, so every read would fail. Repeating the write: that misses a write that ends before the read does.
 - **Cost.** The message is up to 200 bytes longer, and each merged component costs the SDK one more comparison. If no node answers the check of a merge, which then returns `ErrRestored`, the marked write stays uncovered
   until a node next reports a loss to that client.
