@@ -331,6 +331,8 @@ type Result struct {
 	// or the expected Settlement.UnlistedAfter.
 	Refusal   pb.Reason
 	Timestamp cut.Timestamp
+	// TokenTimestamp is the Record.TokenTimestamp of a retry.
+	TokenTimestamp cut.Timestamp
 	// HoldDeadline is the GetAgreedDeadline of a decided write.
 	HoldDeadline cut.Timestamp
 	// PaidAmount is the part of an undecided write that the share need not fund, since its hold or a restore has.

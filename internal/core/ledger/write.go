@@ -33,7 +33,7 @@ func (l *Ledger) applyWrite(write *Write) error {
 		}
 		if found && first.HasSameBody(&write.Posting) {
 			result := getRetryResult(&first.Posting)
-			result.Timestamp = cmp.Or(first.AnswerTimestamp, result.Timestamp)
+			result.Timestamp, result.TokenTimestamp = cmp.Or(first.AnswerTimestamp, result.Timestamp), first.TokenTimestamp
 			return l.addResult(result)
 		}
 		if found || write.Kind == postings.KindOpening {

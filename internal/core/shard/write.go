@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -195,6 +196,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	case ledger.Decided:
 		operation.CrossRegion = result.CrossRegion || l.hasWaitedForPeer(operation)
 		response := &wire.Response{Reason: result.Refusal, Origin: uint32(l.turn.Region), Timestamp: result.Timestamp, ReplayOutcome: result.Replay}
+		raiseTokenTimestamp(response, result.TokenTimestamp)
 		if len(result.Author) > 0 {
 			response.TokenName, _ = postings.DecodeAuthor(result.Author)
 		}
@@ -219,6 +221,13 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	default:
 		l.reply.SendFailure(operation, wire.Code_INVALID, "id %q: this region has opened the limit of %d accounts on shard %d",
 			operation.Account, postings.MaxAccountsPerOwner, l.shard)
+	}
+}
+
+// raiseTokenTimestamp makes the consistency token of response cover timestamp, and keeps the timestamp that its answer shows.
+func raiseTokenTimestamp(response *wire.Response, timestamp cut.Timestamp) {
+	if timestamp > response.Timestamp {
+		response.WriteTimestamp, response.Timestamp = response.Timestamp, timestamp
 	}
 }
 
@@ -259,6 +268,7 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 	}
 	if operation.IsWrite() {
 		response.CrossRegion, response.Timestamp = record.CrossRegion, cmp.Or(record.AnswerTimestamp, record.Timestamp)
+		raiseTokenTimestamp(response, record.TokenTimestamp)
 	}
 	l.setPayeeShards(operation, record.GetPayees())
 	return response, nil

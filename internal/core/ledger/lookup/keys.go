@@ -119,7 +119,7 @@ func (x *Index) FindNamedPayment(accountID []byte, origin int, name *postings.Na
 		return record.IsRequested() && record.Origin == origin &&
 			record.PaymentName.IsEqual(name) && string(recordAccountID) == string(accountID)
 	}
-	record.AnswerTimestamp = 0
+	record.AnswerTimestamp, record.TokenTimestamp = 0, 0
 	found, err := x.findRecord(key, record, matches)
 	// A hold that a replay has reopened has a later part, whatever the role of its first. So may a tombstone.
 	if found != 0 && (record.Role != 0 || (record.Kind == postings.KindHold && len(x.candidates) > 1)) {

@@ -24,6 +24,7 @@ func (x *Index) mergeParts(key Key, record *postings.Record, matches func() bool
 		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsTombstone() })
 	}
 	slices.SortFunc(parts, func(a, b postings.Record) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	newestTimestamp := parts[len(parts)-1].Timestamp
 	// A restatement stands for the write only if a summary hides that.
 	if slices.ContainsFunc(parts, func(part postings.Record) bool { return !part.IsPartial() && !part.IsRestatement() }) {
 		parts = slices.DeleteFunc(parts, func(part postings.Record) bool { return part.IsRestatement() })
@@ -33,6 +34,9 @@ func (x *Index) mergeParts(key Key, record *postings.Record, matches func() bool
 			x.expandCompletion(&record.Posting)
 		}
 		if !record.IsPartial() {
+			if record.Kind == postings.KindHold && !record.IsRefused() {
+				record.TokenTimestamp = newestTimestamp
+			}
 			// Below version.V5, a replay reopens a hold with a further completion, by whose Timestamp later entries apply.
 			if record.Kind == postings.KindHold && record.Role == postings.RoleCompletion && !record.IsRestatement() {
 				record.AnswerTimestamp = parts[slices.IndexFunc(parts, func(part postings.Record) bool { return !part.IsPartial() })].Timestamp
