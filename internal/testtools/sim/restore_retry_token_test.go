@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -36,4 +37,26 @@ func TestRetryOfAReopenedHoldHasATokenThatCoversTheReopening(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFirstTokenOfAReopenedHoldShowsItInARegionThatLacksTheReplay(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	hold := f.confirmWrite(`create_hold {account_id: "us.a" id: "us.h" to: "us.b" amount: 60 timeout {seconds: 900}}`)
+	f.summarizeAndRestore()
+	f.loss.changeIsolation(1)
+	f.requireReplay(pb.ReplayOutcome_recorded, hold)
+	reconciliation := hold.getAnsweredWrite()
+	reconciliation.HoldRemaining, reconciliation.HoldSettlement = new(int64(60)), &pb.HoldSettlement{State: pb.HoldState_open}
+	require.Equal(t, pb.ReplayOutcome_applied, f.loss.replayBatch([]*pb.AnsweredWrite{reconciliation})[0].Outcome)
+	converter := f.regions[regionEU].converter
+	token, err := converter.MergeToken(nil, "token", hold.answer.ConsistencyToken)
+	require.NoError(t, err)
+	request := &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a", Token: token}
+	response := f.callNode(f.drawServer(regionEU), request)
+	knownbugs.ExpectFailure(t, "reopened-hold-retry-token-is-stale", func(t require.TestingT) {
+		if response.Code == wire.Code_OK {
+			require.Equal(t, "60", converter.RenderAccount(request, response).GetHeld())
+		}
+	})
 }
