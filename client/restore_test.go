@@ -199,9 +199,14 @@ func TestClientTokenCoversALookupOnceItsLossIsReported(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, pb.Status_confirmed, payment.GetStatus())
 	require.Equal(t, []string{"", token.Format([]uint64{testTimestamp})}, lookupTokens)
+	other := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: handleOperation})
+	require.NoError(t, other.MergeConsistencyToken(ledger.GetConsistencyToken()))
 	_, err = ledger.GetAccount(t.Context(), "us.a")
 	require.ErrorIs(t, err, client.ErrRestored)
 	require.Equal(t, token.Format([]uint64{restoredTimestamp + 9, testTimestamp}), ledger.GetConsistencyToken())
+
+	_, err = other.GetAccount(t.Context(), "us.a")
+	require.ErrorIs(t, err, client.ErrRestored)
 }
 
 func TestLookupRaisesTheLossMarkAboveOneThatWasReported(t *testing.T) {
