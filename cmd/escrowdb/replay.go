@@ -108,6 +108,11 @@ func selectReplayRegions(operator *admin.Operator, name string) (regions []int, 
 			regions = append(regions, index)
 		}
 	}
+	// While a region is closed, only --region can select an open one.
+	hasClosedRegion := false
+	for index, region := range operator.Cluster.Regions {
+		hasClosedRegion = hasClosedRegion || operator.Cluster.IsClosed(index) && !region.Restore.IsFenced()
+	}
 	if slices.ContainsFunc(regions, operator.Cluster.IsClosed) {
 		regions = slices.DeleteFunc(regions, func(region int) bool { return !operator.Cluster.IsClosed(region) })
 	}
@@ -116,9 +121,9 @@ func selectReplayRegions(operator *admin.Operator, name string) (regions []int, 
 		if len(regions) == 1 && index != regions[0] && operator.Cluster.IsClosed(regions[0]) && operator.Cluster.IsClosed(index) && !other.Restore.IsFenced() {
 			return nil, fmt.Errorf("region %s is closed too, and a replay of only %s could take the money of its earlier writes; omit --region", other.Name, name)
 		}
-		if len(regions) == 1 && index != regions[0] && areOpenAfterOverlappingLosses(operator.Cluster, regions[0], index) {
+		if len(regions) == 1 && index != regions[0] && !hasClosedRegion && areOpenAfterOverlappingLosses(operator.Cluster, regions[0], index) {
 			return nil, fmt.Errorf("region %s was lost at the same time, and a replay of only %s could take the money of its earlier writes; "+
-				"open any closed region, and omit --region. If %[1]s is down and has been replayed, also omit the lines of its IDs", other.Name, name)
+				"omit --region. If %[1]s is down and has been replayed, also omit the lines of its IDs", other.Name, name)
 		}
 	}
 	switch {

@@ -65,4 +65,9 @@ func TestReplayOfOneOfSeveralOpenRegionsThatWereLostTogetherIsRefused(t *testing
 	}
 	requireSelection("sa", 2)
 	requireSelection("", 0, 1, 2)
+
+	operator.Cluster = operator.Cluster.NewSuccessor()
+	operator.Cluster.MarkRestored(2)
+	requireSelection("", 2)
+	requireSelection("us", 0)
 }
