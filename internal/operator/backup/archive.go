@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -159,7 +160,27 @@ func (a *Archive) decodeManifest(content []byte) error {
 	if err := (version.Range{Min: version.Initial, Max: version.Latest}).Check("format_version", header.FormatVersion); err != nil {
 		return err
 	}
-	return json.Unmarshal(content, &a.Manifest)
+	stored := storedManifest{Manifest: &a.Manifest}
+	if err := json.Unmarshal(content, &stored); err != nil || stored.Checksum == nil {
+		return err
+	}
+	checksum, err := a.computeChecksum()
+	if err == nil && checksum != *stored.Checksum {
+		err = fmt.Errorf("%s is damaged: its checksum is %d, expected %d; use another copy", manifestName, checksum, *stored.Checksum)
+	}
+	return err
+}
+
+// storedManifest is the content of the file manifestName. Earlier releases ignore Checksum, and omit it when they extend the archive.
+type storedManifest struct {
+	*Manifest
+	Checksum *uint32 `json:"crc32,omitempty"`
+}
+
+// computeChecksum covers the JSON encoding of m, so a new field of a released format_version needs omitempty.
+func (m *Manifest) computeChecksum() (uint32, error) {
+	content, err := json.Marshal(m)
+	return crc32.ChecksumIEEE(content), err
 }
 
 // Close releases the lock.
@@ -167,7 +188,11 @@ func (a *Archive) Close() error { return a.lock.Close() }
 
 // Save makes the extensions so far count.
 func (a *Archive) Save() error {
-	content, err := json.Marshal(a.Manifest)
+	checksum, err := a.computeChecksum()
+	if err != nil {
+		return err
+	}
+	content, err := json.Marshal(storedManifest{&a.Manifest, &checksum})
 	if err != nil {
 		return err
 	}
