@@ -42,7 +42,7 @@ every byte twice, and all nodes share one disk.
 
 The medians of the CPU time lie within the ranges of `d572b19`. Those of the bytes written are 25% and 31% higher.
 
-`d572b19` and `f1655e5`, after which only replays changed, ran in the same way after one untimed run each, without a violation:
+`d572b19` and `f1655e5` ran in the same way after one untimed run each, without a violation:
 
 | Workload | Figure | `d572b19` | `f1655e5` |
 | --- | --- | --- | --- |
@@ -58,6 +58,22 @@ The medians of the CPU time lie within the ranges of `d572b19`. Those of the byt
 
 By the medians, `peak` keeps its latency, at 2% more CPU time and 31% more bytes written. `bulk` is 17% slower, with 8% more CPU time per payment and three times the p99.
 Five runs each of `3e33aab`, which differs only in replays, gave 403,000/s against 464,000/s, or 13% slower.
+
+`d572b19` and `9f62977`, the last change of behaviour, ran in the same way, without a violation:
+
+| Workload | Figure | `d572b19` | `9f62977` |
+| --- | --- | --- | --- |
+| `peak`, 60,000/s | `on_time_share` | 0.988, 0.988, 0.988 | 0.988, 0.988, 0.988 |
+| | `local_p50_ms` | 4.6, 3.8, 3.7 | 4.2, 4.2, 3.9 |
+| | `local_p99_ms` | 11.5, 10.9, 10.2 | 12.8, 14.4, 11.6 |
+| | `cpu_us_per_payment` | 237, 240, 241 | 251, 249, 241 |
+| | `disk_bytes_per_payment` | 4,280, 4,930, 4,670 | 6,090, 6,030, 6,120 |
+| `bulk` | `confirmed_per_second` | 463,000, 510,000, 500,000 | 408,000, 411,000, 400,000 |
+| | `local_p99_ms` | 164, 179, 183 | 516, 873, 725 |
+| | `cpu_us_per_payment` | 34.3, 31.1, 30.0 | 35.2, 38.8, 37.4 |
+| | `disk_bytes_per_payment` | 3,320, 3,380, 3,190 | 4,350, 4,680, 4,710 |
+
+By the medians, `peak` has a p99 that is 2 ms higher, 4% more CPU time and 30% more bytes written. `bulk` is 18% slower, with 20% more CPU time per payment and four times the p99.
 
 These workloads have no fault, and few refusals. The costs elsewhere are in each bug's file, and the largest is that of
 [provable refusals](bugs/overdrawn-account-never-refuses.md). One-core machines and large clusters were not measured again.
