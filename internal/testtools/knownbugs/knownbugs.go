@@ -34,7 +34,7 @@ func ExpectFailure(t testing.TB, bugName string, check func(t require.TestingT))
 	recorder := new(failureRecorder)
 	recorder.runCheck(check)
 	if len(recorder.messages) == 0 {
-		t.Errorf("the bug %s no longer shows: make this a regular test, and remove the bug from the README's known issues", bugName)
+		t.Errorf("the bug %s no longer shows: make this a regular test, and remove the bug from docs/known-issues.md", bugName)
 		return
 	}
 	t.Logf("expected failure of %s: %s", bugName, strings.Join(recorder.messages, "\n"))

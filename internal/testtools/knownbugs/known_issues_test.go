@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadmeListsEveryExpectedFailure(t *testing.T) {
+func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
 	module, bugCount := os.DirFS("../../.."), 0
-	readme, err := fs.ReadFile(module, "README.md")
+	page, err := fs.ReadFile(module, "docs/known-issues.md")
 	require.NoError(t, err)
 	callPattern := regexp.MustCompile(`knownbugs\.ExpectFailure\(\w+, "([^"]+)"`)
 	for _, root := range []string{"client", "cmd", "internal"} {
@@ -23,8 +23,8 @@ func TestReadmeListsEveryExpectedFailure(t *testing.T) {
 			source, err := fs.ReadFile(module, path)
 			for _, match := range callPattern.FindAllSubmatch(source, -1) {
 				bugCount++
-				if !strings.Contains(string(readme), "["+string(match[1])+"]") {
-					t.Errorf("the README's known issues lack %s of %s", match[1], path)
+				if !strings.Contains(string(page), "["+string(match[1])+"]") {
+					t.Errorf("docs/known-issues.md lacks %s of %s", match[1], path)
 				}
 			}
 			return err
