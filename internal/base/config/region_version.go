@@ -40,6 +40,23 @@ type v4Region struct {
 	}
 }
 
+// v5Region has the JSON fields of a Region that version.V5 decodes. It rejects any other.
+type v5Region struct {
+	v4Region
+	Restore struct {
+		Count, Version, State any
+		DownVersion           any `json:"down_version"`
+		AuthoritySHA256       any `json:"authority_sha256"`
+		LostPeriods           []struct {
+			After, Until      any
+			TokenShift        any `json:"token_shift"`
+			RestorePointLimit any `json:"restore_point_limit"`
+			HistoryID         any `json:"history_id"`
+			KeptOffsets       any `json:"kept_offsets"`
+		} `json:"lost_periods"`
+	}
+}
+
 // GetRegionVersion returns the cluster version from which every node can decode encoded, a result of Region.Encode.
 func GetRegionVersion(encoded []byte) version.Number {
 	switch {
@@ -47,6 +64,8 @@ func GetRegionVersion(encoded []byte) version.Number {
 		return version.Negotiated
 	case DecodeJSON(encoded, new(v4Region)) == nil:
 		return version.V4
+	case DecodeJSON(encoded, new(v5Region)) == nil:
+		return version.V5
 	default:
 		return version.Latest
 	}

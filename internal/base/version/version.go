@@ -28,11 +28,13 @@ const (
 	V4 Number = 4
 	// V5 is the third version with rolling upgrades. CHANGELOG.md lists what it enables.
 	V5 Number = 5
+	// V6 is the fourth version with rolling upgrades. CHANGELOG.md lists what it enables.
+	V6 Number = 6
 
 	// Oldest is the lowest version at which this binary runs. It must not exceed the previous release's Latest.
 	Oldest = Negotiated
 	// Latest is the highest version at which this binary runs. docs/testing.md says when to raise it.
-	Latest = V5
+	Latest = V6
 )
 
 // CheckHeader is the gRPC metadata key that marks a status request which needs only the node's name, the regions and the cluster version. A node

@@ -9,7 +9,7 @@ import (
 )
 
 // getEntryVersion returns the cluster version from which entry may be proposed. A replica of an earlier release would
-// ignore a field that it lacks, and so differ from the others. Only the region of a membership has fields of version.V4.
+// ignore a field that it lacks, and so differ from the others. Only the region of a membership has fields of version.V4 and version.V5.
 func getEntryVersion(entry *wire.Cut) version.Number {
 	negotiated := &wire.Cut{Number: entry.Number, Components: entry.Components, Clock: entry.Clock, NetChangeEpoch: entry.NetChangeEpoch}
 	required := version.Negotiated

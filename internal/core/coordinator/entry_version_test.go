@@ -35,7 +35,7 @@ func TestClusterVersionGatesNewEntries(t *testing.T) {
 	}
 }
 
-func TestVersion4AllowsItsOwnEntries(t *testing.T) {
+func TestReleasedVersionsAllowTheirOwnEntries(t *testing.T) {
 	region := configtest.NewCluster(1, 3, 3, "us").NewRegionSuccessor(0).Regions[0]
 	region.Groups[0].IsRecreating = true
 	region.Restore = config.Restore{
@@ -43,5 +43,7 @@ func TestVersion4AllowsItsOwnEntries(t *testing.T) {
 		LostPeriods: []config.LostPeriod{{After: 1, Until: 2, TokenShift: 3, RestorePointLimit: 4}},
 	}
 	require.Equal(t, version.V4, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: region.Encode()}}))
-	require.Equal(t, version.V5, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}))
+	region.Restore.LostPeriods[0].HistoryID, region.Restore.LostPeriods[0].KeptOffsets = 5, []uint64{6}
+	require.Equal(t, version.V5, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: region.Encode()}}))
+	require.Equal(t, version.V6, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}))
 }

@@ -28,6 +28,7 @@ var earlierVersions = [...]struct {
 }{
 	{version.Negotiated, commandLimits{commandElapsedTime, postings.KindSummaryDebit, postings.NameRecent, postings.FlagRole<<1 - 1, postings.RoleAdvance, postings.ReasonAmountExceedsPayment}},
 	{version.V4, commandLimits{commandEvidence, postings.KindHint, postings.NameRecent, math.MaxUint8, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
+	{version.V5, commandLimits{commandWatchedKeys, postings.KindHint, postings.NameRecent, math.MaxUint8, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
 }
 
 func (used commandLimits) getVersion() version.Number {
@@ -51,8 +52,11 @@ func GetCommandVersion(command []byte) version.Number {
 		}
 		used.kind, used.nameEncoding = posting.Kind, postings.NameEncoding(command[1]>>postings.NameEncodingShift)
 		used.role, used.reason = posting.Role, postings.ToStoredReason(posting.Refusal)
-		if posting.CrossRegion || posting.HasHoldOption(^(postings.KeepOpen | postings.AllowExcess | postings.AllowMissing)) {
+		if posting.HasHoldOption(^(postings.KeepOpen | postings.AllowExcess | postings.AllowMissing)) {
 			return version.Latest
+		}
+		if posting.CrossRegion {
+			return max(version.V5, used.getVersion())
 		}
 		if len(posting.GetRightsRegions()) > 0 || posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {
 			return max(version.V4, used.getVersion())

@@ -9,6 +9,8 @@ const (
 	upgradeSeedInterval = 3
 	// v4SeedInterval selects those of the other seeds that start at version.V4.
 	v4SeedInterval = 10
+	// v5SeedInterval selects those of the remaining seeds that start at version.V5.
+	v5SeedInterval = 4
 )
 
 // selectClusterVersion must precede startCluster.
@@ -19,6 +21,8 @@ func (s *simulation) selectClusterVersion() {
 		s.scenario.cluster.ClusterVersion = version.Oldest
 	case s.options.Seed%v4SeedInterval == 0:
 		s.scenario.cluster.ClusterVersion = version.V4
+	case s.options.Seed%v5SeedInterval == 0:
+		s.scenario.cluster.ClusterVersion = version.V5
 	}
 }
 
