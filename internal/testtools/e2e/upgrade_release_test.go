@@ -22,7 +22,7 @@ import (
 
 const (
 	// previousRelease is the commit of the newest release.
-	previousRelease = "d572b19"
+	previousRelease = "74d0812"
 	// secondRelease is the commit of the oldest release that upgrades node by node.
 	secondRelease = "72d9fb2"
 )
