@@ -39,6 +39,8 @@ type NodeEndpoint struct {
 	HTTP string `json:"http"`
 	// GRPC is the host:port of the gRPC API.
 	GRPC string `json:"grpc"`
+	// Gateway marks a node without replicas, which batches the requests of many clients.
+	Gateway bool `json:"gateway,omitempty"`
 	// DataDir is the node's data directory. Only development clusters set it.
 	DataDir string `json:"data_dir,omitempty"`
 }

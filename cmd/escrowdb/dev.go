@@ -32,6 +32,7 @@ func newDevCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "directory for the configuration, disks and logs")
 	nodeCount := flags.Int("nodes", devcluster.DefaultNodesPerRegion, "nodes per region")
+	gatewayCount := flags.Int("gateways", 0, "gateways per region, in addition to --nodes")
 	shardCount := flags.Int("shards", devcluster.DefaultShardCount, "shards per region")
 	basePort := flags.Int("base-port", devcluster.DefaultBasePort, "start of the port range; 0 selects free ports")
 	topologyPath := flags.String("topology", "", "JSON file of regions and links (default: five regions)")
@@ -41,6 +42,9 @@ func newDevCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if flags.Changed("nodes") {
 			options.NodesPerRegion = nodeCount
+		}
+		if flags.Changed("gateways") {
+			options.GatewaysPerRegion = gatewayCount
 		}
 		if flags.Changed("shards") {
 			options.ShardCount = shardCount

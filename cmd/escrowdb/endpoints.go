@@ -17,7 +17,7 @@ func newNodeEndpoint(node *config.Node) client.NodeEndpoint {
 	if node.UsesAPITLS() {
 		scheme = "https://"
 	}
-	return client.NodeEndpoint{Name: node.Name, HTTP: scheme + node.HTTPAddress, GRPC: node.GRPCAddress}
+	return client.NodeEndpoint{Name: node.Name, HTTP: scheme + node.HTTPAddress, GRPC: node.GRPCAddress, Gateway: node.Gateway}
 }
 
 // updateEndpointsFile makes the endpoints files list the region's current nodes.

@@ -29,8 +29,9 @@ func newInitCommand() *cobra.Command {
 endpoints.json has the admin token, for operators. application-endpoints.json has the write token, for applications.
 
 A host is "REGION ADDRESS [OPTION...]", separated by spaces or commas. The options are zone=NAME (default: the
-address), name=NAME, peer_port=%d, http_port=%d, grpc_port=%d, tls and witness. A region needs three hosts in
-different zones. A region of exactly three also gets a witness-only node on its third host, at port %d.`,
+address), name=NAME, peer_port=%d, http_port=%d, grpc_port=%d, tls, gateway and witness. A region needs three hosts in
+different zones. A region of exactly three also gets a witness-only node on its third host, at port %d.
+A gateway has no replicas, and counts for none of that. It batches the requests of many clients.`,
 			provision.DefaultPeerPort, provision.DefaultHTTPPort, provision.DefaultGRPCPort, provision.DefaultWitnessPort),
 		Example: "  escrowdb init --host us,10.0.1.1,zone=a --host us,10.0.2.1,zone=b --host us,10.0.3.1,zone=c",
 		Args:    cobra.NoArgs,
@@ -57,7 +58,7 @@ different zones. A region of exactly three also gets a witness-only node on its 
 	flags.StringArrayVar(&hostFlags, "host", nil, "one host, as REGION,ADDRESS[,OPTION...]; repeatable")
 	flags.StringVar(&outputDirectory, "output-dir", "cluster", "directory to write to")
 	flags.IntVar(&shardCount, "shards", 0,
-		"shards per region, which cannot change later (default: a third of the nodes in the largest region, at least 4)")
+		"shards per region, which cannot change later (default: a third of the nodes in the largest region without its gateways, at least 4)")
 	archive.registerFlags(command)
 	command.MarkFlagsOneRequired("hosts", "host")
 	command.MarkFlagsMutuallyExclusive("hosts", "host")

@@ -157,8 +157,9 @@ func (r *Region) checkSuccessor(next *Region) error {
 		return fmt.Errorf("nodes has %d entries, expected at least %d: a removed node keeps its entry", len(next.Nodes), len(r.Nodes))
 	}
 	for index, node := range r.Nodes {
-		if changed := next.Nodes[index]; changed.Name != node.Name || changed.Zone != node.Zone || changed.Witness != node.Witness {
-			return fmt.Errorf("nodes[%d] must keep name %q, zone %q and witness %t", index, node.Name, node.Zone, node.Witness)
+		changed := next.Nodes[index]
+		if changed.Name != node.Name || changed.Zone != node.Zone || changed.Witness != node.Witness || changed.Gateway != node.Gateway {
+			return fmt.Errorf("nodes[%d] must keep name %q, zone %q, witness %t and gateway %t", index, node.Name, node.Zone, node.Witness, node.Gateway)
 		}
 		if node.State == NodeRemoved && next.Nodes[index].State != NodeRemoved {
 			return fmt.Errorf("node %q was removed, and cannot return under that name", node.Name)

@@ -65,7 +65,10 @@ type Node struct {
 	Name string `json:"name"`
 	Zone string `json:"zone"`
 	// Witness marks a node that hosts no replica and serves no API. It only records its peers' disk sequence numbers.
-	Witness bool      `json:"witness,omitempty"`
+	Witness bool `json:"witness,omitempty"`
+	// Gateway marks a node that hosts no replica and stores no data. It serves the API, and batches its clients' requests to the
+	// leaders. It needs version.V6.
+	Gateway bool      `json:"gateway,omitempty"`
 	State   NodeState `json:"state,omitempty"`
 	// PeerAddress is the host:port for traffic between nodes.
 	PeerAddress string `json:"peer_address"`

@@ -14,9 +14,9 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// A file has formatVersion from version.V5 on, v4FormatVersion at version.V4, and negotiatedFormatVersion before. An earlier release
-// then reports version.ErrUnsupported instead of an unknown field.
-const negotiatedFormatVersion, v4FormatVersion, formatVersion = 2, 3, 4
+// A file has formatVersion from version.V6 on, and before that the format of its cluster version. An earlier release then reports
+// version.ErrUnsupported instead of an unknown field.
+const negotiatedFormatVersion, v4FormatVersion, v5FormatVersion, formatVersion = 2, 3, 4, 5
 
 // ErrFileLocked reports that a node has not stored a change, and that the call can be repeated.
 var ErrFileLocked = errors.New("another process holds the lock")
@@ -26,7 +26,7 @@ type clusterFile struct {
 	Cluster
 	// IssuedTokensDigest shows an edit of IssuedTokens without the previous file. Files have it from v4FormatVersion.
 	IssuedTokensDigest uint64 `json:"issued_tokens_digest,omitempty,string"`
-	// HasPermanentAdmin shows the deletion of the last admin token without the previous file. Files have it from formatVersion.
+	// HasPermanentAdmin shows the deletion of the last admin token without the previous file. Files have it from v5FormatVersion.
 	HasPermanentAdmin bool `json:"has_permanent_admin,omitempty"`
 }
 
@@ -145,7 +145,10 @@ func (c *Cluster) Encode() []byte {
 		file.FormatVersion, file.IssuedTokensDigest = v4FormatVersion, file.hashIssuedTokens()
 	}
 	if c.GetClusterVersion() >= version.V5 {
-		file.FormatVersion, file.HasPermanentAdmin = formatVersion, c.hasPermanentAdmin()
+		file.FormatVersion, file.HasPermanentAdmin = v5FormatVersion, c.hasPermanentAdmin()
+	}
+	if c.GetClusterVersion() >= version.V6 {
+		file.FormatVersion = formatVersion
 	}
 	content, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {

@@ -40,7 +40,7 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for _, test := range []struct{ original, replacement, expected string }{
-		{`"format_version": 4`, `"format_version": 5, "new_field": 1`, "format_version is 5, expected 1 to 4: it is not supported"},
+		{`"format_version": 5`, `"format_version": 6, "new_field": 1`, "format_version is 6, expected 1 to 5: it is not supported"},
 		{`"membership_version": 0`, `"membership_version": 1`, "membership_version is 1"},
 		{`"stamp": "0:`, `"stamp": "x:`, `stamp is "x:`},
 		{`"shard_count": 4`, `"shards": 4`, `unknown field "shards"`},
@@ -53,8 +53,8 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 		{`"eu"`, `"us"`, `region "us": name is used twice`},
 		{`"eu-1"`, `"us-1"`, `node name "us-1" is used twice`},
 		{`"eu-1"`, `"../eu"`, `node "../eu": name must be`},
-		{`"zone-3"`, `"zone-2"`, "3 active non-witness nodes in 2 zones"},
-		{`"zone-3"`, `"zone-3", "witness": true`, "2 active non-witness nodes"},
+		{`"zone-3"`, `"zone-2"`, "3 active nodes for replicas in 2 zones"},
+		{`"zone-3"`, `"zone-3", "witness": true`, "2 active nodes for replicas"},
 		{`"zone-3"`, `"zone-3", "peer_address_from": {"ap": "a:1"}`, `unknown region "ap"`},
 		{`"127.0.0.1:4"`, `"127.0.0.1:1"`, `already used by node "us-1"`},
 		{`"127.0.0.1:4"`, `"127.0.0.1"`, "expected host:port"},

@@ -20,7 +20,10 @@ const (
 // IsServing reports whether the node serves the API.
 func (n *Node) IsServing() bool { return !n.Witness && n.State != NodeRemoved }
 
-func (n *Node) acceptsReplicas() bool { return !n.Witness && n.State == "" }
+// CanHostReplicas reports whether the node is neither a witness nor a gateway, and has not been removed.
+func (n *Node) CanHostReplicas() bool { return n.IsServing() && !n.Gateway }
+
+func (n *Node) acceptsReplicas() bool { return n.CanHostReplicas() && n.State == "" }
 
 // Replica is one placement of a group on a node. Its text form is NODE or NODE@JOIN_VERSION.
 type Replica struct {
@@ -138,8 +141,8 @@ func (c *Cluster) validateGroups(region *Region) error {
 		for position, replica := range members {
 			index, found := indexes[replica.Node]
 			switch {
-			case !found || !region.Nodes[index].IsServing() || indexReplica(members, replica.Node) != position:
-				return fmt.Errorf("groups[%d] has node %q, expected distinct nodes of the region that are neither witnesses nor removed",
+			case !found || !region.Nodes[index].CanHostReplicas() || indexReplica(members, replica.Node) != position:
+				return fmt.Errorf("groups[%d] has node %q, expected distinct nodes of the region that are neither witnesses, gateways nor removed",
 					groupIndex, replica.Node)
 			case replica.JoinVersion > region.Version:
 				return fmt.Errorf("groups[%d] has join version %d, expected at most version %d", groupIndex, replica.JoinVersion, region.Version)

@@ -103,6 +103,9 @@ func (r *Region) hashMembership() uint64 {
 	}
 	for _, node := range r.Nodes {
 		values = append(values, node.Name, node.Zone, node.Witness, node.State)
+		if node.Gateway { // Earlier releases must compute the same hash of a region without gateways.
+			values = append(values, "gateway")
+		}
 	}
 	return hashValues(values...)
 }
@@ -113,7 +116,7 @@ func (r *Region) HasSameMembership(other *Region) bool { return compareMembershi
 func (r *Region) mergeAddresses(other *Region) {
 	for index, node := range other.Nodes[:min(len(r.Nodes), len(other.Nodes))] {
 		if kept := &r.Nodes[index]; r.hasSameRestore(other) && node.Name == kept.Name && node.Stamp.isAfter(kept.Stamp) {
-			node.Zone, node.Witness, node.State = kept.Zone, kept.Witness, kept.State
+			node.Zone, node.Witness, node.Gateway, node.State = kept.Zone, kept.Witness, kept.Gateway, kept.State
 			*kept = node
 		}
 	}

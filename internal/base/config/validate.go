@@ -117,7 +117,7 @@ func (c *Cluster) validateRegion(index int) error {
 		nodeCount += len(zone)
 	}
 	if len(zones) < ReplicaCount {
-		return fmt.Errorf("has %d active non-witness nodes in %d zones, expected at least %d nodes in %[3]d zones",
+		return fmt.Errorf("has %d active nodes for replicas in %d zones, expected at least %d nodes in %[3]d zones",
 			nodeCount, len(zones), ReplicaCount)
 	}
 	return c.validateGroups(region)
@@ -128,7 +128,11 @@ func (c *Cluster) validateNode(node *Node, addressOwners map[string]*Node) error
 	switch {
 	case !nodeNamePattern.MatchString(node.Name):
 		return errors.New("name must be 1 to 63 of a-z0-9-")
-	case node.Zone == "" && !node.Witness:
+	case node.Gateway && node.Witness:
+		return errors.New("a node cannot be both a gateway and a witness")
+	case node.Gateway && c.GetClusterVersion() < version.V6:
+		return version.Require(c.GetClusterVersion(), version.V6, "a gateway")
+	case node.Zone == "" && node.CanHostReplicas():
 		return errors.New("zone is empty")
 	case node.Witness && node.HTTPAddress+node.GRPCAddress != "":
 		return errors.New("a witness serves no API: remove http_address and grpc_address")

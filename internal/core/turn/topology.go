@@ -40,6 +40,9 @@ func (t *Topology) AdoptCluster(cluster *config.Cluster) {
 // GetCoordinatorGroup returns the number of the coordinator's Raft group.
 func (t *Topology) GetCoordinatorGroup() int { return t.ShardCount }
 
+// IsGateway reports whether a node is a gateway in the current configuration.
+func (t *Topology) IsGateway(node config.NodeID) bool { return t.Cluster.IsGateway(node) }
+
 // GetShard returns the shard of an account.
 func (t *Topology) GetShard(accountID string) int { return ids.GetShard(accountID, t.ShardCount) }
 

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -24,11 +25,11 @@ type Host struct {
 	Region string
 	// Address is a DNS name or an IP address, without a port.
 	Address string
-	// Name defaults to <region>-<position in the region, from 1>, or to <region>-witness.
+	// Name defaults to <region>-<position in the region, from 1>, <region>-gateway-<position among its gateways> or <region>-witness.
 	Name string
 	// Zone defaults to Address, or to the node's name if Address is a loopback address.
-	Zone    string
-	Witness bool
+	Zone             string
+	Witness, Gateway bool
 	// TLS makes the API use TLS also on a loopback address.
 	TLS                          bool
 	PeerPort, HTTPPort, GRPCPort uint16
@@ -51,7 +52,7 @@ func ParseHosts(text string) ([]Host, error) {
 }
 
 // ParseHost parses "REGION ADDRESS [OPTION...]", separated by spaces or commas. The options are zone=, name=,
-// peer_port=, http_port=, grpc_port=, tls and witness.
+// peer_port=, http_port=, grpc_port=, tls, gateway and witness.
 func ParseHost(text string) (Host, error) {
 	fields := strings.Fields(strings.ReplaceAll(text, ",", " "))
 	if len(fields) < 2 {
@@ -70,6 +71,10 @@ func ParseHost(text string) (Host, error) {
 		key, value, _ := strings.Cut(option, "=")
 		switch {
 		case option == "witness":
+		case option == "gateway" && host.Witness:
+			return Host{}, errors.New("the options are gateway and witness, expected at most one of them")
+		case option == "gateway":
+			host.Gateway = true
 		case option == "tls":
 			host.TLS = true
 		case texts[key] != nil && value != "":
@@ -81,7 +86,7 @@ func ParseHost(text string) (Host, error) {
 			}
 			*ports[key] = uint16(port)
 		default:
-			return Host{}, fmt.Errorf("option is %q, expected zone=, name=, peer_port=, http_port= or grpc_port= with a value, tls or witness", option)
+			return Host{}, fmt.Errorf("option is %q, expected zone=, name=, peer_port=, http_port= or grpc_port= with a value, tls, gateway or witness", option)
 		}
 	}
 	return host, nil
@@ -91,7 +96,7 @@ const minDefaultShardCount = 4
 
 // NewCluster returns the configuration for hosts, to be validated by Write. A region of exactly three nodes gets a
 // witness on its third host. A shardCount of 0 selects one replica per node of the largest region, since more shards
-// cost more messages, and at least minDefaultShardCount to leave room for growth.
+// cost more messages, and at least minDefaultShardCount to leave room for growth. Gateways count for neither.
 func NewCluster(hosts []Host, shardCount int) (*config.Cluster, error) {
 	if len(hosts) == 0 {
 		return nil, errors.New("the list of hosts is empty")
@@ -104,13 +109,20 @@ func NewCluster(hosts []Host, shardCount int) (*config.Cluster, error) {
 			index = len(cluster.Regions)
 			cluster.Regions = append(cluster.Regions, config.Region{Name: host.Region})
 		}
+		region := &cluster.Regions[index]
+		if host.Gateway {
+			region.Nodes = append(region.Nodes, host.newNode(GetGatewayName(host.Region, len(region.ListGateways())+1)))
+			continue
+		}
+		name := getWitnessName(host.Region)
 		if !host.Witness {
 			serverCounts[host.Region]++
+			name = fmt.Sprintf("%s-%d", host.Region, serverCounts[host.Region])
 		}
 		if shardCount == 0 {
 			cluster.ShardCount = max(cluster.ShardCount, minDefaultShardCount, serverCounts[host.Region]/config.ReplicaCount)
 		}
-		cluster.Regions[index].Nodes = append(cluster.Regions[index].Nodes, host.newNode(serverCounts[host.Region]))
+		region.Nodes = append(region.Nodes, host.newNode(name))
 		lastHosts[host.Region] = host
 	}
 	usedAddresses := map[string]bool{}
@@ -134,15 +146,11 @@ func (h Host) formatAddress(port uint16) string {
 	return net.JoinHostPort(h.Address, strconv.Itoa(int(port)))
 }
 
-func (h Host) newNode(position int) config.Node {
-	node := config.Node{Name: getWitnessName(h.Region), Zone: h.Zone, Witness: h.Witness, PeerAddress: h.formatAddress(h.PeerPort)}
+func (h Host) newNode(defaultName string) config.Node {
+	node := config.Node{Name: cmp.Or(h.Name, defaultName), Zone: h.Zone, Witness: h.Witness, Gateway: h.Gateway, PeerAddress: h.formatAddress(h.PeerPort)}
 	if !h.Witness {
-		node.Name = fmt.Sprintf("%s-%d", h.Region, position)
 		node.HTTPAddress, node.GRPCAddress = h.formatAddress(h.HTTPPort), h.formatAddress(h.GRPCPort)
 		node.APITLS = h.TLS
-	}
-	if h.Name != "" {
-		node.Name = h.Name
 	}
 	if node.Zone == "" {
 		node.Zone = h.Address

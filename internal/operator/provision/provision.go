@@ -123,18 +123,26 @@ func getTokenPath(directory string, scope config.Scope) string {
 	return filepath.Join(credentials.GetDirectory(GetConfigPath(directory)), scope.String()+".token")
 }
 
-// NeedsWitness reports whether a region has exactly three nodes. Such a region needs a witness-only node to restart
-// one node while another is down and the other regions are unreachable.
-func NeedsWitness(region *config.Region) bool { return len(region.Nodes) == config.ReplicaCount }
+// NeedsWitness reports whether a region has exactly three nodes besides its gateways. Such a region needs a witness-only node
+// to restart one node while another is down and the other regions are unreachable.
+func NeedsWitness(region *config.Region) bool {
+	return len(region.Nodes)-len(region.ListGateways()) == config.ReplicaCount
+}
 
 // NewWitness returns the witness-only node of a region for which NeedsWitness holds.
 func NewWitness(region *config.Region, peerAddress string) config.Node {
-	return config.Node{
-		Name:        getWitnessName(region.Name),
-		Zone:        region.Nodes[len(region.Nodes)-1].Zone,
-		Witness:     true,
-		PeerAddress: peerAddress,
+	witness := config.Node{Name: getWitnessName(region.Name), Witness: true, PeerAddress: peerAddress}
+	for _, node := range region.Nodes {
+		if !node.Gateway {
+			witness.Zone = node.Zone
+		}
 	}
+	return witness
+}
+
+// GetGatewayName returns the default name of a region's gateway. number starts at 1.
+func GetGatewayName(regionName string, number int) string {
+	return fmt.Sprintf("%s-gateway-%d", regionName, number)
 }
 
 func getWitnessName(regionName string) string { return regionName + "-witness" }

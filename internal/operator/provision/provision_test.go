@@ -40,6 +40,6 @@ func TestWriteCreatesPrivateFilesOnce(t *testing.T) {
 func TestWriteCreatesNothingForAnInvalidCluster(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cluster")
 	_, err := Write(directory, configtest.NewCluster(4, 2, 2, "us"))
-	require.ErrorContains(t, err, "2 active non-witness nodes")
+	require.ErrorContains(t, err, "2 active nodes for replicas")
 	require.NoDirExists(t, directory)
 }

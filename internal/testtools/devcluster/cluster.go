@@ -31,7 +31,9 @@ type Options struct {
 	// Executable is the escrowdb binary that runs the nodes. The default is the current process's.
 	Executable     string
 	NodesPerRegion *int
-	ShardCount     *int
+	// GatewaysPerRegion is in addition to NodesPerRegion.
+	GatewaysPerRegion *int
+	ShardCount        *int
 	// BasePort is the start of the cluster's port range. Zero selects a free range.
 	BasePort *int
 	Topology *topology.Topology

@@ -37,10 +37,11 @@ const (
 
 // layout is what a data directory stores about its cluster, apart from the nodes' configuration.
 type layout struct {
-	FormatVersion  int                `json:"format_version"`
-	NodesPerRegion int                `json:"nodes_per_region"`
-	ShardCount     int                `json:"shard_count"`
-	Topology       *topology.Topology `json:"topology"`
+	FormatVersion     int                `json:"format_version"`
+	NodesPerRegion    int                `json:"nodes_per_region"`
+	GatewaysPerRegion int                `json:"gateways_per_region,omitempty"`
+	ShardCount        int                `json:"shard_count"`
+	Topology          *topology.Topology `json:"topology"`
 	// BasePort is the requested base port, possibly zero. LastBasePort is the one that the last run used.
 	BasePort     int  `json:"base_port"`
 	LastBasePort int  `json:"last_base_port"`
@@ -58,6 +59,7 @@ func resolveLayout(directory string, options Options) (*layout, error) {
 	}
 	resolved := *stored
 	overrideValue(&resolved.NodesPerRegion, options.NodesPerRegion)
+	overrideValue(&resolved.GatewaysPerRegion, options.GatewaysPerRegion)
 	overrideValue(&resolved.ShardCount, options.ShardCount)
 	overrideValue(&resolved.BasePort, options.BasePort)
 	if options.Topology != nil {
@@ -69,6 +71,9 @@ func resolveLayout(directory string, options Options) (*layout, error) {
 		case resolved.NodesPerRegion != stored.NodesPerRegion:
 			return nil, fmt.Errorf("--nodes is %d, but the cluster in %s has %d; %s",
 				resolved.NodesPerRegion, directory, stored.NodesPerRegion, advice)
+		case resolved.GatewaysPerRegion != stored.GatewaysPerRegion:
+			return nil, fmt.Errorf("--gateways is %d, but the cluster in %s was created with %d; omit the flag, and use `escrowdb cluster add --gateway` or `remove`",
+				resolved.GatewaysPerRegion, directory, stored.GatewaysPerRegion)
 		case resolved.ShardCount != stored.ShardCount:
 			return nil, fmt.Errorf("--shards is %d, but the cluster in %s has %d; %s",
 				resolved.ShardCount, directory, stored.ShardCount, advice)
@@ -119,6 +124,8 @@ func (l *layout) validate() error {
 	switch {
 	case l.NodesPerRegion < config.ReplicaCount || l.NodesPerRegion > maxNodesPerRegion:
 		return fmt.Errorf("--nodes is %d, expected %d to %d", l.NodesPerRegion, config.ReplicaCount, maxNodesPerRegion)
+	case l.GatewaysPerRegion < 0 || l.GatewaysPerRegion > maxNodesPerRegion:
+		return fmt.Errorf("--gateways is %d, expected 0 to %d", l.GatewaysPerRegion, maxNodesPerRegion)
 	case l.ShardCount < 1 || l.ShardCount > config.MaxShardCount:
 		return fmt.Errorf("--shards is %d, expected 1 to %d", l.ShardCount, config.MaxShardCount)
 	}
@@ -146,6 +153,9 @@ func (l *layout) newConfiguration() *config.Cluster {
 		}
 		if provision.NeedsWitness(&region) {
 			region.Nodes = append(region.Nodes, provision.NewWitness(&region, ""))
+		}
+		for index := range l.GatewaysPerRegion {
+			region.Nodes = append(region.Nodes, config.Node{Name: provision.GetGatewayName(name, index+1), Gateway: true})
 		}
 		configuration.Regions = append(configuration.Regions, region)
 	}

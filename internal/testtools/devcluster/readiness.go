@@ -77,6 +77,7 @@ func (c *Cluster) buildEndpoints() (*client.Endpoints, error) {
 					Name:    node.Name,
 					HTTP:    "http://" + node.HTTPAddress,
 					GRPC:    node.GRPCAddress,
+					Gateway: node.Gateway,
 					DataDir: c.processes[node.Name].dataDirectory,
 				})
 			}
@@ -95,10 +96,10 @@ func (c *Cluster) publishEndpoints(endpoints *client.Endpoints) error {
 	return provision.WriteEndpoints(c.directory, endpoints)
 }
 
-// findLostMajority returns the down nodes of a region in which at least half of the nodes are down, or nil.
+// findLostMajority returns the down nodes of a region in which at least half of the nodes are down, or nil. It ignores gateways.
 func findLostMajority(endpoints *client.Endpoints, isDown func(name string) bool) []string {
 	for _, region := range endpoints.ListRegions() {
-		nodes := endpoints.Regions[region].Nodes
+		nodes := slices.DeleteFunc(slices.Clone(endpoints.Regions[region].Nodes), func(node client.NodeEndpoint) bool { return node.Gateway })
 		var downNames []string
 		for _, node := range nodes {
 			if isDown(node.Name) {

@@ -32,3 +32,18 @@ func NewCluster(shardCount, nodeCount, zoneCount int, regionNames ...string) *co
 	}
 	return cluster
 }
+
+// AddGateways appends count gateways to a region of a result of NewCluster, and returns their IDs.
+func AddGateways(cluster *config.Cluster, regionIndex, count int) (gateways []config.NodeID) {
+	region := &cluster.Regions[regionIndex]
+	for range count {
+		id := config.NewNodeID(regionIndex, len(region.Nodes))
+		formatAddress := func(port int) string { return fmt.Sprintf("127.1.%d.%d:%d", regionIndex, id.Index(), port) }
+		region.Nodes = append(region.Nodes, config.Node{
+			Name: fmt.Sprintf("%s-gateway-%d", region.Name, len(region.ListGateways())+1), Gateway: true,
+			PeerAddress: formatAddress(1), HTTPAddress: formatAddress(2), GRPCAddress: formatAddress(3),
+		})
+		gateways = append(gateways, id)
+	}
+	return gateways
+}
