@@ -10,9 +10,12 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
@@ -62,7 +65,7 @@ func Open(ctx context.Context, rawURL, prefix string, key []byte) (*Bucket, erro
 		err = fmt.Errorf("URL is %q, expected file:///DIRECTORY or s3://BUCKET", location.Redacted())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open the object store: %w", err)
+		return nil, fmt.Errorf("open the object store: %w", newOutageError(err))
 	}
 	return bucket, nil
 }
@@ -129,15 +132,15 @@ func (b *Bucket) writeObject(ctx context.Context, name string, stored []byte) er
 
 // DeleteObject removes an object, unless it is missing.
 func (b *Bucket) DeleteObject(ctx context.Context, name string) error {
-	name = b.prefix + name
-	err := b.objects.Delete(ctx, name)
-	if err != nil {
-		err = b.convertReadError(name, err)
+	err := b.objects.Delete(ctx, b.prefix+name)
+	if gcerrors.Code(err) != gcerrors.NotFound {
+		return newOutageError(err)
 	}
-	if errors.Is(err, os.ErrNotExist) {
+	// In S3, that error is from a HEAD request, whose response has no error code.
+	if _, readErr := b.GetRange(ctx, name, 0, 0); errors.Is(readErr, os.ErrNotExist) {
 		return nil
 	}
-	return err
+	return newOutageError(err)
 }
 
 // GetRange reads length bytes of an object from offset, or fewer if the object ends before. Both are multiples of
@@ -154,7 +157,7 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	}
 	defer reader.Close()
 	if reader.Size() == 0 {
-		return nil, fmt.Errorf("object %s has no page: %w", name, storage.ErrCorrupt)
+		return nil, newDamageError(name, reader, fmt.Errorf("it has no page: %w", storage.ErrCorrupt))
 	}
 	stored := make([]byte, max(0, min(storedLength, reader.Size()-storedOffset)))
 	if _, err := io.ReadFull(reader, stored); err != nil {
@@ -162,7 +165,7 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	}
 	data, err := newObjectCipher(b.key, name).decryptPages(stored, offset/archive.PageSize, int((reader.Size()-1)/storedPageSize))
 	if err != nil {
-		return nil, fmt.Errorf("object %s: %w", name, err)
+		return nil, newDamageError(name, reader, err)
 	}
 	b.hasObjects.Store(true)
 	// A store that was emptied has lost its markers. A read must also succeed in a full or read-only one.
@@ -170,7 +173,8 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	return data, nil
 }
 
-// convertReadError returns nil for a range beyond the end of the object. A missing bucket is an outage, not a missing object.
+// convertReadError returns nil for a range beyond the end of the object. In S3, only the error code in the body proves that an object is
+// missing: a proxy without a backend also responds with the status 404, and gcerrors.NotFound includes that and a missing bucket.
 func (b *Bucket) convertReadError(name string, err error) error {
 	var code string
 	if apiError, found := errors.AsType[smithy.APIError](err); found {
@@ -179,13 +183,31 @@ func (b *Bucket) convertReadError(name string, err error) error {
 	if code == "InvalidRange" {
 		return nil
 	}
-	if code == "NoSuchBucket" || gcerrors.Code(err) != gcerrors.NotFound {
-		return err
+	if code != "NoSuchKey" && !errors.Is(err, errDeniedAsMissing) && (b.directory == "" || gcerrors.Code(err) != gcerrors.NotFound) {
+		return newOutageError(err)
 	}
 	if err := b.directory.checkExists(); err != nil {
 		return err
 	}
 	return fmt.Errorf("object %s: %w", name, os.ErrNotExist)
+}
+
+// newOutageError returns err, but never an error that wraps os.ErrNotExist, as that of a missing credential file does.
+func newOutageError(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+// newDamageError wraps err, which wraps storage.ErrCorrupt, unless reader has a proxy's own page instead of a range of the object name.
+func newDamageError(name string, reader *blob.Reader, err error) error {
+	var response s3.GetObjectOutput
+	if reader.As(&response) && (response.ContentRange == nil || strings.HasPrefix(reader.ContentType(), "text/")) {
+		return fmt.Errorf("the response for object %s has Content-Type %q and Content-Range %q, expected a range of binary data; check the store's endpoint",
+			name, reader.ContentType(), aws.ToString(response.ContentRange))
+	}
+	return fmt.Errorf("object %s: %w", name, err)
 }
 
 // Close releases the bucket.

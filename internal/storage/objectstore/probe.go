@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -18,6 +17,8 @@ const probeName = "probe"
 
 // probeRewriteInterval limits the writes of a node whose credentials may read nothing.
 const probeRewriteInterval = 10 * time.Second
+
+var errDeniedAsMissing = errors.New("the object is denied although the bucket is readable")
 
 func (b *Bucket) writeProbe(ctx context.Context) error {
 	if b.directory != "" || b.hasProbe.Load() {
@@ -62,7 +63,7 @@ func (b *Bucket) openRange(ctx context.Context, name string, offset, length int6
 		return nil, fmt.Errorf("%w; expected the permissions s3:GetObject and s3:ListBucket", err)
 	}
 	if reader, err = b.objects.NewRangeReader(ctx, name, offset, length, nil); mayBeMissing(err) {
-		return nil, fmt.Errorf("object %s is denied although the bucket is readable: %w", name, os.ErrNotExist)
+		return nil, errDeniedAsMissing
 	}
 	return reader, err
 }

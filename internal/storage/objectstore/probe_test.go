@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -18,7 +17,7 @@ import (
 func TestDeniedReadOfAMissingKeyIsNoOutage(t *testing.T) {
 	var objects sync.Map
 	var deniesAll atomic.Bool
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	url := startMockStore(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
 			body, _ := io.ReadAll(request.Body)
 			objects.Store(request.URL.Path, body)
@@ -28,15 +27,8 @@ func TestDeniedReadOfAMissingKeyIsNoOutage(t *testing.T) {
 			writer.WriteHeader(http.StatusForbidden)
 			_, _ = io.WriteString(writer, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
 		}
-	}))
-	defer server.Close()
-	for name, value := range map[string]string{
-		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", metadataDisabledVariable: "true",
-		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
-	} {
-		t.Setenv(name, value)
-	}
-	bucket := openBucket(t, "s3://bucket?region=test&use_path_style=true&endpoint="+server.URL, testKey)
+	})
+	bucket := openBucket(t, url, testKey)
 	putRandomObject(t, bucket, 1)
 	_, err := bucket.GetRange(t.Context(), "missing", 0, archive.PageSize)
 	require.ErrorIs(t, err, os.ErrNotExist)
