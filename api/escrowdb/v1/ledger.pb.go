@@ -5524,7 +5524,9 @@ type NodeStatus struct {
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// The node has loaded its shards, and every group of the region has a known leader.
-	Ready    bool                `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The result of /readyz: the node has loaded its shards, its disk works, and it knows the leader of at least one group.
+	Serving  bool                `protobuf:"varint,71,opt,name=serving,proto3" json:"serving,omitempty"`
 	Replicas []*ReplicaStatus    `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Peers    []*PeerRegionStatus `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
 	Alarms   []string            `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
@@ -5599,6 +5601,13 @@ func (x *NodeStatus) GetRegion() string {
 func (x *NodeStatus) GetReady() bool {
 	if x != nil {
 		return x.Ready
+	}
+	return false
+}
+
+func (x *NodeStatus) GetServing() bool {
+	if x != nil {
+		return x.Serving
 	}
 	return false
 }
@@ -6846,12 +6855,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x82\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9c\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\x126\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
+	"\aserving\x18G \x01(\bR\aserving\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.escrowdb.v1.ReplicaStatusR\breplicas\x123\n" +
 	"\x05peers\x18\x05 \x03(\v2\x1d.escrowdb.v1.PeerRegionStatusR\x05peers\x12\x16\n" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12A\n" +

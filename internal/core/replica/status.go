@@ -16,9 +16,10 @@ import (
 func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
 
 func (h *Host) getStatus() *pb.NodeStatus {
+	isOperational := h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.isDiskSuspect()
 	status := &pb.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
-		Ready:    h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.isDiskSuspect(),
+		Ready:    isOperational,
 		Counters: h.GetCounters(), ShardCount: uint32(h.ShardCount), Closed: h.Cluster.IsClosed(h.Region),
 		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
 		RevokedCertificates: h.Cluster.RevokedCertificates,
@@ -36,6 +37,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
 	for group, placement := range h.Placement[h.Region] {
 		status.Ready = status.Ready && h.HasLeader(group)
+		status.Serving = status.Serving || isOperational && h.HasLeader(group)
 		if group < h.ShardCount {
 			status.ShardLeaders = append(status.ShardLeaders, h.getLeaderName(group))
 		}

@@ -181,7 +181,7 @@ func TestEveryStreamOperationChecksItsScope(t *testing.T) {
 
 func TestEveryOtherRouteChecksCredentialsOrIsListedAsPublic(t *testing.T) {
 	publicPatterns := []string{"GET /healthz", "GET /readyz", "GET /openapi.json", "GET /{$}", "GET /console/{file}"}
-	f := startFixture(t, &fixedBackend{response: &wire.Response{Status: &pb.NodeStatus{Ready: true}}}, nil)
+	f := startFixture(t, &fixedBackend{response: &wire.Response{Status: &pb.NodeStatus{Ready: true, Serving: true}}}, nil)
 	// A node with TLS is one that other hosts can reach.
 	service, tlsConfig, logger := f.server.service, &tls.Config{}, slog.New(slog.DiscardHandler)
 	httpServer, err := newHTTPServer(service, tlsConfig, logger)

@@ -25,14 +25,15 @@ func isHealthMethod(name string) bool {
 		name == healthpb.Health_List_FullMethodName
 }
 
-// checkReadiness returns the reason why the node should get no requests, or nil.
+// checkReadiness returns the reason why the node should get no requests, or nil. One shard without a leader is no such
+// reason: every node would fail the check, and a load balancer would stop the other shards too.
 func (s *service) checkReadiness(ctx context.Context) error {
 	if s.stopping.Err() != nil {
 		return errors.New("the node is stopping")
 	}
 	nodeStatus, err := s.probeStatus(ctx)
-	if err == nil && !nodeStatus.GetReady() {
-		return errors.New("a Raft group of the region has no known leader")
+	if err == nil && !nodeStatus.GetServing() {
+		return errors.New("the node is loading its shards, has a failed disk, or knows no leader in its region")
 	}
 	return err
 }

@@ -26,7 +26,7 @@ func TestHealthServiceReportsReadinessWithoutAToken(t *testing.T) {
 	}
 	requireWatched(notServing)
 	for _, expected := range []healthpb.HealthCheckResponse_ServingStatus{serving, notServing, serving} {
-		backend.setResponse(&wire.Response{Status: &pb.NodeStatus{Ready: expected == serving}})
+		backend.setResponse(&wire.Response{Status: &pb.NodeStatus{Serving: expected == serving}})
 		requireWatched(expected)
 		listed, err := health.List(t.Context(), new(healthpb.HealthListRequest))
 		require.NoError(t, err)

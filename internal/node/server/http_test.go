@@ -204,6 +204,7 @@ func TestHeadersReachBackendAndResponseToken(t *testing.T) {
 func TestOperationalEndpointsNeedNoToken(t *testing.T) {
 	backend := &fixedBackend{response: &wire.Response{Status: &pb.NodeStatus{
 		Ready:    true,
+		Serving:  true,
 		Counters: map[string]uint64{"grants": 3, "cpu_microseconds": 1_500_000, "apply_nanoseconds": 250_000_000},
 		Replicas: []*pb.ReplicaStatus{{Group: "shard-0", Role: "leader"}, {Group: "coordinator", Term: 4}},
 		Peers:    []*pb.PeerRegionStatus{{Region: "eu", Link: "unreachable"}},
@@ -223,6 +224,8 @@ func TestOperationalEndpointsNeedNoToken(t *testing.T) {
 		"escrowdb_apply_seconds_total 0.25",
 		`escrowdb_replica_is_leader{group="shard-0"} 1`, `escrowdb_replica_term{group="coordinator"} 4`,
 		`escrowdb_peer_reachable{peer_region="eu"} 0`)
+	backend.setResponse(&wire.Response{Status: &pb.NodeStatus{Serving: true}}) // One shard has no leader.
+	requireResponse("/readyz", 200)
 	for _, response := range []*wire.Response{{Status: &pb.NodeStatus{}}, {Code: wire.Code_UNAVAILABLE}} {
 		backend.setResponse(response)
 		requireResponse("/healthz", 200)

@@ -49,7 +49,7 @@ func readLog(t *testing.T, directory, nodeName string) string {
 }
 
 func isAnswering(t *testing.T, baseURL string, timeout time.Duration) bool {
-	return probeReadiness(t.Context(), &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: timeout}, baseURL)
+	return probeReadiness(t.Context(), &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: timeout}, baseURL, "")
 }
 
 func waitUntil(t *testing.T, condition func() bool) {

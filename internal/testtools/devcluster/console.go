@@ -70,7 +70,7 @@ func (c *Cluster) proxyToNode(writer http.ResponseWriter, request *http.Request)
 			nodes = append(nodes, endpoints.Regions[name].Nodes...)
 		}
 	}
-	index := c.findReadyNode(request.Context(), nodes)
+	index := c.findReadyNode(request.Context(), nodes, endpoints.Token)
 	if index < 0 {
 		http.Error(writer, cmp.Or(region, "the cluster")+" has no ready node", statusNotSent)
 		return
@@ -92,12 +92,12 @@ func (c *Cluster) proxyToNode(writer http.ResponseWriter, request *http.Request)
 }
 
 // findReadyNode returns the index of the first node to report that it is ready, or -1. It asks all at once, since a paused one takes probeTimeout.
-func (c *Cluster) findReadyNode(ctx context.Context, nodes []client.NodeEndpoint) int {
+func (c *Cluster) findReadyNode(ctx context.Context, nodes []client.NodeEndpoint, token string) int {
 	httpClient, results := &http.Client{Transport: c.consoleTransport, Timeout: probeTimeout}, make(chan int, len(nodes))
 	for index, node := range nodes {
 		go func() {
 			// Canceling the slower probes would close their connections.
-			if !probeReadiness(context.WithoutCancel(ctx), httpClient, node.HTTP) {
+			if !probeReadiness(context.WithoutCancel(ctx), httpClient, node.HTTP, token) {
 				index = -1
 			}
 			results <- index

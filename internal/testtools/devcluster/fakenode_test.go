@@ -80,7 +80,8 @@ func runFakeNode(arguments []string) error {
 		if err != nil {
 			return err
 		}
-		server := http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), ReadTimeout: testTimeout}
+		reportReady := func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte(`{"ready":true}`)) }
+		server := http.Server{Handler: http.HandlerFunc(reportReady), ReadTimeout: testTimeout}
 		go func() { _ = server.Serve(listener) }()
 	}
 	<-ctx.Done()

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -122,7 +123,7 @@ func listUnreadyNodes(ctx context.Context, httpClient *http.Client, endpoints *c
 	for _, region := range endpoints.Regions {
 		for _, node := range region.Nodes {
 			probes.Go(func() {
-				if !probeReadiness(ctx, httpClient, node.HTTP) {
+				if !probeReadiness(ctx, httpClient, node.HTTP, endpoints.Token) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					names = append(names, node.Name)
@@ -135,15 +136,20 @@ func listUnreadyNodes(ctx context.Context, httpClient *http.Client, endpoints *c
 	return names
 }
 
-func probeReadiness(ctx context.Context, httpClient *http.Client, baseURL string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/readyz", nil)
+// probeReadiness reports whether the node knows a leader of every group, which /readyz does not require.
+func probeReadiness(ctx context.Context, httpClient *http.Client, baseURL, token string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/v1/status", nil)
 	if err != nil {
 		return false
 	}
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return false
 	}
-	_ = response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	defer response.Body.Close()
+	var status struct {
+		Ready bool `json:"ready"`
+	}
+	return json.NewDecoder(response.Body).Decode(&status) == nil && status.Ready
 }

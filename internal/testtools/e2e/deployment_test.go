@@ -101,8 +101,8 @@ func (d *deployment) sendGet(url, token string) (statusCode int, body string) {
 func (d *deployment) waitUntilReady() {
 	for _, node := range d.endpoints.Regions["us"].Nodes {
 		waitUntil(d.t, node.Name+" is ready", func() bool {
-			statusCode, _ := d.sendGet(node.HTTP+"/readyz", "")
-			return statusCode == http.StatusOK
+			_, body := d.sendGet(node.HTTP+"/v1/status", d.endpoints.Token)
+			return strings.Contains(body, `"ready":true`)
 		})
 	}
 }
