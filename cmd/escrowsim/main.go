@@ -78,6 +78,7 @@ func newRootCommand() *cobra.Command {
 	set.BoolVar(&f.options.RouteToLeaders, "route-to-leaders", false, "send each operation to its shard's preferred leader, as the SDK does")
 	set.BoolVar(&f.options.ChargesCPU, "charge-cpu", false, "with --single-core, charge CPU time for each packet, sync and operation")
 	set.BoolVar(&f.options.StealsCPU, "steal-cpu", false, "with --charge-cpu, take 105 ms from every node in the same 400 ms of every 2 s")
+	set.Float64Var(&f.options.SlowShare, "slow-share", 0, "with --charge-cpu, the fraction of machines that lose 20 to 70% of their core in stalls")
 	set.IntVar(&f.options.ClientCount, "clients", 0, "with --charge-cpu, SDK clients per region; 0 sends each operation as a unary call")
 	set.DurationVar(&f.options.WarmUp, "warm-up", 0, "start of the load that the metrics of --workload omit")
 	set.BoolVar(&f.options.SkipsVerification, "skip-verification", false, "end when the load has been answered, and check only those answers")
@@ -103,6 +104,8 @@ func (f *flags) completeOptions(output io.Writer) (err error) {
 		return errors.New("--nodes and --shards need --workload; without it the seed draws them")
 	case f.options.RegionCount != 0 && (f.workloadName == "" || f.options.RegionCount < 0 || f.options.RegionCount > maxRegionCount):
 		return fmt.Errorf("--regions is %d, expected 1 to %d with --workload", f.options.RegionCount, maxRegionCount)
+	case f.options.SlowShare != 0 && !(f.options.SlowShare >= 0.01 && f.options.SlowShare <= 1 && f.options.ChargesCPU):
+		return fmt.Errorf("--slow-share is %v, expected 0, or 0.01 to 1 with --charge-cpu", f.options.SlowShare)
 	case f.options.StealsCPU && !f.options.ChargesCPU:
 		return errors.New("--steal-cpu needs --charge-cpu")
 	case f.workloadName == "" && f.options.IsSingleCore:

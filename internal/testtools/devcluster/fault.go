@@ -21,7 +21,8 @@ const FaultUsage = `  isolate REGION            block all traffic to and from RE
   stop NODE                 stop the node with SIGTERM
   start NODE                start the node again
   pause NODE                freeze the node with SIGSTOP
-  resume NODE               continue a paused node`
+  slow NODE PERCENT         freeze the node for PERCENT of every 100 ms, as a busy host does
+  resume NODE               continue a paused or slowed node`
 
 type faultAction struct {
 	// argumentCount is the exact number of arguments, or the minimum if isVariadic.
@@ -40,6 +41,7 @@ var faultActions = map[string]faultAction{
 	"stop":      newNodeAction(func(target *process) error { target.terminate(); return nil }),
 	"start":     {argumentCount: 1, apply: (*Cluster).startNode},
 	"pause":     newNodeAction((*process).pause),
+	"slow":      {argumentCount: 2, apply: (*Cluster).slowDownNode},
 	"resume":    newNodeAction((*process).resume),
 
 	ActionAddNode: {argumentCount: 3, apply: (*Cluster).addNode},
@@ -170,10 +172,18 @@ func (c *Cluster) blockDirection(arguments []string) error {
 	return nil
 }
 
+func parsePercent(text string, limit float64) (float64, error) {
+	percent, err := strconv.ParseFloat(strings.TrimSuffix(text, "%"), 64)
+	if isInRange := percent >= 0 && percent <= limit; err != nil || !isInRange {
+		return 0, fmt.Errorf("PERCENT is %q, expected a number from 0 to %v", text, limit)
+	}
+	return percent, nil
+}
+
 func (c *Cluster) setLoss(arguments []string) error {
-	percent, err := strconv.ParseFloat(strings.TrimSuffix(arguments[0], "%"), 64)
-	if isInRange := percent >= 0 && percent <= 100; err != nil || !isInRange {
-		return fmt.Errorf("PERCENT is %q, expected a number from 0 to 100", arguments[0])
+	percent, err := parsePercent(arguments[0], 100)
+	if err != nil {
+		return err
 	}
 	c.network.SetLoss(percent)
 	return nil

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -64,6 +65,27 @@ func TestNodeFaults(t *testing.T) {
 	}
 }
 
+func TestSlowedNodeAlternatesUntilTheNextSignal(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startReadyCluster(t, newTestOptions(t.TempDir()))
+	id, _ := cluster.configuration.FindNode("eu-2")
+	baseURL := "http://" + cluster.configuration.GetNode(id).PeerAddress
+	require.NoError(t, sendFaultLine(t, cluster, "slow eu-2 50"))
+	if observed, err := procfs.NewProc(cluster.processes["eu-2"].current.Load().handle.Pid); err == nil {
+		for _, isStopExpected := range []bool{true, false, true} {
+			waitUntil(t, func() bool {
+				statistics, err := observed.Stat()
+				return err == nil && (statistics.State == "T") == isStopExpected
+			})
+		}
+	}
+	require.True(t, isAnswering(t, baseURL, testTimeout))
+	require.NoError(t, sendFaultLine(t, cluster, "pause eu-2"))
+	waitUntil(t, func() bool { return !isAnswering(t, baseURL, 2*throttlePeriod) })
+	require.NoError(t, sendFaultLine(t, cluster, "slow eu-2 0"))
+	require.True(t, isAnswering(t, baseURL, testTimeout))
+}
+
 func TestInvalidFaultsAreRejected(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startReadyCluster(t, newTestOptions(t.TempDir()))
@@ -76,6 +98,8 @@ func TestInvalidFaultsAreRejected(t *testing.T) {
 		"block us us":        `region "us" is given twice`,
 		"loss NaN":           `PERCENT is "NaN"`,
 		"loss 101":           `PERCENT is "101"`,
+		"slow us-1 96":       `PERCENT is "96", expected a number from 0 to 95`,
+		"slow us-9 50":       `unknown node "us-9"`,
 		"kill us-9":          `unknown node "us-9"`,
 	} {
 		require.ErrorContains(t, sendFaultLine(t, cluster, line), expected)

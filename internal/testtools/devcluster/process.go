@@ -37,6 +37,8 @@ type process struct {
 	cpus []int
 
 	current atomic.Pointer[child]
+	// stopThrottle is nil unless throttle has run. It returns once the throttle sends no more signals.
+	stopThrottle func()
 }
 
 // child is one execution of a node.
@@ -159,6 +161,9 @@ func (p *process) pause() error  { return p.sendSignal(syscall.SIGSTOP) }
 func (p *process) resume() error { return p.sendSignal(syscall.SIGCONT) }
 
 func (p *process) sendSignal(signal syscall.Signal) error {
+	if p.stopThrottle != nil {
+		p.stopThrottle()
+	}
 	if !p.isRunning() {
 		return fmt.Errorf("%s is not running; start it with `escrowdb fault start %[1]s`", p.name)
 	}

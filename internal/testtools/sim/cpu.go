@@ -35,7 +35,11 @@ type processor struct {
 	busyUntil, totalTime time.Duration
 	// periodTime is the work in the quota period that ends at periodEnd.
 	periodEnd, periodTime time.Duration
+	// freezes lists the times from the end of a quota to the end of its period, in order.
+	freezes []timeRange
 }
+
+type timeRange struct{ start, end time.Duration }
 
 func drawProcessor(random source, startTime time.Duration) *processor {
 	return &processor{startTime: startTime, slowdown: 1 + random.Float64()*(maxSlowdown-1), periodEnd: random.drawUniform(quotaPeriod)}
@@ -47,8 +51,8 @@ func (p *processor) addWork(now, cost time.Duration) time.Duration {
 		return 0
 	}
 	start := max(now, p.busyUntil)
-	if p.periodTime >= quota {
-		start = max(start, p.periodEnd)
+	if p.periodTime >= quota && start < p.periodEnd {
+		p.freezes, start = append(p.freezes, timeRange{start, p.periodEnd}), p.periodEnd
 	}
 	if start >= p.periodEnd {
 		p.periodEnd, p.periodTime = start+quotaPeriod-(start-p.periodEnd)%quotaPeriod, 0
@@ -56,6 +60,16 @@ func (p *processor) addWork(now, cost time.Duration) time.Duration {
 	cost = time.Duration(float64(cost) * p.slowdown)
 	p.busyUntil, p.periodTime, p.totalTime = start+cost, p.periodTime+cost, p.totalTime+cost
 	return p.busyUntil - now
+}
+
+// getFreezeEnd returns now unless the quota has frozen the machine.
+func (p *processor) getFreezeEnd(now time.Duration) time.Duration {
+	for ; p != nil && len(p.freezes) > 0 && p.freezes[0].start <= now; p.freezes = p.freezes[1:] {
+		if now < p.freezes[0].end {
+			return p.freezes[0].end
+		}
+	}
+	return now
 }
 
 func (p *processor) getBusyShare(now time.Duration) float64 {
@@ -101,6 +115,12 @@ func (s *simulation) setProcessors(isCharged bool) {
 	}
 	if isCharged && s.options.StealsCPU {
 		s.scheduleAfter(s.options.WarmUp, s.stealCPU)
+	}
+	if isCharged && s.options.SlowShare > 0 {
+		s.scheduleAfter(s.options.WarmUp/2, s.startSlowMachines)
+	}
+	if isCharged && s.options.RouteToLeaders {
+		s.followLeaders()
 	}
 }
 

@@ -15,6 +15,22 @@ func TestProcessorQueuesWorkAndFreezesAfterItsQuota(t *testing.T) {
 	require.Equal(t, quota/2, p.addWork(0, quota/4))
 	require.Equal(t, quota, p.addWork(0, quota/4))
 	require.Equal(t, quotaPeriod-quota+2*time.Millisecond, p.addWork(quota, time.Millisecond))
+	require.Equal(t, quota/2, p.getFreezeEnd(quota/2))
+	require.Equal(t, quotaPeriod, p.getFreezeEnd(quota))
+	require.Equal(t, quotaPeriod+1, p.getFreezeEnd(quotaPeriod+1))
+}
+
+func TestStallsTakeTheLostShare(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(Options{Seed: 1})
+	machine, sampleCount, stalledCount := &node{s: s}, 0, 0
+	machine.repeatStalls(s.random, 0.3, func() bool { return true })
+	for ; s.now < 5*time.Minute; s.runFor(time.Millisecond) {
+		if sampleCount++; machine.pausedUntil > s.now {
+			stalledCount++
+		}
+	}
+	require.InDelta(t, 0.3, float64(stalledCount)/float64(sampleCount), 0.02)
 }
 
 func runWithCPUCosts(t *testing.T, rate float64, clientCount int) Result {

@@ -285,8 +285,8 @@ func (p *process) runBatch() {
 	if !p.isAlive() {
 		return
 	}
-	if p.pausedUntil > p.s.now {
-		p.s.scheduleAfter(p.pausedUntil-p.s.now, p.runBatch)
+	if resumeTime := max(p.pausedUntil, p.processor.getFreezeEnd(p.s.now)); resumeTime > p.s.now {
+		p.s.scheduleAfter(resumeTime-p.s.now, p.runBatch)
 		return
 	}
 	if p.nextCost > 0 {

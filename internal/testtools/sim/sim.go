@@ -51,6 +51,8 @@ type Options struct {
 	ChargesCPU bool
 	// StealsCPU applies with ChargesCPU, and periodically takes CPU time from all nodes at once.
 	StealsCPU bool
+	// SlowShare applies with ChargesCPU, and is the fraction of the machines that a busy host slows down at any time.
+	SlowShare float64
 	// ClientCount applies with ChargesCPU, and is the number of SDK clients per region. With 0, each operation is a unary call.
 	ClientCount int
 	// SkipsVerification ends the run when the load has been answered. Only the answers are then checked, not the final state.
