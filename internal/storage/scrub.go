@@ -146,11 +146,14 @@ func (x *Index) AppendRanges(ranges []FileRange) []FileRange {
 func (w *WAL) AppendRanges(ranges []FileRange) []FileRange {
 	for _, s := range slices.Concat(w.live, w.spares) {
 		if !s.isDamaged() {
-			ranges = append(ranges, FileRange{
-				Name: s.getName(), End: s.durableOffset, blockSize: blockSize,
-				fileID: s.file.GetID(), minSize: s.durableSize, firstSequence: s.firstSequence,
-			})
+			ranges = append(ranges, s.getRange())
 		}
 	}
 	return append(ranges, FileRange{Name: walManifestName, End: 1, content: string(encodeManifest(w.manifest))})
+}
+
+func (s *segment) getRange() FileRange {
+	return FileRange{
+		Name: s.getName(), End: s.durableOffset, blockSize: blockSize, fileID: s.file.GetID(), minSize: s.durableSize, firstSequence: s.firstSequence,
+	}
 }

@@ -1,102 +1,80 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 )
 
-var errSegmentUnreadable = errors.New("the frames of the open segment cannot be read")
-
-// RestoreDeletedFiles copies each live segment that has been deleted or replaced to its name, since closing it would discard the last copy of
-// its frames. It restores truncated filler, and replaces a manifest that OpenWAL could not use. It writes nothing if no file is lost. All other work
-// must have ended, and the WAL cannot be used afterwards. It blocks, and may be repeated after an error.
-//
-// A segment that stays unreadable or has lost frames is skipped, and so is the manifest. OpenWAL then finds the WAL damaged, or none on a new disk.
-func (w *WAL) RestoreDeletedFiles() error {
-	var needed []manifestEntry
-	isComplete := true
-	for _, s := range w.live {
-		err := s.restoreFile(w.fs)
-		if err == nil {
-			err = s.restoreFiller(w.fs)
-		}
-		if errors.Is(err, errSegmentUnreadable) {
-			isComplete = false
-		} else if err != nil {
+// RewriteIfDamaged replaces the WAL if one of its files has been deleted, replaced, truncated or reported to SupersedeFile, since the
+// caller's memory may then have the only copy of its records. encodeBase returns the base record that supersedes all records of a key.
+// It writes nothing if no file is damaged. All other work must have ended, and the WAL cannot be used afterwards. It blocks, and may be
+// repeated after an error.
+func (w *WAL) RewriteIfDamaged(encodeBase func(key uint32) ([]byte, error)) error {
+	if isDamaged, err := w.hasDamagedFile(); !isDamaged || err != nil {
+		return err
+	}
+	var payload []byte
+	for _, key := range slices.Sorted(maps.Keys(w.bases)) {
+		record, err := encodeBase(key)
+		if err != nil {
 			return err
 		}
-		needed = append(needed, s.manifestEntry)
+		payload = appendRecord(payload, key, true, record)
 	}
-	if !isComplete || !isManifestOutdated(w.fs, needed) {
-		return nil
+	// Closing frees the space of the deleted segments. Their content no longer matters, and neither does an error.
+	for _, s := range slices.Concat(w.live, w.spares) {
+		_ = s.file.Close()
 	}
-	// No other segment has a frame that recovery needs.
-	slices.SortFunc(needed, func(a, b manifestEntry) int { return cmp.Compare(a.id, b.id) })
-	return WriteFile(w.fs, walManifestName, encodeManifest(needed))
-}
-
-// restoreFile gives only a complete copy the segment's name, since recovery could take a partial one for a shorter log.
-func (s *segment) restoreFile(fs FS) error {
-	if isLinked, err := hasName(fs, s.file, s.getName()); isLinked || err != nil {
+	w.live, w.spares, w.damagedFileCount = nil, nil, 1
+	if err := w.writeOnlySegment(payload); err != nil {
 		return err
 	}
-	content, err := s.readOpenFile()
-	if err != nil {
-		// Unless the directory accepts a write, the whole device may have failed for a while.
-		if probeErr := probeDevice(fs); probeErr != nil {
-			return errors.Join(err, probeErr)
+	w.damagedFileCount = 0
+	return nil
+}
+
+// writeOnlySegment writes a segment with one frame of payload, and then a manifest without any other. OpenWAL removes the others.
+func (w *WAL) writeOnlySegment(payload []byte) error {
+	header := frameHeader{sequence: w.sequence + 1, firstSequence: w.sequence + 1}
+	payload = appendFrameHash(payload, header, payload)
+	header.payloadLength = uint64(len(payload))
+	frameSize := getFrameSize(len(payload))
+	only := newSegment(manifestEntry{w.nextSegmentID, int64(frameSize + blockSize)})
+	content := make([]byte, frameSize, only.size)
+	encodeFrame(content, header, payload, only.seed)
+	content = append(content, slices.Repeat(fillerSector, blockSize/sectorSize)...)
+	if err := writeAtomically(w.fs, only.getName(), content); err != nil {
+		return errors.Join(err, removeIfPresent(w.fs, only.getName()+temporarySuffix))
+	}
+	if err := w.storeUncertainTail(); err != nil {
+		return err
+	}
+	return WriteFile(w.fs, walManifestName, encodeManifest([]manifestEntry{only.manifestEntry}))
+}
+
+// hasDamagedFile reports whether OpenWAL could fail, or lack a durable frame. It reads no segment.
+func (w *WAL) hasDamagedFile() (bool, error) {
+	if w.damagedFileCount > 0 {
+		return true, nil
+	}
+	for _, s := range w.live {
+		if err := s.getRange().CheckFile(w.fs); FindDamage(err) != nil {
+			return true, nil
+		} else if err != nil {
+			return false, err
 		}
-		if content, err = s.readOpenFile(); err != nil {
-			return errSegmentUnreadable
-		}
 	}
-	if err := writeAtomically(fs, s.getName(), content); err != nil {
-		return errors.Join(err, removeIfPresent(fs, s.getName()+temporarySuffix))
-	}
-	restored, err := fs.OpenDirect(s.getName())
+	// The stored manifest may differ from w.manifest in its spares.
+	data, err := ReadFile(w.fs, walManifestName)
 	if err != nil {
-		return err
+		return errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrCorrupt), nil
 	}
-	deleted := s.file
-	s.file = restored
-	return deleted.Close() // This frees the space for the next copy.
-}
-
-// restoreFiller gives a truncated segment the size that OpenWAL requires, but only if all its durable frames are intact.
-func (s *segment) restoreFiller(fs FS) error {
-	size, err := s.file.Size()
-	if err != nil || size >= s.preparedSize {
-		return err
-	}
-	frames := FileRange{Name: s.getName(), End: s.durableOffset, blockSize: blockSize, firstSequence: s.firstSequence}
-	if size < s.durableOffset || new(RangeVerifier).readAndVerify(fs, frames) != nil {
-		return errSegmentUnreadable
-	}
-	return writeFiller(s.file, size-size%blockSize, s.preparedSize)
-}
-
-func (s *segment) readOpenFile() ([]byte, error) {
-	size, err := s.file.Size()
-	if err != nil {
-		return nil, err
-	}
-	content := allocateAligned(int(size - size%blockSize))
-	return content, readFull(s.file, s.getName(), content, 0)
-}
-
-// isManifestOutdated reports whether the stored manifest is missing, omits one of needed, or lists a missing or truncated file.
-// It leaves other errors to OpenWAL.
-func isManifestOutdated(fs FS, needed []manifestEntry) bool {
-	data, err := ReadFile(fs, walManifestName)
-	if err != nil {
-		return errors.Is(err, os.ErrNotExist)
-	}
-	stored, _ := decodeManifest(data) // An error yields no entries, and so omits needed.
-	return slices.ContainsFunc(needed, func(entry manifestEntry) bool { return !slices.Contains(stored, entry) }) ||
+	stored, _ := decodeManifest(data) // An error yields no entries, and so omits the live segments.
+	return slices.ContainsFunc(w.live, func(s *segment) bool { return !slices.Contains(stored, s.manifestEntry) }) ||
 		slices.ContainsFunc(stored, func(entry manifestEntry) bool {
-			info, err := fs.Stat(entry.getName())
+			info, err := w.fs.Stat(entry.getName())
 			return errors.Is(err, os.ErrNotExist) || err == nil && info.Size < entry.preparedSize
-		})
+		}), nil
 }

@@ -9,13 +9,16 @@ import (
 
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // interruptedWAL is a WAL whose scheduler has stopped at a random point. Record n of its only key is the number n.
 type interruptedWAL struct {
 	*storage.WAL
-	durableCount byte
+	appendedCount, durableCount byte
+}
+
+func (w *interruptedWAL) rewriteIfDamaged() error {
+	return w.RewriteIfDamaged(func(uint32) ([]byte, error) { return []byte{w.appendedCount}, nil })
 }
 
 // openInterruptedWAL calls injectFault before the last commits, and handles the damage as a node does.
@@ -24,10 +27,10 @@ func openInterruptedWAL(t *testing.T, fs storage.FS, random *rand.Rand, injectFa
 	require.NoError(t, storage.FormatWAL(fs, smallWALOptions))
 	wal, _, err := storage.OpenWAL(fs, scheduler, smallWALOptions)
 	require.NoError(t, err)
-	w, appendedCount := &interruptedWAL{WAL: wal}, byte(0)
+	w := &interruptedWAL{WAL: wal}
 	startCommit := func() {
-		appendedCount++
-		wal.Append(0, appendedCount%20 == 1 || len(wal.GetStaleKeys()) > 0, []byte{appendedCount})
+		w.appendedCount++
+		wal.Append(0, w.appendedCount%20 == 1 || len(wal.GetStaleKeys()) > 0, []byte{w.appendedCount})
 		wal.AfterSync(func() { w.durableCount++ })
 		wal.Flush()
 	}
@@ -48,8 +51,9 @@ func openInterruptedWAL(t *testing.T, fs storage.FS, random *rand.Rand, injectFa
 }
 
 func (w *interruptedWAL) requireRecovery(t *testing.T, fs storage.FS) {
-	_, records, err := storage.OpenWAL(fs, new(memfs.Scheduler), smallWALOptions)
+	opened, records, err := storage.OpenWAL(fs, new(memfs.Scheduler), smallWALOptions)
 	require.NoError(t, err)
+	require.GreaterOrEqual(t, opened.GetSequence(), w.GetSequence(), "a witness would expose the disk")
 	require.NotEmpty(t, records[0])
 	require.GreaterOrEqual(t, records[0][len(records[0])-1][0], w.durableCount)
 }
@@ -63,7 +67,7 @@ func TestWALRestoresDeletedFilesBeforeClosingThem(t *testing.T) {
 					loss(t, fs, name, nil)
 				}
 			})
-			require.NoError(t, w.RestoreDeletedFiles())
+			require.NoError(t, w.rewriteIfDamaged())
 			w.requireRecovery(t, fs)
 		})
 	})
@@ -83,11 +87,11 @@ func TestWALRestorationIsRepeatableAndDurable(t *testing.T) {
 			require.NoError(t, fs.SyncDirectory())
 		})
 		fs.SetFull(true)
-		if err := w.RestoreDeletedFiles(); err != nil {
+		if err := w.rewriteIfDamaged(); err != nil {
 			require.ErrorIs(t, err, syscall.ENOSPC)
 		}
 		fs.SetFull(false)
-		require.NoError(t, w.RestoreDeletedFiles())
+		require.NoError(t, w.rewriteIfDamaged())
 		fs.Crash(random)
 		w.requireRecovery(t, fs)
 	})
@@ -99,32 +103,23 @@ func TestWALRestorationWritesNothingWithoutADeletion(t *testing.T) {
 		fs := memfs.New()
 		w := openInterruptedWAL(t, fs, random, func() {})
 		fs.FailAfter(0)
-		require.NoError(t, w.RestoreDeletedFiles())
+		require.NoError(t, w.rewriteIfDamaged())
 	})
 }
 
-// A missing segment makes the node discard its disk, and an error makes it retry for as long as it runs.
-func TestWALRestorationEndsOnlyIfASegmentStaysUnreadable(t *testing.T) {
-	for _, isTemporary := range []bool{false, true} {
-		runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
-			disk := memfs.New()
-			fs := &badBlockFS{FS: disk}
-			w := openInterruptedWAL(t, fs, random, func() {})
-			fs.name, fs.isTemporary = w.AppendRanges(nil)[0].Name, isTemporary
-			deleteFile(t, disk, fs.name, nil)
-			disk.FailAfter(0)
-			require.ErrorIs(t, w.RestoreDeletedFiles(), syscall.EIO)
-			disk.FailAfter(-1)
-			fs.name = w.AppendRanges(nil)[0].Name // The failed Create has ended a temporary failure.
-			require.NoError(t, w.RestoreDeletedFiles())
-			if isTemporary {
-				w.requireRecovery(t, disk)
-			} else {
-				_, _, err := storage.OpenWAL(disk, new(memfs.Scheduler), smallWALOptions)
-				require.ErrorIs(t, err, storage.ErrCorrupt)
-			}
-		})
-	}
+func TestWALIsRewrittenWithoutReadingItsSegments(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
+		disk := memfs.New()
+		fs := &badBlockFS{FS: disk}
+		w := openInterruptedWAL(t, fs, random, func() {})
+		fs.name = w.AppendRanges(nil)[0].Name
+		deleteFile(t, disk, fs.name, nil)
+		disk.FailAfter(0)
+		require.ErrorIs(t, w.rewriteIfDamaged(), memfs.ErrInjected)
+		disk.FailAfter(-1)
+		require.NoError(t, w.rewriteIfDamaged())
+		w.requireRecovery(t, disk)
+	})
 }
 
 // openTruncatedWAL truncates each segment to getSize of the end of its frames, while the disk is full and the scheduler has stopped.
@@ -137,11 +132,11 @@ func openTruncatedWAL(t *testing.T, random *rand.Rand, getSize func(frameEnd int
 		}
 	}
 	fs.SetFull(true)
-	if err := w.RestoreDeletedFiles(); err != nil {
+	if err := w.rewriteIfDamaged(); err != nil {
 		require.ErrorIs(t, err, syscall.ENOSPC)
 	}
 	fs.SetFull(false)
-	require.NoError(t, w.RestoreDeletedFiles())
+	require.NoError(t, w.rewriteIfDamaged())
 	return w, fs
 }
 
@@ -152,16 +147,31 @@ func TestWALRestoresTruncatedFiller(t *testing.T) {
 	})
 }
 
-func TestWALRestorationNeverHidesTruncatedFrames(t *testing.T) {
+func TestWALWithTruncatedFramesSurvivesAFullDisk(t *testing.T) {
 	runSeeds(t, 200, func(t *testing.T, random *rand.Rand) {
-		_, fs := openTruncatedWAL(t, random, func(frameEnd int64) int64 { return max(frameEnd-1-random.Int64N(2*blockSize), 0) })
-		_, _, err := storage.OpenWAL(fs, new(memfs.Scheduler), smallWALOptions)
-		require.ErrorIs(t, err, storage.ErrCorrupt)
+		w, fs := openTruncatedWAL(t, random, func(frameEnd int64) int64 { return random.Int64N(max(frameEnd, 1)) })
+		w.requireRecovery(t, fs)
 	})
 }
 
-func TestWALWithTruncatedFramesSurvivesAFullDisk(t *testing.T) {
-	_, fs := openTruncatedWAL(t, rand.New(rand.NewPCG(1, 1)), func(int64) int64 { return 0 })
-	_, _, err := storage.OpenWAL(fs, new(memfs.Scheduler), smallWALOptions)
-	knownbugs.ExpectFailure(t, "truncated-wal-quarantined-on-full-disk", func(t require.TestingT) { require.NoError(t, err) })
+// Recovery may fail after such a crash, but must not return a shorter log.
+func TestCrashDuringARewriteHidesNoTruncatedFrame(t *testing.T) {
+	runSeeds(t, 200, func(t *testing.T, random *rand.Rand) {
+		fs := memfs.New()
+		w := openInterruptedWAL(t, fs, random, func() {})
+		for _, r := range w.AppendRanges(nil) {
+			if r.Name != "wal.manifest" {
+				truncateFile(t, fs, r.Name, random.Int64N(max(r.End, 1)))
+			}
+		}
+		fs.FailAfter(random.IntN(12))
+		rewriteErr := w.rewriteIfDamaged()
+		fs.FailAfter(-1)
+		fs.Crash(random)
+		if _, _, err := storage.OpenWAL(fs, new(memfs.Scheduler), smallWALOptions); err != nil && rewriteErr != nil {
+			require.ErrorIs(t, err, storage.ErrCorrupt)
+		} else {
+			w.requireRecovery(t, fs)
+		}
+	})
 }

@@ -75,6 +75,10 @@ func (w *WAL) recordUncertainTail(contents [][]byte, expectsFiller bool) error {
 			}
 		}
 	}
+	return w.storeUncertainTail()
+}
+
+func (w *WAL) storeUncertainTail() error {
 	if !w.isTailUncertain {
 		return nil
 	}

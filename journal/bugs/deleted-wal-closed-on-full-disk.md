@@ -6,5 +6,6 @@
   Any other storage error, or SIGTERM, before the end of the repair did the same.
 - **Fix.** The node first copies each live segment that has lost its name, and rewrites the manifest if it is missing or lists a missing file. It keeps the files open and retries while that fails. A copy gets the name only
   when it is complete, since recovery could take a part for a shorter log.
+  A [rewrite from memory](truncated-wal-quarantined-on-full-disk.md) has since replaced the copy.
 - **Cost.** The copy needs room for one segment, usually 16 MiB. Until it has that, the node stays down, and a restart discards the open files as before.
 - **Tests.** `TestWALRestoresDeletedFilesBeforeClosingThem`, `TestWALRestorationIsRepeatableAndDurable`, `TestWALRestorationWritesNothingWithoutADeletion`, `TestReopeningRestoresDeletedWAL`.

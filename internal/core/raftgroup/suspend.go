@@ -12,6 +12,11 @@ import (
 // result under the same Raft ID, as after a crash.
 func (g *Group) Suspend() (*Stored, error) {
 	g.Stop()
+	return g.GetStored()
+}
+
+// GetStored returns, from memory, the state that the replica has appended to the write-ahead log.
+func (g *Group) GetStored() (*Stored, error) {
 	var entries []*raftpb.Entry
 	lastIndex, err := g.log.LastIndex()
 	if index := g.log.checkpoint.GetIndex(); err == nil && lastIndex > index {

@@ -229,17 +229,11 @@ func (h *Host) Tick() {
 	h.tickUncertainTail()
 	h.tickRecreation()
 	for _, key := range h.disk.wal.GetStaleKeys() {
-		switch group := h.findGroup(key); {
-		case group != nil:
+		if group := h.findGroup(key); group != nil {
 			group.StartCheckpoint()
-		case h.isSuspended(key):
-			h.disk.append(key, true, h.repair.suspended[key].stored.Encode())
-		case key == nodeRecordKey:
-			h.disk.storeNodeRecord()
-		case key == witnessTableKey:
-			h.disk.storeWitnessTable(h.Now)
-		default:
-			h.disk.append(key, true, nil) // The tombstone of a deleted replica.
+		} else {
+			record, _ := h.encodeBaseRecord(key) // Only a running group can fail.
+			h.disk.append(key, true, record)
 		}
 	}
 }

@@ -122,7 +122,6 @@ func (h *Host) reconcileReplicas() {
 
 func (h *Host) createReplica(group int) error {
 	h.startup.stored[group] = new(raftgroup.Stored)
-	defer delete(h.startup.stored, group)
 	if err := h.openStateMachine(group); err != nil {
 		return err
 	}

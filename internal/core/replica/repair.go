@@ -201,16 +201,35 @@ func (h *Host) listHistoryLogs(shard int) (logs []*storage.Log) {
 	return logs
 }
 
-// RestoreDeletedFiles copies each open history log and WAL segment that has been deleted or replaced to its name. A driver calls it after the
-// scheduler has stopped, and before it closes the files, which may be the last copies. It blocks, and may be repeated after an error.
+// RestoreDeletedFiles rewrites a damaged write-ahead log from memory, and copies each open history log that has been deleted or replaced to its
+// name. A driver calls it after the scheduler has stopped, and before it discards h and the open files, which may be the last copies. It blocks,
+// and may be repeated after an error.
 func (h *Host) RestoreDeletedFiles() error {
-	err := h.disk.wal.RestoreDeletedFiles() // It comes first, since no peer has a copy.
+	err := h.disk.wal.RewriteIfDamaged(h.encodeBaseRecord) // It comes first, since no peer has a copy.
 	for shard := range h.shards {
 		for _, log := range h.listHistoryLogs(shard) {
 			err = errors.Join(err, log.MoveDeletedFile())
 		}
 	}
 	return err
+}
+
+// encodeBaseRecord returns the record that supersedes all records of key in the write-ahead log.
+func (h *Host) encodeBaseRecord(key uint32) (_ []byte, err error) {
+	stored := h.startup.stored[int(key)]
+	switch group := h.findGroup(key); {
+	case key == nodeRecordKey:
+		return wire.Marshal(h.disk.record), nil
+	case key == witnessTableKey:
+		return h.disk.witnessTable.Encode(), nil
+	case h.findHosted(int(key)) == nil:
+		return nil, nil // The tombstone of a deleted replica.
+	case group != nil:
+		stored, err = group.GetStored()
+	case h.isSuspended(key):
+		stored = h.repair.suspended[key].stored
+	}
+	return stored.Encode(), err
 }
 
 // countPendingRepairs returns the number of files and ranges that a restart of this node or of a peer could find missing.
@@ -311,7 +330,6 @@ func (h *Host) tickRepair() {
 
 func (h *Host) resumeReplica(shard int, stored *raftgroup.Stored) error {
 	h.startup.stored[shard] = stored
-	defer delete(h.startup.stored, shard)
 	if err := h.openStateMachine(shard); err != nil || h.shards[shard] == nil {
 		return err
 	}

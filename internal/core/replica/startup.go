@@ -33,7 +33,7 @@ type startup struct {
 	firstSequence uint64
 	beginTime     time.Duration
 	sendTime      time.Duration
-	// stored holds the records of each hosted group until the replicas start.
+	// stored holds the records of each hosted group until its replica has started.
 	stored           map[int]*raftgroup.Stored
 	vouched, running bool
 	// isLoaded means that all shards of this start have loaded their images and replayed their histories.
@@ -202,7 +202,6 @@ func (h *Host) startReplicas() (err error) {
 		}
 	}
 	h.startup.running, h.startup.sendTime = err == nil, 0
-	clear(h.startup.stored)
 	h.requestLeaderNotices()
 	h.Logger.Info("disk is vouched for", "incarnation", h.disk.record.Starts[0].Incarnation)
 	return err
@@ -261,10 +260,13 @@ func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(lead
 		Node: h.groupNode, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
 		OnLeadership: onLeadership, ListMemberNodes: func() []config.NodeID { return h.Placement[h.Region][group] },
 	}, h.startup.stored[group], machine, h.Now)
-	if err == nil && h.startup.uncertainGroups[uint32(group)] {
+	if err != nil {
+		return nil, err
+	}
+	if delete(h.startup.stored, group); h.startup.uncertainGroups[uint32(group)] {
 		started.MarkTailUncertain()
 	}
-	return started, err
+	return started, nil
 }
 
 // getDiskPosition returns the position to announce, which is nil until the node runs.
