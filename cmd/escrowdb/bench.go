@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"runtime/pprof"
 	"strings"
 	"time"
 
@@ -26,7 +27,7 @@ const generatorThreadCount = 8
 
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
-	var endpointsPath, workloadName, part string
+	var endpointsPath, workloadName, part, profilePath string
 	var printJSON bool
 	command := &cobra.Command{
 		Use:   "bench --endpoints FILE --workload NAME_OR_FILE",
@@ -57,6 +58,17 @@ func newBenchCommand() *cobra.Command {
 				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), generatorThreadCount))
 			}
 			defer runtime.KeepAlive(bench.ConfigureGC())
+			if profilePath != "" {
+				profile, err := os.Create(profilePath)
+				if err != nil {
+					return err
+				}
+				defer profile.Close()
+				if err := pprof.StartCPUProfile(profile); err != nil {
+					return err
+				}
+				defer pprof.StopCPUProfile()
+			}
 			report, runErr := bench.Run(command.Context(), options)
 			if report == nil {
 				return runErr
@@ -101,7 +113,13 @@ func newBenchCommand() *cobra.Command {
 		"the rights policy is even or shortfall: check local_only refusals against the region's credits")
 	flags.BoolVar(&options.AllowPendingCredits, "allow-pending-credits", false,
 		"set allow_pending_credits on the workload's account reads, and check them against its weaker promise")
-	flags.IntVar(&options.ClientCount, "clients", 1, "with sdk: number of clients per region, each with its own connections")
+	flags.IntVar(&options.ClientCount, "clients", 1, "number of clients per region, over all generators, each with its own connections")
+	flags.IntVar(&options.NodesPerClient, "nodes-per-client", 0,
+		fmt.Sprintf("with grpc or json: number of gateways, or else of nodes, to which a client connects (default %d)", bench.DefaultNodesPerClient))
+	flags.StringVar(&options.HTTPVersion, "http", "", "with json: the HTTP version, 1.1 or 2 (default 1.1)")
+	flags.IntVar(&options.PoolSize, "pool-size", 0, "with json over HTTP/1.1: limit on a client's connections to one node (default: unbounded)")
+	flags.BoolVar(&options.ColdStart, "cold-start", false, "connect each client at its first request, instead of before the load")
+	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of this generator to the file")
 	flags.BoolVar(&options.Exclusive, "exclusive", false, "the cluster is empty and has no other client: require exact audit counts")
 	flags.DurationVar(&options.BatchInterval, "batch-interval", 0,
 		"minimum time between the SDK's messages to a node (default: the node chooses, at least 1ms)")

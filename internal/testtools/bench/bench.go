@@ -35,7 +35,6 @@ const (
 	maxDuration = 24 * time.Hour
 	// maxPaymentCount keeps the writes and postings of a run within the checker's 32-bit indexes.
 	maxPaymentCount = 1_000_000_000
-	maxClientCount  = 256
 	maxConcurrency  = 1_000_000
 	// accountPrefixLength random base-32 digits separate the accounts of runs on one cluster.
 	accountPrefixLength = 5
@@ -82,8 +81,7 @@ type Options struct {
 	Exclusive bool
 	// AllowPendingCredits sets allow_pending_credits on the account reads of the load, but not of the verification.
 	AllowPendingCredits bool
-	// ClientCount is the number of SDK clients per region that share the load. 0 selects 1.
-	ClientCount int
+	ClientOptions
 	// BatchInterval is the SDK's minimum time between messages on a stream. 0 sends at once.
 	BatchInterval time.Duration
 	// AcceptsPace replaces BatchInterval by the SDK's default, which each node chooses.
@@ -108,10 +106,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("duration is %v, expected above 0 and at most %v", o.Duration, maxDuration)
 	case o.Concurrency < 0 || o.Concurrency > maxConcurrency:
 		return fmt.Errorf("concurrency is %d, expected 0 to %d", o.Concurrency, maxConcurrency)
-	case o.ClientCount < 0 || o.ClientCount > maxClientCount:
-		return fmt.Errorf("clients is %d, expected 1 to %d", o.ClientCount, maxClientCount)
-	case o.ClientCount > 1 && o.Interface != InterfaceSDK:
-		return fmt.Errorf("clients is %d with interface %s, but applies only to sdk", o.ClientCount, o.Interface)
+	case o.CheckDeadlines && o.PoolSize > 0:
+		return fmt.Errorf("check-deadlines is set with pool-size %d, but a node's timeout excludes the wait for a connection", o.PoolSize)
 	case o.SettleTimeout <= 0:
 		return fmt.Errorf("settle timeout is %v, expected above 0", o.SettleTimeout)
 	case o.BatchInterval < 0 || o.BatchInterval > client.MaxBatchInterval:
@@ -129,7 +125,7 @@ func (o *Options) validate() error {
 		return fmt.Errorf("rate %v for duration %v exceeds the limit of %d payments",
 			cmp.Or(o.Rate, o.Spec.Rate), o.Duration, maxPaymentCount)
 	}
-	return cmp.Or(o.Surge.validate(o), o.Part.validate(o.Endpoints.ListRegions()))
+	return cmp.Or(o.ClientOptions.validate(o.Interface), o.Surge.validate(o), o.Part.validate(o.Endpoints.ListRegions()))
 }
 
 // run is the state of one call of Run.
@@ -145,8 +141,9 @@ type run struct {
 	// statuses is nil until the measurement starts.
 	statuses *statusMonitor
 	// part is this process's share of the workload.
-	part       workload.Part
-	loadSender sender
+	part workload.Part
+	// fleet is nil until the accounts are open, and in a part without load.
+	fleet fleet
 	// payeeCluster sends the workload's reactions, and is nil without any. Its clients share no state with the payers'.
 	payeeCluster *sdkCluster
 
@@ -180,10 +177,16 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	closeConnections, err := r.dialClients(ctx)
-	defer closeConnections()
-	if err != nil {
+	if r.cluster, err = dialCluster(ctx, &r.Options); err != nil {
 		return nil, err
+	}
+	defer r.cluster.closeConnections()
+	defer func() { r.fleet.closeConnections() }()
+	if r.Spec.HasReactions() {
+		if r.payeeCluster, err = dialCluster(ctx, &r.Options); err != nil {
+			return nil, err
+		}
+		defer r.payeeCluster.closeConnections()
 	}
 	if r.Interface != InterfaceSDK {
 		r.Concurrency = cmp.Or(r.Concurrency, defaultUnaryConcurrency)
@@ -198,6 +201,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	if err := r.openAllAccounts(ctx, peers); err != nil {
+		return nil, err
+	}
+	if err := r.startAllFleets(ctx, peers); err != nil {
 		return nil, err
 	}
 	return r.measureAndVerify(ctx, peers)
@@ -225,7 +231,7 @@ func (r *run) newChecker() *checker.Checker {
 }
 
 func (r *run) measureAndVerify(ctx context.Context, peers peerGroup) (*Report, error) {
-	dispatch := r.newDispatcher(r.loadSender)
+	dispatch := r.newDispatcher(r.fleet)
 	statuses := newStatusMonitor(r.cluster.clients, r.clock)
 	r.statuses = statuses
 	statuses.pollAllNodes(ctx)

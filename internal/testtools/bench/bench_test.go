@@ -213,12 +213,15 @@ func TestMonitorSurvivesRestartsAndFindsTheHeal(t *testing.T) {
 func TestInvalidOptionsAndCancellationAreErrors(t *testing.T) {
 	valid := newTestOptions(t, &fakeLedger{}, "retail")
 	for expected, change := range map[string]func(*Options){
-		`interface is "rest"`: func(o *Options) { o.Interface = "rest" },
-		"duration is 0s":      func(o *Options) { o.Duration = 0 },
-		"clients is 257":      func(o *Options) { o.ClientCount = 257 },
-		"rate is -1":          func(o *Options) { o.Rate = -1 },
-		"accounts is -5":      func(o *Options) { o.AccountCount = -5 },
-		"exceeds the limit":   func(o *Options) { o.Rate, o.Duration = 1e6, time.Hour },
+		`interface is "rest"`:     func(o *Options) { o.Interface = "rest" },
+		"duration is 0s":          func(o *Options) { o.Duration = 0 },
+		"clients is 10001":        func(o *Options) { o.ClientCount = 10_001 },
+		`http is "3"`:             func(o *Options) { o.HTTPVersion = "3" },
+		"pool-size is 4":          func(o *Options) { o.PoolSize = 4 },
+		"nodes-per-client is set": func(o *Options) { o.NodesPerClient = 2 },
+		"rate is -1":              func(o *Options) { o.Rate = -1 },
+		"accounts is -5":          func(o *Options) { o.AccountCount = -5 },
+		"exceeds the limit":       func(o *Options) { o.Rate, o.Duration = 1e6, time.Hour },
 	} {
 		options := valid
 		change(&options)

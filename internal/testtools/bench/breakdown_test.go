@@ -85,24 +85,3 @@ func TestSummariesCoverAllWindows(t *testing.T) {
 	expected := ShardTimeline{LongestGapMs: 23_023, LongestGapStartSeconds: 7.007, WindowOnTimeShares: []float64{1, 1, 0, 0, 0, 0, 0.5}}
 	require.Equal(t, expected, report.PerShard[0].ShardTimeline)
 }
-
-type countingSender struct{ operationCount int }
-
-func (s *countingSender) sendOperations(_ int, operations []*pb.Operation, _ string, done func(int, *pb.Result)) {
-	for index, operation := range operations {
-		s.operationCount++
-		done(index, &pb.Result{Tag: operation.GetTag()})
-	}
-}
-
-func TestClientPoolUsesEveryClientAndKeepsIndexes(t *testing.T) {
-	first, second, operations := &countingSender{}, &countingSender{}, make([]*pb.Operation, 100)
-	for index := range operations {
-		operations[index] = &pb.Operation{Tag: uint64(index)}
-	}
-	clientPool{first, second}.sendOperations(0, operations, "", func(index int, result *pb.Result) {
-		require.EqualValues(t, index, result.GetTag())
-	})
-	require.Positive(t, min(first.operationCount, second.operationCount))
-	require.Equal(t, len(operations), first.operationCount+second.operationCount)
-}

@@ -55,7 +55,7 @@ func (r *run) acceptPeers(ctx context.Context) (peerGroup, error) {
 		case err != nil:
 		case peer.Fingerprint != fingerprint:
 			err = errors.New("its version, API token, regions, workload, accounts, rate, surge, duration, interface, " +
-				"--allow-pending-credits, --reuse-accounts or part count differs from part 0's")
+				"client options, --allow-pending-credits, --reuse-accounts or part count differs from part 0's")
 		case peer.Index < 1 || peer.Index > len(peers) || peers[peer.Index-1] != nil:
 			err = fmt.Errorf("part %d has already joined or is out of range", peer.Index)
 		default:
@@ -87,12 +87,25 @@ func (r *run) divideWorkload(peers peerGroup) ([]workload.Part, error) {
 	}
 	for index := firstIndex; index < len(parts); index++ {
 		parts[index].Count = counts[regions[index]]
+		// Only an SDK client that is split among generators is divided by shard, so that each leader still has one stream of it.
+		parts[index].SpansShards = r.Interface != InterfaceSDK || r.ClientCount >= parts[index].Count
 	}
 	if counts[""] > 0 && len(counts) > 1 || counts[""] == 0 && len(counts) != len(r.regions) {
 		return nil, fmt.Errorf("the parts per region are %v, expected no part with a region, or at least one for each of %v", counts,
 			r.regions)
 	}
 	return parts, nil
+}
+
+// startAllFleets has every part connect its clients. Connections from before the accounts' opening could expire before the load.
+func (r *run) startAllFleets(ctx context.Context, peers peerGroup) error {
+	if err := peers.visitPeers((*peerConnection).sendSignal); err != nil {
+		return err
+	}
+	if err := r.startFleet(ctx); err != nil {
+		return err
+	}
+	return peers.visitPeers((*peerConnection).receiveSignal)
 }
 
 // visitPeers calls visit concurrently for every part. The first error closes all connections and is returned.

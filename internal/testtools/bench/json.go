@@ -29,8 +29,8 @@ const (
 	// which the node rejects requests. An attempt above it fails unsent, since a wait here would count against the
 	// node's deadline.
 	maxConnectionsPerNode = 10_000
-	// idleConnectionTimeout frees the file descriptors that an outage took, for connections to other nodes.
-	idleConnectionTimeout = 2 * time.Second
+	// idleConnectionTimeout is a typical pool's, and below the node's.
+	idleConnectionTimeout = time.Minute
 	// redialDelay keeps the retries to a dead node from taking the CPU time that the answers of the others need.
 	redialDelay     = 10 * time.Millisecond
 	maxResponseSize = 1 << 20
@@ -63,20 +63,25 @@ type messageBody struct{ proto.Message }
 
 func (m messageBody) MarshalJSON() ([]byte, error) { return protojson.Marshal(m.Message) }
 
-func dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Config) (unaryConnection, error) {
+func (o *ClientOptions) dialJSON(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Config) (unaryConnection, error) {
 	parsed, err := url.Parse(node.HTTP)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("http is %q, expected an http or https URL", node.HTTP)
 	}
+	accountsURL, authorization := strings.TrimSuffix(node.HTTP, "/")+"/v1/accounts/", "Bearer "+bearerToken
+	if o.HTTPVersion == HTTP2 {
+		return newHTTP2Connection(accountsURL, authorization, tlsConfig), nil
+	}
 	isTLS := parsed.Scheme == "https"
-	return &jsonConnection{
-		client: &fasthttp.HostClient{
-			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: tlsConfig,
-			MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
-			MaxResponseBodySize: maxResponseSize, MaxIdemponentCallAttempts: 1, DialTimeout: new(pacedDialer).dialNode,
-		},
-		accountsURL: strings.TrimSuffix(node.HTTP, "/") + "/v1/accounts/", authorization: "Bearer " + bearerToken,
-	}, nil
+	pool := &fasthttp.HostClient{
+		Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: tlsConfig,
+		MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
+		MaxResponseBodySize: maxResponseSize, MaxIdemponentCallAttempts: 1, DialTimeout: new(pacedDialer).dialNode,
+	}
+	if o.PoolSize > 0 {
+		pool.MaxConns, pool.MaxConnWaitTimeout = o.PoolSize, attemptTimeout
+	}
+	return &jsonConnection{client: pool, accountsURL: accountsURL, authorization: authorization}, nil
 }
 
 // pacedDialer repeats a refusal for redialDelay, without dialing.
@@ -95,9 +100,8 @@ func (d *pacedDialer) dialNode(address string, timeout time.Duration) (net.Conn,
 
 func (c *jsonConnection) closeConnection() { c.client.CloseIdleConnections() }
 
-// fillRequest sets the method, URL and body of httpRequest.
-func (c *jsonConnection) fillRequest(httpRequest *fasthttp.Request, operation *pb.Operation) error {
-	var path string
+// encodeJSONRequest returns the path after /v1/accounts/, and the body of a POST or nil for a GET.
+func encodeJSONRequest(operation *pb.Operation) (path string, content []byte, err error) {
 	var body any
 	switch request := operation.GetRequest().(type) {
 	case *pb.Operation_Transfer:
@@ -120,15 +124,10 @@ func (c *jsonConnection) fillRequest(httpRequest *fasthttp.Request, operation *p
 		if path = operation.GetGetAccount().GetId(); operation.GetGetAccount().GetAllowPendingCredits() {
 			path += "?allow_pending_credits=true"
 		}
-		httpRequest.SetRequestURI(c.accountsURL + path)
-		return nil
+		return path, nil, nil
 	}
-	content, err := json.Marshal(body)
-	httpRequest.SetRequestURI(c.accountsURL + path)
-	httpRequest.Header.SetMethod(http.MethodPost)
-	httpRequest.Header.SetContentType("application/json")
-	httpRequest.SetBodyRaw(content)
-	return err
+	content, err = json.Marshal(body)
+	return path, content, err
 }
 
 // executeOperation ends at the deadline of ctx, but not when ctx is cancelled.
@@ -136,8 +135,15 @@ func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Ope
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
-	if err := c.fillRequest(request, operation); err != nil {
+	path, body, err := encodeJSONRequest(operation)
+	if err != nil {
 		return newErrorResult(codes.InvalidArgument, err)
+	}
+	request.SetRequestURI(c.accountsURL + path)
+	if body != nil {
+		request.Header.SetMethod(http.MethodPost)
+		request.Header.SetContentType("application/json")
+		request.SetBodyRaw(body)
 	}
 	request.Header.Set("Authorization", c.authorization)
 	if consistencyToken != "" {
@@ -149,6 +155,9 @@ func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Ope
 		return unsentResult
 	case errors.Is(err, fasthttp.ErrBodyTooLarge) || errors.As(err, new(*fasthttp.ErrSmallBuffer)):
 		return newErrorResult(codes.Internal, err)
+	case errors.Is(err, fasthttp.ErrConnectionClosed) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE):
+		c.client.CloseIdleConnections() // fasthttp does not notice that a node has closed them, so each would fail one attempt.
+		return newErrorResult(codes.Unavailable, err)
 	case err != nil:
 		return newErrorResult(codes.Unavailable, err)
 	default:

@@ -36,7 +36,7 @@ func TestJSONReadIsSentOnceAndAnOversizedAnswerIsInvalid(t *testing.T) {
 				test.respond(writer)
 			}))
 			defer server.Close()
-			connection, err := dialJSON(client.NodeEndpoint{HTTP: server.URL}, "token", server.Client().Transport.(*http.Transport).TLSClientConfig)
+			connection, err := new(ClientOptions).dialJSON(client.NodeEndpoint{HTTP: server.URL}, "token", server.Client().Transport.(*http.Transport).TLSClientConfig)
 			require.NoError(t, err)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
@@ -81,9 +81,10 @@ func TestJSONAttemptDoesNotWaitForAConnectionAndIdleConnectionsClose(t *testing.
 	}
 	server.Start()
 	defer server.Close()
-	connection, err := dialJSON(client.NodeEndpoint{HTTP: server.URL}, "token", nil)
+	connection, err := new(ClientOptions).dialJSON(client.NodeEndpoint{HTTP: server.URL}, "token", nil)
 	require.NoError(t, err)
 	connection.(*jsonConnection).client.SetMaxConns(1)
+	connection.(*jsonConnection).client.MaxIdleConnDuration = 100 * time.Millisecond
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

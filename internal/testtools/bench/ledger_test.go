@@ -4,11 +4,13 @@ import (
 	"context"
 	"hash/crc32"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -44,6 +46,8 @@ type fakeLedger struct {
 	// payeeTableSize is the limit of each node's payee table, which grows by one entry per status.
 	payeeTableSize uint64
 
+	connectionCount atomic.Int64
+
 	mutex               sync.Mutex
 	accounts            map[string]*fakeAccount
 	outcomes            map[[2]string]*pb.WriteResponse
@@ -52,6 +56,19 @@ type fakeLedger struct {
 	redundantTokenCount int
 	// payeeLookupCount counts the payments that met an incomplete payee table.
 	payeeLookupCount int
+}
+
+type countingListener struct {
+	net.Listener
+	ledger *fakeLedger
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		l.ledger.connectionCount.Add(1)
+	}
+	return connection, err
 }
 
 type fakeAccount struct {
@@ -77,11 +94,15 @@ func startFakeCluster(t testing.TB, ledger *fakeLedger) *client.Endpoints {
 		require.NoError(t, err)
 		server := grpc.NewServer()
 		pb.RegisterLedgerServer(server, node)
-		go func() { _ = server.Serve(listener) }()
+		go func() { _ = server.Serve(countingListener{listener, ledger}) }()
 		t.Cleanup(server.Stop)
 		mux := runtime.NewServeMux(runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) { return name, true }))
 		require.NoError(t, pb.RegisterLedgerHandlerServer(t.Context(), mux, node))
-		httpServer := httptest.NewServer(mux)
+		httpServer := httptest.NewUnstartedServer(mux)
+		httpServer.Listener, httpServer.Config.Protocols = countingListener{httpServer.Listener, ledger}, new(http.Protocols)
+		httpServer.Config.Protocols.SetHTTP1(true)
+		httpServer.Config.Protocols.SetUnencryptedHTTP2(true)
+		httpServer.Start()
 		t.Cleanup(httpServer.Close)
 		endpoints.Regions[region] = client.RegionEndpoints{
 			Nodes: []client.NodeEndpoint{{Name: region + "-1", GRPC: listener.Addr().String(), HTTP: httpServer.URL}},

@@ -166,9 +166,6 @@ func (r *run) openAccounts(ctx context.Context) error {
 		return item
 	})
 	dispatch := r.newDispatcher(r.cluster)
-	if r.Interface == InterfaceSDK { // Every client connects and finds the leaders before the load.
-		dispatch.sender = r.loadSender
-	}
 	concurrency := defaultBatchedConcurrency
 	if r.ReuseAccounts {
 		concurrency = reuseConcurrency

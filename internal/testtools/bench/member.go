@@ -24,6 +24,15 @@ func (r *run) runMember(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	r.progress.StartPhase("waiting for the other parts", progress.UnknownTotal)
+	if err := collector.sendSignal(); err != nil {
+		return nil, err
+	}
+	if err := collector.receiveSignal(); err != nil {
+		return nil, err
+	}
+	if err := r.startFleet(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.finishStep(collector); err != nil {
 		return nil, err
 	}
@@ -31,7 +40,7 @@ func (r *run) runMember(ctx context.Context) (*Report, error) {
 	if err := collector.receiveMessage(&start); err != nil {
 		return nil, err
 	}
-	dispatch := r.newDispatcher(r.loadSender)
+	dispatch := r.newDispatcher(r.fleet)
 	dispatch.metrics = newLoadMetrics(start, r.Duration)
 	if err := r.applyAndDrainLoad(ctx, dispatch); err != nil {
 		return nil, err

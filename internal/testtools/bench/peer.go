@@ -21,7 +21,7 @@ import (
 const (
 	maxPartCount = 1000
 	// protocolVersion changes with the messages below and with the checker's export format.
-	protocolVersion  = 5
+	protocolVersion  = 6
 	clockSampleCount = 8
 )
 
@@ -33,7 +33,8 @@ var peerKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interva
 // Part 0 is the collector. Every other part connects to it, and they exchange gob messages in a fixed order:
 //
 //	part -> collector: introduction     collector -> part: assignment
-//	part -> collector: accounts opened  collector -> part: clock samples, start time
+//	part -> collector: accounts opened  collector -> part: accounts replicated
+//	part -> collector: clients ready    collector -> part: clock samples, start time
 //	part -> collector: load drained     collector -> part: clock samples
 //	part -> collector: record header, measurements, payments by second, record chunks
 //	collector -> part: record received
@@ -76,7 +77,7 @@ type introduction struct {
 func (r *run) computeFingerprint() ([sha256.Size]byte, error) {
 	encoded, err := json.Marshal([]any{
 		protocolVersion, r.Endpoints.Token, r.regions, r.Spec, r.AccountCount, r.Rate, r.Surge, r.Duration, r.Interface, r.Part.Count,
-		r.AllowPendingCredits, r.ReuseAccounts,
+		r.AllowPendingCredits, r.ReuseAccounts, r.ClientOptions,
 	})
 	return sha256.Sum256(encoded), err
 }

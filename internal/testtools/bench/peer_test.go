@@ -40,12 +40,16 @@ func TestPartsTogetherSendTheUndividedWorkload(t *testing.T) {
 	require.NoError(t, err)
 	for name, parts := range map[string][]PartOptions{
 		"by customer": {{}, {}, {}},
+		"by client":   {{CollectOnly: true}, {Region: "east"}, {Region: "north"}, {Region: "west"}, {Region: "east"}},
 		"by region":   {{CollectOnly: true}, {Region: "east"}, {Region: "north"}, {Region: "west"}, {Region: "east"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := newTestOptions(t, &fakeLedger{lostAnswerInterval: 13}, "peak")
 			options.Exclusive, options.AssumeHealthy = true, true
+			if name == "by client" {
+				options.Interface, options.ClientCount = InterfaceGRPC, 5
+			}
 			report, errs := runParts(t, options, parts...)
 			require.Equal(t, make([]error, len(parts)), errs)
 			require.Empty(t, report.Violations)

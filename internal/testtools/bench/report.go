@@ -62,13 +62,15 @@ type SecondReport struct {
 
 // Report is the result of a run. docs/benchmarking.md defines its main fields. A share or percentile of no payments is 0.
 type Report struct {
-	Workload        string    `json:"workload"`
-	Interface       Interface `json:"interface"`
-	Seed            uint64    `json:"seed"`
-	AccountCount    int       `json:"account_count"`
-	AccountPrefix   string    `json:"account_prefix"`
-	Rate            float64   `json:"rate"`
-	DurationSeconds float64   `json:"duration_seconds"`
+	Workload  string    `json:"workload"`
+	Interface Interface `json:"interface"`
+	// ClientCount is per region.
+	ClientCount     int     `json:"client_count"`
+	Seed            uint64  `json:"seed"`
+	AccountCount    int     `json:"account_count"`
+	AccountPrefix   string  `json:"account_prefix"`
+	Rate            float64 `json:"rate"`
+	DurationSeconds float64 `json:"duration_seconds"`
 	// Checked is false in a report of only one part's payments, whose refusals all count as justified.
 	Checked bool `json:"checked"`
 	// Valid is false if Checked is, or if the generator lagged behind its schedule.
@@ -176,7 +178,7 @@ func (a *accumulator) buildSummary(duration time.Duration) Summary {
 func (r *run) buildReport(parts []*loadMetrics, findings *checker.Report) *Report {
 	options := r.workload.GetOptions()
 	report := &Report{
-		Workload: r.Spec.Name, Interface: r.Interface, Seed: options.Seed, AccountCount: options.AccountCount,
+		Workload: r.Spec.Name, Interface: r.Interface, ClientCount: max(r.ClientCount, 1), Seed: options.Seed, AccountCount: options.AccountCount,
 		AccountPrefix: options.AccountPrefix, DurationSeconds: r.Duration.Seconds(), PartCount: len(parts),
 		OpenSeconds: r.openDuration.Seconds(), AuditCount: len(r.auditSeconds), AuditErrorCount: r.auditErrorCount,
 		MaxAuditSeconds:      slices.Max(append(r.auditSeconds, 0)),
@@ -232,8 +234,8 @@ func computeCosts(counters map[string]uint64, answeredCount int, seconds float64
 // WriteTable writes the report for a terminal, without the per-second series.
 func (r *Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	text := fmt.Sprintf("workload %s, %d accounts, %v s, interface %s, seed %d\n\n", r.Workload, r.AccountCount, r.DurationSeconds,
-		r.Interface, r.Seed)
+	text := fmt.Sprintf("workload %s, %d accounts, %v s, interface %s, %d clients per region, seed %d\n\n", r.Workload, r.AccountCount, r.DurationSeconds,
+		r.Interface, r.ClientCount, r.Seed)
 	text += "CLASS\tCONFIRMED/S\tON TIME\tLOCAL\tLOCAL P50\tLOCAL P99\tP99\tP99.9\tREFUSED\tFALSELY\tUNKNOWN\n"
 	for _, name := range r.classNames {
 		text += formatRow(name, r.PerClass[name])

@@ -21,8 +21,7 @@ const (
 	remoteNodeCount = 3
 )
 
-// sdkCluster holds one SDK client per region. It is the sender of InterfaceSDK, and serves every other purpose
-// than the load with all interfaces.
+// sdkCluster holds one SDK client per region. It serves every other purpose than the load, with all interfaces.
 type sdkCluster struct {
 	ctx     context.Context
 	clients []*client.Client
@@ -34,9 +33,9 @@ func selectEndpoints(endpoints *client.Endpoints, part PartOptions) *client.Endp
 	selected := *endpoints
 	selected.Regions = maps.Clone(endpoints.Regions)
 	for name, region := range endpoints.Regions {
-		if part.isRemote(name) && len(region.Nodes) > remoteNodeCount {
-			first := part.Index * remoteNodeCount % len(region.Nodes)
-			selected.Regions[name] = client.RegionEndpoints{Nodes: slices.Concat(region.Nodes, region.Nodes)[first:][:remoteNodeCount]}
+		if nodes := listEntryNodes(region); part.isRemote(name) && len(region.Nodes) > remoteNodeCount {
+			first := part.Index * remoteNodeCount % len(nodes)
+			selected.Regions[name] = client.RegionEndpoints{Nodes: slices.Concat(nodes, nodes)[first:][:min(remoteNodeCount, len(nodes))]}
 		}
 	}
 	return &selected
@@ -46,19 +45,23 @@ func (o *PartOptions) isRemote(region string) bool {
 	return o.Index > 0 && o.Region != "" && o.Region != region
 }
 
-func dialCluster(ctx context.Context, options *Options) (*sdkCluster, error) {
-	cluster := &sdkCluster{ctx: ctx}
+func dialRegion(options *Options, region string) (*client.Client, error) {
 	var batchInterval time.Duration
 	if !options.AcceptsPace {
 		batchInterval = max(options.BatchInterval, time.Nanosecond)
 	}
+	// One client stands for many customers, so a token of its own would make each wait for the others' writes.
+	return client.New(options.Endpoints, client.Options{
+		Region: region, Timeout: attemptTimeout + responseGrace, AttemptTimeout: attemptTimeout, DisableConsistencyToken: true,
+		DisableLeaderRouting: options.DisableLeaderRouting || options.Part.isRemote(region),
+		BatchInterval:        batchInterval,
+	})
+}
+
+func dialCluster(ctx context.Context, options *Options) (*sdkCluster, error) {
+	cluster := &sdkCluster{ctx: ctx}
 	for _, region := range options.Endpoints.ListRegions() {
-		// One client stands for many customers, so a token of its own would make each wait for the others' writes.
-		regionClient, err := client.New(options.Endpoints, client.Options{
-			Region: region, Timeout: attemptTimeout + responseGrace, AttemptTimeout: attemptTimeout, DisableConsistencyToken: true,
-			DisableLeaderRouting: options.DisableLeaderRouting || options.Part.isRemote(region),
-			BatchInterval:        batchInterval,
-		})
+		regionClient, err := dialRegion(options, region)
 		if err != nil {
 			cluster.closeConnections()
 			return nil, fmt.Errorf("region %s: %w", region, err)
@@ -75,8 +78,12 @@ func (c *sdkCluster) closeConnections() {
 }
 
 func (c *sdkCluster) sendOperations(region int, operations []*pb.Operation, consistencyToken string, done func(int, *pb.Result)) {
+	submitOperations(c.ctx, c.clients[region], operations, consistencyToken, done)
+}
+
+func submitOperations(ctx context.Context, target *client.Client, operations []*pb.Operation, consistencyToken string, done func(int, *pb.Result)) {
 	options := client.SubmitOptions{ConsistencyToken: consistencyToken, Timeout: attemptTimeout + responseGrace}
-	c.clients[region].Submit(c.ctx, operations, options, func(index int, result *pb.Result, err error) {
+	target.Submit(ctx, operations, options, func(index int, result *pb.Result, err error) {
 		if err != nil {
 			result = newErrorResult(getErrorCode(err), err)
 		}

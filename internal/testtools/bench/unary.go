@@ -1,10 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,20 +26,22 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
-// nodeAvoidanceTime is how long a node gets no requests after a write to it had an unknown outcome.
+// nodeAvoidanceTime is how long a node gets no requests from a client after a write to it had an unknown outcome. A node
+// that refuses connections would otherwise always have the fewest requests in flight.
 const nodeAvoidanceTime = time.Second
 
-// unarySender sends each operation as its own request, to the nodes of a region in turn, as a plain client behind
-// a load balancer would.
-type unarySender struct {
-	ctx      context.Context
-	clock    clock
-	regions  [][]*unaryNode
-	rotation atomic.Uint32
+// unaryClient sends each operation as its own request, to the node of its subset that has the fewest of its requests in flight.
+type unaryClient struct {
+	ctx   context.Context
+	clock clock
+	nodes []*unaryNode
+	// warmPoolSize is the number of concurrent probes per node.
+	warmPoolSize int
 }
 
 type unaryNode struct {
-	connection unaryConnection
+	connection    unaryConnection
+	inFlightCount atomic.Int64
 	// avoidUntil is a time.Duration on the run's clock.
 	avoidUntil atomic.Int64
 }
@@ -45,60 +52,101 @@ type unaryConnection interface {
 	closeConnection()
 }
 
-func (r *run) newUnarySender(ctx context.Context) (*unarySender, error) {
+// listEntryNodes returns the gateways of region or, if it has none, all its nodes.
+func listEntryNodes(region client.RegionEndpoints) []client.NodeEndpoint {
+	gateways := slices.DeleteFunc(slices.Clone(region.Nodes), func(node client.NodeEndpoint) bool { return !node.Gateway })
+	if len(gateways) == 0 {
+		return region.Nodes
+	}
+	return gateways
+}
+
+// selectSubset returns the indexes of the nodes of the client clientIndex. Over the clients from 0 to any index, the
+// nodes' client counts differ by at most 1. Each nodeCount clients use another permutation, so that the clients of a
+// slow node move to many others.
+func selectSubset(clientIndex, nodeCount, subsetSize int) []int {
+	permutation := rand.New(rand.NewPCG(uint64(clientIndex/nodeCount), 0)).Perm(nodeCount)
+	subsetSize = min(subsetSize, nodeCount)
+	return slices.Concat(permutation, permutation)[clientIndex*subsetSize%nodeCount:][:subsetSize]
+}
+
+func (r *run) newUnaryClient(ctx context.Context, region string, clientIndex int) (*unaryClient, error) {
 	tlsConfig, err := r.Endpoints.NewTLSConfig()
 	if err != nil {
 		return nil, err
 	}
 	dial := dialGRPC
 	if r.Interface == InterfaceJSON {
-		dial = dialJSON
+		dial = r.dialJSON
 	}
-	sender := &unarySender{ctx: ctx, clock: r.clock, regions: make([][]*unaryNode, len(r.regions))}
-	for index, region := range r.regions {
-		for _, node := range r.Endpoints.Regions[region].Nodes {
-			connection, err := dial(node, r.Endpoints.Token, tlsConfig.Clone())
-			if err != nil {
-				sender.closeConnections()
-				return nil, fmt.Errorf("node %s: %w", node.Name, err)
-			}
-			sender.regions[index] = append(sender.regions[index], &unaryNode{connection: connection})
+	nodes := listEntryNodes(r.Endpoints.Regions[region])
+	subset := selectSubset(clientIndex, len(nodes), cmp.Or(r.NodesPerClient, DefaultNodesPerClient))
+	created := &unaryClient{ctx: ctx, clock: r.clock, warmPoolSize: r.computeWarmPoolSize(len(subset))}
+	for _, index := range subset {
+		connection, err := dial(nodes[index], r.Endpoints.Token, tlsConfig.Clone())
+		if err != nil {
+			created.closeConnections()
+			return nil, fmt.Errorf("node %s: %w", nodes[index].Name, err)
 		}
+		created.nodes = append(created.nodes, &unaryNode{connection: connection})
 	}
-	return sender, nil
+	return created, nil
 }
 
-func (s *unarySender) closeConnections() {
-	for _, nodes := range s.regions {
-		for _, node := range nodes {
-			node.connection.closeConnection()
+func (c *unaryClient) openConnections(probe *pb.Operation) (err error) {
+	results := make(chan *pb.Result)
+	for _, node := range slices.Repeat(c.nodes, c.warmPoolSize) {
+		go func() { results <- c.executeOperation(node, probe, "") }()
+	}
+	for index := range len(c.nodes) * c.warmPoolSize {
+		if probeErr := getProbeError(<-results); index == 0 || probeErr == nil {
+			err = probeErr
 		}
+	}
+	return err
+}
+
+func (c *unaryClient) closeConnections() {
+	for _, node := range c.nodes {
+		node.connection.closeConnection()
 	}
 }
 
-func (s *unarySender) chooseNode(region int) *unaryNode {
-	nodes, first, now := s.regions[region], int(s.rotation.Add(1)), int64(s.clock.Now())
-	for offset := range nodes {
-		if node := nodes[(first+offset)%len(nodes)]; node.avoidUntil.Load() <= now {
-			return node
+// chooseNode breaks ties at random, and chooses an avoided node only if all are avoided.
+func (c *unaryClient) chooseNode() (chosen *unaryNode) {
+	first, now, lowestCost := rand.IntN(len(c.nodes)), int64(c.clock.Now()), int64(math.MaxInt64)
+	for offset := range c.nodes {
+		node := c.nodes[(first+offset)%len(c.nodes)]
+		cost := node.inFlightCount.Load()
+		if node.avoidUntil.Load() > now {
+			cost = math.MaxInt32
+		}
+		if cost < lowestCost {
+			chosen, lowestCost = node, cost
 		}
 	}
-	return nodes[first%len(nodes)]
+	return chosen
 }
 
-func (s *unarySender) sendOperations(region int, operations []*pb.Operation, consistencyToken string, done func(int, *pb.Result)) {
+func (c *unaryClient) sendOperations(operations []*pb.Operation, consistencyToken string, done func(int, *pb.Result)) {
 	for index, operation := range operations {
+		node := c.chooseNode()
+		node.inFlightCount.Add(1)
 		go func() {
-			ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout+responseGrace)
-			defer cancel()
-			node := s.chooseNode(region)
-			result := node.connection.executeOperation(ctx, operation, consistencyToken)
+			result := c.executeOperation(node, operation, consistencyToken)
 			if operation.GetGetAccount() == nil && checker.ParseResult(result) == checker.Unknown {
-				node.avoidUntil.Store(int64(s.clock.Now() + nodeAvoidanceTime))
+				node.avoidUntil.Store(int64(c.clock.Now() + nodeAvoidanceTime))
 			}
+			node.inFlightCount.Add(-1)
 			done(index, result)
 		}()
 	}
+}
+
+func (c *unaryClient) executeOperation(node *unaryNode, operation *pb.Operation, consistencyToken string) *pb.Result {
+	ctx, cancel := context.WithTimeout(c.ctx, attemptTimeout+responseGrace)
+	defer cancel()
+	return node.connection.executeOperation(ctx, operation, consistencyToken)
 }
 
 type grpcConnection struct {
@@ -107,10 +155,10 @@ type grpcConnection struct {
 	bearerToken string
 }
 
-// dialGRPC follows the SDK's rule: TLS for every address but a loopback address.
+// dialGRPC follows the SDK's rule: TLS for every address but a loopback address of a node without https.
 func dialGRPC(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Config) (unaryConnection, error) {
 	transport := credentials.NewTLS(tlsConfig)
-	if host, _, _ := net.SplitHostPort(node.GRPC); host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if host, _, _ := net.SplitHostPort(node.GRPC); (host == "localhost" || net.ParseIP(host).IsLoopback()) && !strings.HasPrefix(node.HTTP, "https:") {
 		transport = insecure.NewCredentials()
 	}
 	reconnect := backoff.Config{BaseDelay: nodeAvoidanceTime / 10, Multiplier: 2, MaxDelay: nodeAvoidanceTime}
@@ -121,7 +169,6 @@ func dialGRPC(node client.NodeEndpoint, bearerToken string, tlsConfig *tls.Confi
 	if err != nil {
 		return nil, err
 	}
-	channel.Connect()
 	return &grpcConnection{channel: channel, api: pb.NewLedgerClient(channel), bearerToken: bearerToken}, nil
 }
 

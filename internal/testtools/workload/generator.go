@@ -3,6 +3,7 @@ package workload
 import (
 	"container/heap"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -62,6 +63,8 @@ type Part struct {
 	Index, Count int
 	// Region, if not empty, selects only the payments that arrive there, with their reads and retries in any region.
 	Region string
+	// SpansShards divides the customers independently of their shards, so that every part sends to all leaders.
+	SpansShards bool
 }
 
 // HasAccount reports whether an account belongs to part, when the accounts are divided like their payments at home.
@@ -70,6 +73,9 @@ func (w *Workload) HasAccount(part Part, index int) bool {
 }
 
 func (p *Part) hasCustomer(w *Workload, index int) bool {
+	if p.Count > 1 && p.SpansShards {
+		return int(crc32.ChecksumIEEE([]byte(w.GetAccountID(index)))%uint32(p.Count)) == p.Index
+	}
 	return p.Count <= 1 || ids.GetShard(w.GetAccountID(index), p.Count) == p.Index
 }
 
