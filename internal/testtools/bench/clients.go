@@ -138,7 +138,7 @@ func (r *run) startFleet(ctx context.Context) error {
 func (r *run) newLoadClient(ctx context.Context, region, index int, isOnlyClient bool) (loadClient, error) {
 	switch {
 	case r.Interface != InterfaceSDK:
-		return r.newUnaryClient(ctx, r.regions[region], index)
+		return r.newUnaryClient(r.regions[region], index)
 	case isOnlyClient && !r.ColdStart: // A second client would count toward the nodes' pace.
 		return newSharedSDKClient(ctx, r.cluster.clients[region]), nil
 	default:

@@ -89,14 +89,14 @@ func TestPlainClientsUseOnlyTheGateways(t *testing.T) {
 // channelConnection answers each request with the next result of its channel.
 type channelConnection chan *pb.Result
 
-func (c channelConnection) executeOperation(context.Context, *pb.Operation, string) *pb.Result {
-	return <-c
+func (c channelConnection) startOperation(_ *pb.Operation, _ string, done func(*pb.Result)) {
+	go func() { done(<-c) }()
 }
 func (c channelConnection) closeConnection() { close(c) }
 
 func TestClientChoosesTheFewestRequestsInFlightAndAvoidsAFailedNode(t *testing.T) {
 	first, second := make(channelConnection), make(channelConnection)
-	member := &unaryClient{ctx: t.Context(), clock: clock{time.Now()}, nodes: []*unaryNode{{connection: first}, {connection: second}}}
+	member := &unaryClient{clock: clock{time.Now()}, nodes: []*unaryNode{{connection: first}, {connection: second}}}
 	defer member.closeConnections()
 	answered := make(chan struct{}, 6)
 	deposit := &pb.Operation{Request: &pb.Operation_Deposit{Deposit: &pb.DepositRequest{}}}

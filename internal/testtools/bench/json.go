@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -9,12 +8,14 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,7 @@ const (
 	// redialDelay keeps the retries to a dead node from taking the CPU time that the answers of the others need.
 	redialDelay     = 10 * time.Millisecond
 	maxResponseSize = 1 << 20
+	accountsPath    = "/v1/accounts/"
 )
 
 // unsentResult ends an attempt that the generator could not send.
@@ -45,11 +47,14 @@ var httpErrorCodes = map[int]codes.Code{
 	http.StatusServiceUnavailable: codes.Unavailable, http.StatusGatewayTimeout: codes.DeadlineExceeded,
 }
 
-// jsonConnection uses fasthttp, because net/http's two goroutines per connection saturate the generator while thousands
+// jsonConnection is a pool of HTTP/1.1 connections. It uses fasthttp, because net/http's two goroutines per connection saturate the generator while thousands
 // of calls wait. See journal/retry-storms.md.
 type jsonConnection struct {
 	client                     *fasthttp.HostClient
 	accountsURL, authorization string
+	tasks                      chan func()
+	closed                     chan struct{}
+	workerCount                atomic.Int64
 }
 
 type paymentBody struct {
@@ -68,20 +73,26 @@ func (o *ClientOptions) dialJSON(node client.NodeEndpoint, bearerToken string, t
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("http is %q, expected an http or https URL", node.HTTP)
 	}
-	accountsURL, authorization := strings.TrimSuffix(node.HTTP, "/")+"/v1/accounts/", "Bearer "+bearerToken
-	if o.HTTPVersion == HTTP2 {
-		return newHTTP2Connection(accountsURL, authorization, tlsConfig), nil
-	}
 	isTLS := parsed.Scheme == "https"
+	address := fasthttp.AddMissingPort(parsed.Host, isTLS)
+	if !isTLS {
+		tlsConfig = nil
+	}
+	if o.HTTPVersion == HTTP2 {
+		return newHTTP2Connection(address, tlsConfig, jsonCodec{strings.TrimSuffix(parsed.EscapedPath(), "/") + accountsPath}, bearerToken), nil
+	}
 	pool := &fasthttp.HostClient{
-		Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: tlsConfig,
+		Addr: address, IsTLS: isTLS, TLSConfig: tlsConfig,
 		MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
 		MaxResponseBodySize: maxResponseSize, MaxIdemponentCallAttempts: 1, DialTimeout: new(pacedDialer).dialNode,
 	}
 	if o.PoolSize > 0 {
 		pool.MaxConns, pool.MaxConnWaitTimeout = o.PoolSize, attemptTimeout
 	}
-	return &jsonConnection{client: pool, accountsURL: accountsURL, authorization: authorization}, nil
+	return &jsonConnection{
+		client: pool, tasks: make(chan func()), closed: make(chan struct{}),
+		accountsURL: strings.TrimSuffix(node.HTTP, "/") + accountsPath, authorization: "Bearer " + bearerToken,
+	}, nil
 }
 
 // pacedDialer repeats a refusal for redialDelay, without dialing.
@@ -98,9 +109,12 @@ func (d *pacedDialer) dialNode(address string, timeout time.Duration) (net.Conn,
 	return connection, err
 }
 
-func (c *jsonConnection) closeConnection() { c.client.CloseIdleConnections() }
+func (c *jsonConnection) closeConnection() {
+	close(c.closed)
+	c.client.CloseIdleConnections()
+}
 
-// encodeJSONRequest returns the path after /v1/accounts/, and the body of a POST or nil for a GET.
+// encodeJSONRequest returns the path after accountsPath, and the body of a POST or nil for a GET.
 func encodeJSONRequest(operation *pb.Operation) (path string, content []byte, err error) {
 	var body any
 	switch request := operation.GetRequest().(type) {
@@ -130,8 +144,54 @@ func encodeJSONRequest(operation *pb.Operation) (path string, content []byte, er
 	return path, content, err
 }
 
-// executeOperation ends at the deadline of ctx, but not when ctx is cancelled.
-func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Operation, consistencyToken string) *pb.Result {
+// jsonCodec is the http2Codec of InterfaceJSON.
+type jsonCodec struct{ pathPrefix string }
+
+func (c jsonCodec) encodeRequest(fields []hpack.HeaderField, operation *pb.Operation) ([]hpack.HeaderField, []byte, error) {
+	path, body, err := encodeJSONRequest(operation)
+	// A path seldom repeats, so it stays out of the compression table.
+	fields = append(fields, hpack.HeaderField{Name: ":path", Value: c.pathPrefix + path, Sensitive: true})
+	if body == nil {
+		return append(fields, hpack.HeaderField{Name: ":method", Value: http.MethodGet}), nil, err
+	}
+	return append(fields, hpack.HeaderField{Name: ":method", Value: http.MethodPost}, hpack.HeaderField{Name: "content-type", Value: "application/json"},
+		hpack.HeaderField{Name: "content-length", Value: strconv.Itoa(len(body))}), body, err
+}
+
+func (jsonCodec) decodeResponse(fields []hpack.HeaderField, body []byte, isRead bool) *pb.Result {
+	statusCode, _ := strconv.Atoi(findHeaderValue(fields, ":status")) // 0 is not a valid answer.
+	return parseJSONResponse(statusCode, body, isRead)
+}
+
+// startOperation reuses an idle goroutine, whose stack has already grown.
+func (c *jsonConnection) startOperation(operation *pb.Operation, consistencyToken string, done func(*pb.Result)) {
+	deadline := time.Now().Add(attemptTimeout + responseGrace)
+	task := func() { done(c.executeOperation(deadline, operation, consistencyToken)) }
+	select {
+	case c.tasks <- task:
+	default:
+		go c.runTasks(task)
+	}
+}
+
+// runTasks runs first, and then the tasks that it receives until closeConnection.
+func (c *jsonConnection) runTasks(first func()) {
+	first()
+	if c.workerCount.Add(1) > maxWarmPoolSize {
+		c.workerCount.Add(-1)
+		return
+	}
+	for {
+		select {
+		case task := <-c.tasks:
+			task()
+		case <-c.closed:
+			return
+		}
+	}
+}
+
+func (c *jsonConnection) executeOperation(deadline time.Time, operation *pb.Operation, consistencyToken string) *pb.Result {
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
@@ -149,7 +209,6 @@ func (c *jsonConnection) executeOperation(ctx context.Context, operation *pb.Ope
 	if consistencyToken != "" {
 		request.Header.Set("Consistency-Token", consistencyToken)
 	}
-	deadline, _ := ctx.Deadline()
 	switch err := c.client.DoDeadline(request, response, deadline); {
 	case errors.Is(err, fasthttp.ErrNoFreeConns) || errors.Is(err, syscall.EMFILE):
 		return unsentResult
@@ -173,15 +232,8 @@ func parseJSONResponse(statusCode int, content []byte, isRead bool) *pb.Result {
 		}
 		return newErrorResult(code, fmt.Errorf("HTTP %d: %s", statusCode, content))
 	}
-	result, decoder := &pb.Result{}, protojson.UnmarshalOptions{DiscardUnknown: true}
-	var message proto.Message
-	if isRead {
-		result.Response = &pb.Result_Account{Account: &pb.Account{}}
-		message = result.GetAccount()
-	} else {
-		result.Response = &pb.Result_Write{Write: &pb.WriteResponse{}}
-		message = result.GetWrite()
-	}
+	result, message := newEmptyResult(isRead)
+	decoder := protojson.UnmarshalOptions{DiscardUnknown: true}
 	if flatjson.DecodeMessage(content, message, decoder) {
 		return result
 	}

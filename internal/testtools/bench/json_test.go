@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -19,6 +18,12 @@ import (
 )
 
 var accountRead = &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: "us.a"}}}
+
+func startRead(connection unaryConnection) <-chan *pb.Result {
+	results := make(chan *pb.Result, 1)
+	connection.startOperation(accountRead, "", func(result *pb.Result) { results <- result })
+	return results
+}
 
 func TestJSONReadIsSentOnceAndAnOversizedAnswerIsInvalid(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -38,9 +43,7 @@ func TestJSONReadIsSentOnceAndAnOversizedAnswerIsInvalid(t *testing.T) {
 			defer server.Close()
 			connection, err := new(ClientOptions).dialJSON(client.NodeEndpoint{HTTP: server.URL}, "token", server.Client().Transport.(*http.Transport).TLSClientConfig)
 			require.NoError(t, err)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			require.Equal(t, test.expected, checker.ParseResult(connection.executeOperation(ctx, accountRead, "")))
+			require.Equal(t, test.expected, checker.ParseResult(<-startRead(connection)))
 			require.EqualValues(t, 1, requestCount.Load())
 		})
 	}
@@ -86,12 +89,9 @@ func TestJSONAttemptDoesNotWaitForAConnectionAndIdleConnectionsClose(t *testing.
 	connection.(*jsonConnection).client.SetMaxConns(1)
 	connection.(*jsonConnection).client.MaxIdleConnDuration = 100 * time.Millisecond
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	first := make(chan *pb.Result, 1)
-	go func() { first <- connection.executeOperation(ctx, accountRead, "") }()
+	first := startRead(connection)
 	<-received
-	second := connection.executeOperation(ctx, accountRead, "")
+	second := <-startRead(connection)
 	close(release)
 	require.Same(t, unsentResult, second)
 	require.Equal(t, checker.Unknown, checker.ParseResult(second))

@@ -27,13 +27,16 @@ func reactToTransfers(t *testing.T, ledger *fakeLedger, configure func(*Options)
 	configure(&options)
 	r := &run{Options: options, clock: clock{time.Now()}, regions: fakeRegions, progress: progress.NewDisplay(nil)}
 	require.NoError(t, r.acceptAssignment(assignment{Seed: 1, AccountPrefix: "a", ShardCount: 1}))
-	closeConnections, err := r.dialClients(t.Context())
-	defer closeConnections()
-	require.NoError(t, err)
+	for _, cluster := range []**sdkCluster{&r.cluster, &r.payeeCluster} {
+		dialed, err := dialCluster(t.Context(), &r.Options)
+		require.NoError(t, err)
+		defer dialed.closeConnections()
+		*cluster = dialed
+	}
 	require.NoError(t, r.openAccounts(t.Context()))
 	generator, err := r.workload.NewGenerator(workload.Part{})
 	require.NoError(t, err)
-	dispatch := r.newDispatcher(r.loadSender)
+	dispatch := r.newDispatcher(r.cluster)
 	dispatch.metrics = newLoadMetrics(0, r.Duration)
 	for range 100 {
 		dispatch.startRequest(r.buildRequest(generator.GenerateOperation(), 0))

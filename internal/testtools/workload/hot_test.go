@@ -13,7 +13,7 @@ func TestMerchantIsReadAtItsReadRateByAllPartsTogether(t *testing.T) {
 	traffic, err := New(spec, Options{Regions: []string{"eu", "us"}, Seed: 1})
 	require.NoError(t, err)
 	merchant, readCount, paymentCount := spec.AccountCount-1, 0, 0
-	for _, part := range []Part{{0, 2, "us"}, {1, 2, "us"}, {0, 1, "eu"}} {
+	for _, part := range []Part{{Count: 2, Region: "us"}, {Index: 1, Count: 2, Region: "us"}, {Count: 1, Region: "eu"}} {
 		generator, err := traffic.NewGenerator(part)
 		require.NoError(t, err)
 		for operation := generator.GenerateOperation(); operation.At < 20*time.Second; operation = generator.GenerateOperation() {
