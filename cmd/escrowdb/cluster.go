@@ -129,6 +129,9 @@ func showCluster(ctx context.Context, s *adminSession, _ []string) error {
 			} else if node.Witness {
 				state = "witness"
 			}
+			if node.Gateway {
+				state = strings.TrimSuffix("gateway, "+state, ", active")
+			}
 			for _, replica := range statuses[node.Name].GetReplicas() {
 				suffix, found := map[string]string{"leader": "*", "follower": ""}[replica.GetRole()]
 				if !found {

@@ -59,8 +59,12 @@ func (f *newNodeFlags) addNode(ctx context.Context, s *adminSession, region int)
 		return err
 	}
 	s.updateEndpointsFile(region)
-	s.logger.Printf("Copy %s, credentials/ca.pem, any credentials/archive.key and credentials/nodes/%s.pem to the host of %[2]s, "+
-		"and start it on an empty data directory, without --format.", f.configPath, f.node.Name)
+	sharedFiles := "credentials/ca.pem, any credentials/archive.key"
+	if f.node.Gateway {
+		sharedFiles = "credentials/ca.pem"
+	}
+	s.logger.Printf("Copy %s, %s and credentials/nodes/%s.pem to the host of %[3]s, "+
+		"and start it on an empty data directory, without --format.", f.configPath, sharedFiles, f.node.Name)
 	return nil
 }
 
@@ -78,6 +82,9 @@ func checkLocalConfiguration(running *config.Cluster, configPath string) error {
 
 // compareWithNode returns an error if a flag that is set differs from the existing node of that name.
 func (f *newNodeFlags) compareWithNode(existing *config.Node) error {
+	if f.node.Gateway != existing.Gateway {
+		return fmt.Errorf("--gateway is %t, but node %s exists with %t; add one with another name", f.node.Gateway, existing.Name, existing.Gateway)
+	}
 	for _, flag := range []struct{ name, value, expected string }{
 		{"zone", f.node.Zone, existing.Zone},
 		{"peer-address", f.node.PeerAddress, existing.PeerAddress},
@@ -99,7 +106,7 @@ func (f *newNodeFlags) addDevNode(ctx context.Context, s *adminSession, region i
 	}
 	if !isRepeated {
 		next := s.Cluster.NewRegionSuccessor(region)
-		prepared, err := devcluster.PrepareNode(ctx, s.dataDirectory, node.Name, next.Regions[region].Name, node.Zone)
+		prepared, err := devcluster.PrepareNode(ctx, s.dataDirectory, node.Name, next.Regions[region].Name, node.Zone, node.Gateway)
 		if err != nil {
 			return err
 		}
@@ -131,11 +138,31 @@ func (f *newNodeFlags) publishNode(ctx context.Context, s *adminSession, region 
 	return nil
 }
 
+// activateNode waits until an active node of region has its share of the replicas, or until a gateway is ready.
+func activateNode(ctx context.Context, s *adminSession, region int, id config.NodeID) error {
+	if !s.Cluster.IsGateway(id) {
+		return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit))
+	}
+	err := s.WaitForGateway(ctx, id)
+	if err == nil {
+		s.logger.Printf("%s is ready.", s.Cluster.GetNode(id).Name)
+	}
+	return err
+}
+
+// reportDrained is reportHealthy after the drain or removal of a node. That of a gateway does not check the region.
+func (s *adminSession) reportDrained(id config.NodeID, err error) error {
+	if s.Cluster.IsGateway(id) {
+		return err
+	}
+	return s.reportHealthy(id.Region(), err)
+}
+
 func newAddCommand() *cobra.Command {
 	var added newNodeFlags
 	var skipRebalance bool
 	command := newAdminCommand(&cobra.Command{
-		Use: "add NAME --region REGION --zone ZONE", Short: "Add a node, wait for it to start, and move replicas to it",
+		Use: "add NAME --region REGION (--zone ZONE | --gateway)", Short: "Add a node, wait for it to start, and move replicas to it",
 		Args: requireArgumentCount(1), Annotations: movingAnnotations,
 	}, func(ctx context.Context, s *adminSession, arguments []string) error {
 		region, err := s.FindRegion(s.region)
@@ -146,9 +173,11 @@ func newAddCommand() *cobra.Command {
 		if err := added.addNode(ctx, s, region); err != nil || skipRebalance {
 			return err
 		}
-		return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit))
+		id, _ := s.Cluster.FindNode(added.node.Name)
+		return activateNode(ctx, s, region, id)
 	})
 	added.registerFlags(command)
+	command.Flags().BoolVar(&added.node.Gateway, "gateway", false, "add a gateway, which has no replicas and batches the requests of many clients")
 	command.Flags().BoolVar(&added.node.Witness, "witness", false, "add a witness, which has no replicas and no API")
 	command.Flags().BoolVar(&skipRebalance, "no-rebalance", false, "only change the configuration, such as before adding more nodes")
 	return command
@@ -172,6 +201,7 @@ func newReplaceCommand() *cobra.Command {
 		}
 		old := s.Cluster.GetNode(id)
 		added.node.Name, added.node.Zone, added.node.Witness = arguments[1], cmp.Or(added.node.Zone, old.Zone), old.Witness
+		added.node.Gateway = old.Gateway
 		if err := added.addNode(ctx, s, id.Region()); err != nil {
 			return err
 		}
@@ -187,7 +217,7 @@ func newReplaceCommand() *cobra.Command {
 func newDrainCommand() *cobra.Command {
 	var undo bool
 	command := newAdminCommand(&cobra.Command{
-		Use: "drain NAME", Short: "Move all replicas off a node, which may be down", Args: requireArgumentCount(1),
+		Use: "drain NAME", Short: "Move all replicas off a node, or the clients off a gateway", Args: requireArgumentCount(1),
 		Annotations: movingAnnotations,
 	}, func(ctx context.Context, s *adminSession, arguments []string) error {
 		id, err := s.findNodeInRegion(arguments[0])
@@ -195,12 +225,12 @@ func newDrainCommand() *cobra.Command {
 			return err
 		}
 		if !undo {
-			return s.reportHealthy(id.Region(), s.DrainNode(ctx, id, s.moveLimit))
+			return s.reportDrained(id, s.DrainNode(ctx, id, s.moveLimit))
 		}
 		if err := s.SetNodeState(ctx, id, ""); err != nil {
 			return err
 		}
-		return s.reportHealthy(id.Region(), s.Rebalance(ctx, id.Region(), s.moveLimit))
+		return activateNode(ctx, s, id.Region(), id)
 	})
 	command.Flags().BoolVar(&undo, "undo", false, "make a drained node active again, and move replicas back to it")
 	return command
@@ -224,7 +254,7 @@ func removeNode(ctx context.Context, s *adminSession, arguments []string) error 
 		s.updateEndpointsFile(id.Region())
 		s.logger.Printf("Removed %s. Its process and its data directory are no longer needed.", arguments[0])
 	}
-	return s.reportHealthy(id.Region(), err)
+	return s.reportDrained(id, err)
 }
 
 // findNodeToRemove is findNodeInRegion, which also finds a removed node, so that an interrupted command can be repeated.

@@ -32,7 +32,7 @@ func newNodeCommand() *cobra.Command {
 configuration file. Logs go to standard error as JSON. SIGTERM hands over leadership and stops the node.
 
 Run it once with --format on every node of a new cluster. Never format a replacement disk: a node with an empty
-data directory rejoins by itself.
+data directory rejoins by itself. A gateway stores nothing, and needs no --format.
 
 If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there.`,
 		Args: cobra.NoArgs,

@@ -232,7 +232,7 @@ func (r *restoreCommand) printReport(report *admin.RestoreReport) {
 
 func (r *restoreCommand) listNodeNames() (names []string) {
 	for id, node := range r.Cluster.IterateNodes() {
-		if slices.Contains(r.Regions, id.Region()) {
+		if slices.Contains(r.Regions, id.Region()) && !node.Gateway {
 			names = append(names, node.Name)
 		}
 	}

@@ -86,7 +86,11 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 				problems.addRow(result.Name, fmt.Sprintf("replica of %s has the role %s", replica.GetGroup(), replica.GetRole()))
 			}
 		}
-		nodes.addRow(result.Name, result.Region, state, len(result.status.GetReplicas()), strings.Join(ledGroups, ","),
+		var replicas any = len(result.status.GetReplicas())
+		if result.status.GetGateway() {
+			replicas = "gateway"
+		}
+		nodes.addRow(result.Name, result.Region, state, replicas, strings.Join(ledGroups, ","),
 			formatPeerRegions(result.status.GetPeers()), formatNodeVersion(result.status.GetVersion()),
 			formatDiskUsage(result.status.GetCounters()))
 		for _, alarm := range result.status.GetAlarms() {

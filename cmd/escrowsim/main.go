@@ -29,7 +29,7 @@ const (
 	progressInterval         = 500
 	maxFailureLineCount      = 3
 	// maxNodeCount bounds the simulated network, which has a link for every pair of nodes.
-	maxNodeCount = 1000
+	maxNodeCount, maxGatewayCount = 1000, 100
 	// maxRegionCount is that of the default topology.
 	maxRegionCount = 5
 )
@@ -72,6 +72,7 @@ func newRootCommand() *cobra.Command {
 	set.IntVar(&f.options.AccountCount, "accounts", 0, "account count of --workload (default: the workload's)")
 	set.Float64Var(&f.options.Rate, "rate", 0, "payments per second of --workload (default: the workload's)")
 	set.IntVar(&f.options.NodeCount, "nodes", 0, "nodes per region with --workload (default 3)")
+	set.IntVar(&f.options.GatewayCount, "gateways", 0, "gateways per region with --workload, which get all requests without --route-to-leaders")
 	set.IntVar(&f.options.ShardCount, "shards", 0, "shards with --workload (default 4)")
 	set.IntVar(&f.options.RegionCount, "regions", 0, "regions with --workload (default 5)")
 	set.BoolVar(&f.options.IsSingleCore, "single-core", false, "with --workload, pace the nodes as on one-core machines")
@@ -102,6 +103,8 @@ func (f *flags) completeOptions(output io.Writer) (err error) {
 		return fmt.Errorf("--duration is %v, expected a positive duration", f.options.Duration)
 	case f.workloadName == "" && (f.options.NodeCount != 0 || f.options.ShardCount != 0):
 		return errors.New("--nodes and --shards need --workload; without it the seed draws them")
+	case f.options.GatewayCount != 0 && (f.workloadName == "" || f.options.GatewayCount < 0 || f.options.GatewayCount > maxGatewayCount):
+		return fmt.Errorf("--gateways is %d, expected 1 to %d with --workload", f.options.GatewayCount, maxGatewayCount)
 	case f.options.RegionCount != 0 && (f.workloadName == "" || f.options.RegionCount < 0 || f.options.RegionCount > maxRegionCount):
 		return fmt.Errorf("--regions is %d, expected 1 to %d with --workload", f.options.RegionCount, maxRegionCount)
 	case f.options.SlowShare != 0 && !(f.options.SlowShare >= 0.01 && f.options.SlowShare <= 1 && f.options.ChargesCPU):

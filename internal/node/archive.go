@@ -65,9 +65,9 @@ func (o *bucketOpener) openBucket(ctx context.Context) (*objectstore.Bucket, err
 	return opened, nil
 }
 
-// checkArchiveKey returns an error if a node lacks the key of its archive. A witness needs none.
+// checkArchiveKey returns an error if a node lacks the key of its archive. A witness or a gateway needs none.
 func checkArchiveKey(cluster *config.Cluster, id config.NodeID, credentialsDirectory string) (err error) {
-	if cluster.Archive != nil && !cluster.GetNode(id).Witness {
+	if cluster.Archive != nil && cluster.GetNode(id).CanHostReplicas() {
 		_, err = credentials.ReadArchiveKey(credentialsDirectory, cluster.Archive.KeySHA256)
 	}
 	return err

@@ -5391,6 +5391,7 @@ type NodeAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	GrpcAddress   string                 `protobuf:"bytes,2,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	Gateway       bool                   `protobuf:"varint,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5437,6 +5438,13 @@ func (x *NodeAddress) GetGrpcAddress() string {
 		return x.GrpcAddress
 	}
 	return ""
+}
+
+func (x *NodeAddress) GetGateway() bool {
+	if x != nil {
+		return x.Gateway
+	}
+	return false
 }
 
 type NodeVersion struct {
@@ -5550,8 +5558,10 @@ type NodeStatus struct {
 	Closed bool `protobuf:"varint,26,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The serial numbers of the node certificates that a client must refuse.
 	RevokedCertificates []string `protobuf:"bytes,50,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node has no replicas, and batches its clients' requests to the leaders. While it drains, it is neither ready nor serving.
+	Gateway       bool `protobuf:"varint,81,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -5708,6 +5718,13 @@ func (x *NodeStatus) GetRevokedCertificates() []string {
 		return x.RevokedCertificates
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetGateway() bool {
+	if x != nil {
+		return x.Gateway
+	}
+	return false
 }
 
 type Operation struct {
@@ -6841,10 +6858,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"end_offset\x18\x02 \x01(\x04R\tendOffset\x123\n" +
 	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\x12\x1b\n" +
 	"\tis_netted\x18\x04 \x01(\bR\bisNetted\x121\n" +
-	"\x15has_staged_net_change\x18\x05 \x01(\bR\x12hasStagedNetChange\"D\n" +
+	"\x15has_staged_net_change\x18\x05 \x01(\bR\x12hasStagedNetChange\"^\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xc1\x02\n" +
+	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12\x18\n" +
+	"\agateway\x18\x03 \x01(\bR\agateway\"\xc1\x02\n" +
 	"\vNodeVersion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\rR\n" +
@@ -6855,7 +6873,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9c\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb6\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -6877,7 +6895,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\fhot_accounts\x18\x14 \x03(\v2\x17.escrowdb.v1.HotAccountR\vhotAccounts\x122\n" +
 	"\aversion\x18\x19 \x01(\v2\x18.escrowdb.v1.NodeVersionR\aversion\x12\x16\n" +
 	"\x06closed\x18\x1a \x01(\bR\x06closed\x121\n" +
-	"\x14revoked_certificates\x182 \x03(\tR\x13revokedCertificates\x1a;\n" +
+	"\x14revoked_certificates\x182 \x03(\tR\x13revokedCertificates\x12\x18\n" +
+	"\agateway\x18Q \x01(\bR\agateway\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\a\n" +

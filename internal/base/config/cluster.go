@@ -186,5 +186,13 @@ func IsLoopback(address string) bool {
 }
 
 // GetIdleScale returns the factor by which the region's nodes lengthen the intervals of the messages that they send to
-// every other node of it, so that their rate does not grow with the region.
-func (r *Region) GetIdleScale() int { return 1 + 2*(len(r.Nodes)/32) }
+// every other node of it, so that their rate does not grow with the region. Gateways do not count, so they delay no detection of a failure.
+func (r *Region) GetIdleScale() int {
+	nodeCount := len(r.Nodes)
+	for index := range r.Nodes {
+		if r.Nodes[index].Gateway {
+			nodeCount--
+		}
+	}
+	return 1 + 2*(nodeCount/32)
+}

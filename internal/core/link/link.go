@@ -259,7 +259,7 @@ func (t *Table) listSearchNodes(region int) (found []config.NodeID) {
 	nodes := t.turn.Cluster.Regions[region].Nodes
 	for index := 0; index < len(nodes) && len(found) < maxSearchNodeCount; index++ {
 		node := config.NewNodeID(region, (index+t.shard*config.ReplicaCount)%len(nodes))
-		if nodes[node.Index()].IsServing() && !slices.Contains(t.turn.Placement[region][t.shard], node) {
+		if nodes[node.Index()].CanHostReplicas() && !slices.Contains(t.turn.Placement[region][t.shard], node) {
 			found = append(found, node)
 		}
 	}

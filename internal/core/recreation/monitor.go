@@ -71,7 +71,7 @@ func (m *Monitor) Tick(now time.Duration, cluster *config.Cluster, pollNode func
 	nodes, elapsed := cluster.Regions[m.region].Nodes, now-m.roundStart
 	m.nodes = append(m.nodes, make([]nodeState, len(nodes)-len(m.nodes))...)
 	for ; m.polledCount < len(nodes) && elapsed*time.Duration(len(nodes)) >= m.roundInterval*time.Duration(m.polledCount); m.polledCount++ {
-		if state := &m.nodes[m.polledCount]; nodes[m.polledCount].IsServing() {
+		if state := &m.nodes[m.polledCount]; nodes[m.polledCount].CanHostReplicas() {
 			if state.unansweredCount++; state.isSilent() {
 				state.report = nil
 			}

@@ -56,7 +56,7 @@ func (p *planner) buildPlan() *Plan {
 func (p *planner) exemptZoneOutages() {
 	nodeCounts, silentCounts, loads := map[string]int{}, map[string]int{}, p.computeLoads()
 	for index, node := range p.region.Nodes {
-		if isSilent := p.nodes[index].isSilent(); node.IsServing() && (!isSilent || loads[index].groupCount > 0) {
+		if isSilent := p.nodes[index].isSilent(); node.CanHostReplicas() && (!isSilent || loads[index].groupCount > 0) {
 			if nodeCounts[node.Zone]++; isSilent {
 				silentCounts[node.Zone]++
 			}

@@ -89,7 +89,8 @@ func (n *Network) Send(to config.NodeID, bulk bool, payload []byte) {
 	target := n.getPeer(to)
 	if target.activityTime = n.turn.Now; target.unansweredTime == 0 {
 		target.unansweredTime = n.turn.Now
-	} else if n.turn.Now-target.unansweredTime >= silenceTimeout {
+	} else if n.turn.Now-target.unansweredTime >= silenceTimeout && !n.turn.IsGateway(to) {
+		// A gateway answers no notice. It checks the link itself when they are missing.
 		n.startCheck(target)
 	}
 	if target.check == nil || target.check.path == nil {
@@ -247,12 +248,12 @@ func (n *Network) listCandidatePaths(target config.NodeID, round int) (paths [][
 	return paths
 }
 
-// listRelays returns up to candidateCount serving nodes of the region of end, without end and otherEnd. Each round has the next ones.
+// listRelays returns up to candidateCount nodes of the region of end, without end, otherEnd, witnesses and gateways. Each round has the next ones.
 func (n *Network) listRelays(end, otherEnd config.NodeID, round int) (relays []uint32) {
 	nodes := n.turn.Cluster.Regions[end.Region()].Nodes
 	for offset := 0; offset < len(nodes) && len(relays) < candidateCount; offset++ {
 		index := (end.Index() + 1 + (round-1)*candidateCount + offset) % len(nodes)
-		if node := config.NewNodeID(end.Region(), index); nodes[index].IsServing() && node != end && node != otherEnd {
+		if node := config.NewNodeID(end.Region(), index); nodes[index].CanHostReplicas() && node != end && node != otherEnd {
 			relays = append(relays, uint32(node))
 		}
 	}

@@ -131,7 +131,7 @@ func (h *Host) tickRollbackNotices() {
 		}
 	}
 	for index, node := range h.Cluster.Regions[h.Region].Nodes {
-		if id := config.NewNodeID(h.Region, index); isReporting && id != h.Node && node.State != config.NodeRemoved {
+		if id := config.NewNodeID(h.Region, index); isReporting && id != h.Node && node.State != config.NodeRemoved && !node.Gateway {
 			h.outbox.GetEnvelope(id, false).RollbackNotice = h.newRollbackNotice(id)
 		}
 	}

@@ -23,7 +23,11 @@ const restoreTermBits = 32
 func GetRestoreCount(term uint64) uint64 { return term >> restoreTermBits }
 
 // Format prepares an empty disk as one of a new cluster. It must not be used for a node that has lost its disk.
+// It does nothing for a gateway, which stores nothing.
 func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
+	if cluster.IsGateway(node) {
+		return nil
+	}
 	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return len(region.Groups) > 0 }) {
 		return errors.New("the cluster is not new, since its membership has changed: start the node on an empty data directory instead")
 	}

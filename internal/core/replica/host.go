@@ -31,6 +31,9 @@ type Host struct {
 	*turn.Context
 	options           Options
 	supportedVersions version.Range
+	isGateway         bool
+	// requestCount is the number of clients' requests, apart from those for the status.
+	requestCount uint64
 
 	disk       *disk
 	startup    startup
@@ -94,13 +97,18 @@ func NewHost(options Options) (*Host, error) {
 	h.router, h.repair = router.New(router.NewEnvironment(h.Context), h.outbox), h.newRepairState()
 	var records map[uint32][][]byte
 	var err error
-	if h.disk, records, err = openDisk(&options); err != nil {
+	if h.isGateway = h.IsGateway(h.Node); h.isGateway {
+		h.disk = newGatewayDisk(&options)
+	} else if h.disk, records, err = openDisk(&options); err != nil {
 		return nil, err
 	}
 	h.ClusterVersion = h.disk.record.FormatVersion
 	h.groupNode = &groupNode{
 		clock: &h.Clock, topology: &h.Topology, diagnostics: &h.Diagnostics, counters: h.Counters,
 		outbox: h.outbox, disk: h.disk, load: &h.load, membership: &h.membership, findGroup: h.findGroup,
+	}
+	if h.isGateway {
+		return h, h.beginGateway()
 	}
 	return h, h.beginStartup(records)
 }
@@ -169,11 +177,15 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 	if !h.exchangeConfiguration(from, envelope) {
 		return nil
 	}
-	if h.WallTime.ObserveEnvelope(from, envelope, h.Now) {
-		h.outbox.GetEnvelope(from, false)
+	if h.isGateway {
+		h.WallTime.AdoptLeaderTime(envelope, h.Now)
+	} else {
+		if h.WallTime.ObserveEnvelope(from, envelope, h.Now) {
+			h.outbox.GetEnvelope(from, false)
+		}
+		h.disk.witnessTable.Observe(from, envelope.Disk)
+		h.receiveWitnessMessages(from, envelope)
 	}
-	h.disk.witnessTable.Observe(from, envelope.Disk)
-	h.receiveWitnessMessages(from, envelope)
 	if from.Region() == h.Region {
 		h.groupNode.observeEligibility(from, envelope.CanLead)
 	}
@@ -204,7 +216,10 @@ func (h *Host) Tick() {
 		return
 	}
 	h.raiseClusterVersion(h.Cluster.GetClusterVersion())
-	h.network.Tick()
+	if h.network.Tick(); h.isGateway {
+		h.tickGateway()
+		return
+	}
 	h.tickStartup()
 	if !h.startup.running {
 		return
@@ -254,8 +269,10 @@ func (h *Host) Flush() error {
 			}
 		}
 		if !worked && !h.outbox.HasLocal() && h.Err == nil {
-			h.disk.flush(h.Now)
-			h.updateHeader()
+			if !h.isGateway {
+				h.disk.flush(h.Now)
+				h.updateHeader()
+			}
 			h.outbox.Flush(h.fillHeader)
 			h.endGroupTurns()
 			break
@@ -309,6 +326,7 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 	case h.Err != nil || h.disk.stalled:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, "the node's disk is failing or stalled"))
 	default:
+		h.requestCount++
 		h.router.Submit(request, index, done)
 	}
 }
@@ -330,6 +348,13 @@ func (h *Host) updateHeader() {
 
 // fillHeader sets the fields of an outgoing envelope that describe this node.
 func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) {
+	h.stampVersions(envelope)
+	if h.isGateway {
+		return
+	} else if h.IsGateway(to) {
+		h.WallTime.FillGatewayEnvelope(envelope, h.Now)
+		return
+	}
 	if !bulk {
 		h.WallTime.FillEnvelope(to, envelope, h.Now)
 	}
@@ -337,5 +362,4 @@ func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) 
 	if !h.startup.check.IsAwaitingAnswer(to) {
 		envelope.Disk = h.header.diskPosition
 	}
-	h.stampVersions(envelope)
 }

@@ -41,6 +41,19 @@ func (h *Host) adoptCluster() error {
 	h.membership.setCluster(cluster)
 	h.membership.groups, h.membership.isReconciled = cluster.GetGroups(h.Region), false
 	h.groupNode.setNodeCount(len(cluster.Regions[h.Region].Nodes))
+	if h.isGateway {
+		h.followRestore(cluster.Regions[h.Region].Restore.Version)
+	} else {
+		h.assignWitnesses()
+	}
+	if cluster.GetNode(h.Node).State == config.NodeRemoved {
+		return ErrRemoved
+	}
+	return h.checkRestore()
+}
+
+func (h *Host) assignWitnesses() {
+	cluster := h.Cluster
 	assignment := witness.NewAssignment(cluster, h.Placement)
 	h.startup.witnesses, h.startup.sendTime = assignment.ListWitnesses(h.Node), 0
 	h.startup.counterparts = assignment.ListCounterparts(h.Node)
@@ -50,10 +63,6 @@ func (h *Host) adoptCluster() error {
 			h.disk.witnessTable.Register(node)
 		}
 	}
-	if cluster.GetNode(h.Node).State == config.NodeRemoved {
-		return ErrRemoved
-	}
-	return h.checkRestore()
 }
 
 func (h *Host) getMembershipVersion() uint64 { return h.Cluster.Regions[h.Region].Version }
@@ -183,7 +192,7 @@ func (h *Host) removeShardFiles(isDeleted func(shard int) bool) {
 func (h *Host) listServingNodes() (nodes []*pb.NodeAddress) {
 	for _, node := range h.Cluster.Regions[h.Region].Nodes {
 		if node.IsServing() {
-			nodes = append(nodes, &pb.NodeAddress{Name: node.Name, GrpcAddress: node.GRPCAddress})
+			nodes = append(nodes, &pb.NodeAddress{Name: node.Name, GrpcAddress: node.GRPCAddress, Gateway: node.Gateway})
 		}
 	}
 	return nodes

@@ -33,6 +33,10 @@ func (d *disk) migrateTo(clusterVersion version.Number) {
 }
 
 func (h *Host) raiseClusterVersion(clusterVersion version.Number) {
+	if h.isGateway {
+		h.ClusterVersion = max(h.ClusterVersion, clusterVersion)
+		return
+	}
 	h.disk.migrateTo(clusterVersion)
 	h.ClusterVersion = h.disk.record.FormatVersion
 }

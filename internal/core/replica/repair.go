@@ -205,6 +205,9 @@ func (h *Host) listHistoryLogs(shard int) (logs []*storage.Log) {
 // name. A driver calls it after the scheduler has stopped, and before it discards h and the open files, which may be the last copies. It blocks,
 // and may be repeated after an error.
 func (h *Host) RestoreDeletedFiles() error {
+	if h.isGateway {
+		return nil
+	}
 	err := h.disk.wal.RewriteIfDamaged(h.encodeBaseRecord) // It comes first, since no peer has a copy.
 	for shard := range h.shards {
 		for _, log := range h.listHistoryLogs(shard) {

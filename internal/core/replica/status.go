@@ -16,7 +16,7 @@ import (
 func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
 
 func (h *Host) getStatus() *pb.NodeStatus {
-	isOperational := h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.isDiskSuspect()
+	isOperational := h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.isDiskSuspect() && !h.isDraining()
 	status := &pb.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
 		Ready:    isOperational,
@@ -29,12 +29,16 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		ClusterVersion: h.ClusterVersion,
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
-	status.Counters["pending_repairs"] = uint64(h.countPendingRepairs())
 	status.Counters["silent_peers"] = uint64(h.countSilentPeers())
 	status.Counters["dead_replicas"] = uint64(h.membership.recreation.missingCount)
 	status.Counters["recreating_groups"] = uint64(recreation.CountRecreatingGroups(h.membership.groups))
 	status.Counters["configuration_digest"] = h.membership.digest >> 32 // A metric is a float64.
-	status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
+	if status.Gateway = h.isGateway; h.isGateway {
+		status.Counters["gateway_requests"] = h.requestCount
+	} else {
+		status.Counters["pending_repairs"] = uint64(h.countPendingRepairs())
+		status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
+	}
 	for group, placement := range h.Placement[h.Region] {
 		status.Ready = status.Ready && h.HasLeader(group)
 		status.Serving = status.Serving || isOperational && h.HasLeader(group)

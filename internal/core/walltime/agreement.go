@@ -63,7 +63,9 @@ type Agreement struct {
 	isFloorCurrent bool
 	// recorded is the latest time that the node's committed timestamps have shown before it had an agreed time.
 	recorded epoch
-	alarms   alarmTable
+	// adoptionTime is when a gateway last took floor from a leader.
+	adoptionTime time.Duration
+	alarms       alarmTable
 }
 
 // NewAgreement returns the Agreement of a node that has received no peer's time.
@@ -160,11 +162,15 @@ func (a *Agreement) ObserveCommitted(committed cut.Timestamp, now time.Duration)
 // GetClockLag returns by how much this node's wall clock is behind the agreed time. Without one, it compares the clock with the last
 // agreed time, or else the committed timestamps, and with the region's clock. isKnown is false if the node has had none of them.
 func (a *Agreement) GetClockLag() (lag time.Duration, isKnown bool) {
-	reference := a.floor
-	if !a.hasMajority {
-		reference = max(reference, a.recorded, a.getRegionClock())
-	}
+	reference := a.getReference()
 	return max(reference-a.own, 0), reference != 0
+}
+
+func (a *Agreement) getReference() epoch {
+	if a.hasMajority {
+		return a.floor
+	}
+	return max(a.floor, a.recorded, a.getRegionClock())
 }
 
 // HasAgreedTime reports whether the node knows the time.

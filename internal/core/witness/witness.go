@@ -32,7 +32,8 @@ const (
 
 // Assignment says which nodes witness which. Building it and listing the witnesses of every node take linear time.
 type Assignment struct {
-	// nodes lists, by region, the nodes that have not been removed, and dedicated those of them that only witness.
+	cluster *config.Cluster
+	// nodes lists, by region, the nodes that are neither removed nor gateways, and dedicated those of them that only witness.
 	nodes, dedicated [][]config.NodeID
 	groupPeers       map[config.NodeID][]config.NodeID
 	// groupSpares lists, for each replica, the spares that are assigned to its groups.
@@ -42,11 +43,11 @@ type Assignment struct {
 // NewAssignment takes the placement of the groups of every region.
 func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Assignment {
 	a := &Assignment{
-		nodes: make([][]config.NodeID, len(cluster.Regions)), dedicated: make([][]config.NodeID, len(cluster.Regions)),
+		cluster: cluster, nodes: make([][]config.NodeID, len(cluster.Regions)), dedicated: make([][]config.NodeID, len(cluster.Regions)),
 		groupPeers: map[config.NodeID][]config.NodeID{}, groupSpares: map[config.NodeID][]config.NodeID{},
 	}
 	for id, node := range cluster.IterateNodes() {
-		if region := id.Region(); node.State != config.NodeRemoved {
+		if region := id.Region(); !node.Gateway {
 			if a.nodes[region] = append(a.nodes[region], id); node.Witness {
 				a.dedicated[region] = append(a.dedicated[region], id)
 			}
@@ -69,8 +70,11 @@ func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Ass
 	return a
 }
 
-// ListWitnesses returns the witnesses of node, sorted.
+// ListWitnesses returns the witnesses of node, sorted. A gateway has none.
 func (a *Assignment) ListWitnesses(node config.NodeID) []config.NodeID {
+	if a.cluster.IsGateway(node) {
+		return nil
+	}
 	witnesses, nodes := slices.Concat(a.groupPeers[node], a.dedicated[node.Region()]), a.nodes[node.Region()]
 	slices.Sort(witnesses)
 	witnesses = append(slices.Compact(witnesses), node)

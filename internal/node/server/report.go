@@ -46,10 +46,11 @@ type clusterReport struct {
 
 // clusterReportRow has either Report, which is a nodeReport, or Error.
 type clusterReportRow struct {
-	Name   string          `json:"name"`
-	Region string          `json:"region"`
-	Report json.RawMessage `json:"report,omitempty"`
-	Error  string          `json:"error,omitempty"`
+	Name    string          `json:"name"`
+	Region  string          `json:"region"`
+	Gateway bool            `json:"gateway,omitempty"`
+	Report  json.RawMessage `json:"report,omitempty"`
+	Error   string          `json:"error,omitempty"`
 }
 
 func (s *service) encodeNodeReport(ctx context.Context) ([]byte, error) {
@@ -79,7 +80,7 @@ func (s *service) serveClusterReport(writer http.ResponseWriter, request *http.R
 	report := clusterReport{ShardCount: cluster.ShardCount, Region: cluster.Regions[s.node.Region()].Name}
 	var calls sync.WaitGroup
 	for id, node := range cluster.IterateNodes() {
-		row := &clusterReportRow{Name: node.Name, Region: cluster.Regions[id.Region()].Name}
+		row := &clusterReportRow{Name: node.Name, Region: cluster.Regions[id.Region()].Name, Gateway: node.Gateway}
 		if node.Witness && node.State != config.NodeRemoved {
 			report.Witnesses = append(report.Witnesses, *row)
 		}

@@ -27,7 +27,7 @@ const (
 	maintenanceInterval = 250 * time.Millisecond
 	keepaliveTickCount  = 1 // one full interval without output, so a keepalive every 500 ms
 	silenceTickCount    = 8
-	// In a large region, a connection sends no keepalives after dormantTickCount ticks without a payload.
+	// In a large region, and with a gateway, a connection sends no keepalives after dormantTickCount ticks without a payload.
 	dormantTickCount = 2
 	idleTickCount    = int64(2 * time.Minute / maintenanceInterval)
 
@@ -220,10 +220,11 @@ func (t *Transport) maintainConnections() {
 	region := t.options.Node.Region()
 	tickCount := 0
 	timing.RunPeriodically(t.context, maintenanceInterval, func() {
-		idleScale := t.getCluster().Regions[region].GetIdleScale()
+		cluster := t.getCluster()
+		idleScale := cluster.Regions[region].GetIdleScale()
 		for _, connection := range t.listConnections() {
 			if peer := connection.link.peer; peer.Region() != region || (tickCount+peer.Index())%idleScale == 0 {
-				connection.checkLiveness(peer.Region() == region && idleScale > 1)
+				connection.checkLiveness(peer.Region() == region && idleScale > 1 || cluster.IsGateway(peer) || cluster.IsGateway(t.options.Node))
 			}
 		}
 		tickCount++

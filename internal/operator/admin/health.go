@@ -12,7 +12,7 @@ import (
 // HealthCheck decides from successive statuses whether a region is healthy: every active node is ready and has intact files, and every
 // group has exactly its target replicas as voters, each past an index that the leader reported during the check. They can all lead, hear
 // each other, and have equal states.
-// Any one node of a healthy region may stop.
+// Any one node of a healthy region may stop. Gateways do not count.
 type HealthCheck struct {
 	Cluster *config.Cluster
 	Region  int
@@ -33,7 +33,7 @@ func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) str
 	c.SilentNodes = nil
 	for _, node := range region.Nodes {
 		switch status := statuses[node.Name]; {
-		case node.Witness || node.State != "":
+		case !node.CanHostReplicas() || node.State != "":
 		case status == nil && c.AllowsSilence:
 			c.SilentNodes = append(c.SilentNodes, node.Name)
 		case status == nil:
@@ -132,8 +132,12 @@ func (o *Operator) FetchStatuses(ctx context.Context, region int) map[string]*pb
 
 // fetchStatusesAndErrors returns either a status or an error for each serving node of the region, by name.
 func (o *Operator) fetchStatusesAndErrors(ctx context.Context, region int) (map[string]*pb.NodeStatus, map[string]error) {
+	return o.fetchNodeStatuses(ctx, o.listServingNodes(region))
+}
+
+func (o *Operator) fetchNodeStatuses(ctx context.Context, names []string) (map[string]*pb.NodeStatus, map[string]error) {
 	statuses, statusErrors := map[string]*pb.NodeStatus{}, map[string]error{}
-	for name, answer := range callNodes(ctx, o, o.listServingNodes(region), func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
+	for name, answer := range callNodes(ctx, o, names, func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
 		return node.GetStatus(ctx, &pb.GetStatusRequest{})
 	}) {
 		if answer.err == nil && answer.result.GetName() != name {

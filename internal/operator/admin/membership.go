@@ -91,10 +91,13 @@ func countMoves(cluster *config.Cluster, region, moveLimit int) (count int) {
 	return count
 }
 
-// DrainNode moves every replica off a node, which may be down.
+// DrainNode moves every replica off a node, or the clients off a gateway. The node may be down.
 func (o *Operator) DrainNode(ctx context.Context, id config.NodeID, moveLimit int) error {
 	if err := o.SetNodeState(ctx, id, config.NodeDraining); err != nil {
 		return err
+	}
+	if node := o.Cluster.GetNode(id); node.Gateway {
+		return o.waitForClientsToLeave(ctx, node.Name)
 	}
 	return o.moveReplicas(ctx, id.Region(), moveLimit, true)
 }
@@ -121,11 +124,18 @@ func (o *Operator) repeatRemoval(ctx context.Context, id config.NodeID) error {
 		})
 		delete(o.addresses, node.Name)
 	}
+	if node.Gateway {
+		return nil
+	}
 	return o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region, AllowsSilence: true})
 }
 
 // WaitForNode waits until a serving node answers, or until one is connected to a witness, which has no API.
+// A gateway must also be ready.
 func (o *Operator) WaitForNode(ctx context.Context, region int, name string) error {
+	if id, found := o.Cluster.FindNode(name); found && o.Cluster.IsGateway(id) {
+		return o.WaitForGateway(ctx, id)
+	}
 	return o.waitUntil(ctx, func() (string, error) {
 		statuses, statusErrors := o.fetchStatusesAndErrors(ctx, region)
 		if statusErrors[name] != nil {
@@ -151,6 +161,11 @@ func (o *Operator) RestartNodes(ctx context.Context, region int, restart func(na
 		o.logger.Printf("[%d/%d] Restarting %s", index+1, len(nodes), node.Name)
 		if err := restart(node.Name); err != nil {
 			return fmt.Errorf("restart %s: %w", node.Name, err)
+		}
+		if node.Gateway {
+			if err := o.WaitForNode(ctx, region, node.Name); err != nil {
+				return err
+			}
 		}
 	}
 	return o.WaitUntilHealthy(ctx, region)

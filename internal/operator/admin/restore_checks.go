@@ -146,6 +146,8 @@ func (r *Restore) findRunningNode(ctx context.Context) (runningName string, err 
 		if status := answers[name].result; status.GetReady() && answers[name].err == nil {
 			return "", fmt.Errorf("region %s is healthy, since %s serves every shard; to restore it anyway, stop its nodes first",
 				status.GetRegion(), name)
+		} else if id, found := r.Cluster.FindNode(name); found && r.Cluster.IsGateway(id) {
+			continue // It confirms nothing by itself, and follows the restore once a restored node reaches it.
 		} else if status != nil || isRejection(answers[name].err) {
 			runningName = name
 		}

@@ -114,10 +114,10 @@ func (r *Restore) checkSkippedNodes(skippedNames []string) error {
 	return nil
 }
 
-// listWorkerNodes returns the nodes of the restored regions, except skippedNames.
+// listWorkerNodes returns the nodes of the restored regions, except gateways and skippedNames.
 func (r *Restore) listWorkerNodes(skippedNames []string) (nodes []config.NodeID) {
 	for id, node := range r.Cluster.IterateNodes() {
-		if slices.Contains(r.Regions, id.Region()) && !slices.Contains(skippedNames, node.Name) {
+		if slices.Contains(r.Regions, id.Region()) && !node.Gateway && !slices.Contains(skippedNames, node.Name) {
 			nodes = append(nodes, id)
 		}
 	}

@@ -44,7 +44,7 @@ func listOpenUnreplayedGroups(cluster *config.Cluster, statuses map[string]*pb.N
 }
 
 // checkVersionSupport returns an error that names the nodes not known to support target. A witness has no API, so the
-// wire version of another node's connection stands for it.
+// wire version of another node's connection stands for it. A gateway that does not answer is ignored, since it stores nothing.
 func checkVersionSupport(cluster *config.Cluster, statuses map[string]*pb.NodeStatus, target version.Number) error {
 	outdated, unreachable := listUnsupportedNodes(cluster, statuses, target, nil)
 	if len(outdated)+len(unreachable) > 0 {
@@ -67,9 +67,9 @@ func listUnsupportedNodes(cluster *config.Cluster, statuses map[string]*pb.NodeS
 		if slices.Contains(ignoredRegions, id.Region()) {
 			continue
 		}
-		if maxVersion, found := maxVersions[node.Name]; !found {
+		if maxVersion, found := maxVersions[node.Name]; !found && !node.Gateway {
 			unreachable = append(unreachable, node.Name)
-		} else if maxVersion < target {
+		} else if found && maxVersion < target {
 			outdated = append(outdated, node.Name)
 		}
 	}

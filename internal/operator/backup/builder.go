@@ -271,7 +271,7 @@ func (b *LocalBuilder) ReadFile(file FileRange) ([]byte, error) {
 // WriteDisks implements Builder.
 func (b *LocalBuilder) WriteDisks(shards []BuiltShard) error {
 	for id, node := range b.Cluster.IterateNodes() {
-		if id.Region() != b.plan.Region {
+		if id.Region() != b.plan.Region || node.Gateway {
 			continue
 		}
 		if err := b.writeDisk(id, shards); err != nil {

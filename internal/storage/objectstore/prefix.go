@@ -73,7 +73,7 @@ func (b *Bucket) CheckPrefix(ctx context.Context, nodes []config.Node) error {
 	var names []string
 	zones := map[string]bool{}
 	for _, node := range nodes {
-		if !node.Witness && hasEntry(NodeMarkerPrefix+node.Name) {
+		if !node.Witness && !node.Gateway && hasEntry(NodeMarkerPrefix+node.Name) {
 			names, zones[node.Zone] = append(names, node.Name), true
 		}
 	}

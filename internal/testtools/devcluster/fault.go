@@ -44,7 +44,7 @@ var faultActions = map[string]faultAction{
 	"slow":      {argumentCount: 2, apply: (*Cluster).slowDownNode},
 	"resume":    newNodeAction((*process).resume),
 
-	ActionAddNode: {argumentCount: 3, apply: (*Cluster).addNode},
+	ActionAddNode: {argumentCount: 4, apply: (*Cluster).addNode},
 	ActionReload:  {apply: (*Cluster).reloadConfiguration},
 }
 

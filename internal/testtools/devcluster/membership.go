@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
@@ -15,7 +16,7 @@ import (
 
 // The control actions with which `escrowdb cluster` manages the processes of a dev cluster.
 const (
-	// ActionAddNode takes a name, a region and a zone. See PrepareNode.
+	// ActionAddNode takes a name, a region, a zone, and "true" for a gateway. See PrepareNode.
 	ActionAddNode = "add-node"
 	// ActionReload starts the nodes that have been added, stops those that have been removed, and rewrites the endpoints file.
 	ActionReload = "reload"
@@ -23,8 +24,8 @@ const (
 
 // PrepareNode makes the cluster that runs in directory assign addresses and issue a certificate to a new node. It returns
 // the node's entry, which the caller must add to the running configuration before it sends ActionReload.
-func PrepareNode(ctx context.Context, directory, name, region, zone string) (*config.Node, error) {
-	if err := SendFault(ctx, directory, ActionAddNode, name, region, zone); err != nil {
+func PrepareNode(ctx context.Context, directory, name, region, zone string, isGateway bool) (*config.Node, error) {
+	if err := SendFault(ctx, directory, ActionAddNode, name, region, zone, strconv.FormatBool(isGateway)); err != nil {
 		return nil, err
 	}
 	path, node := getPreparedNodePath(directory, name), new(config.Node)
@@ -51,7 +52,7 @@ func (c *Cluster) addNode(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	next, node := stored.NewRegionSuccessor(regions[0]), config.Node{Name: arguments[0], Zone: arguments[2]}
+	next, node := stored.NewRegionSuccessor(regions[0]), config.Node{Name: arguments[0], Zone: arguments[2], Gateway: arguments[3] == "true"}
 	if err := c.assignNodeAddresses(regions[0], &node); err != nil {
 		return err
 	}

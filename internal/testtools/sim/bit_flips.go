@@ -35,7 +35,7 @@ func (i *injector) flipBits() {
 		i.stopNodes(i.drawSubset(home.nodes), drawElement(s.random, (*node).cutPower, (*node).killProcess))
 	}
 	for range drawLogUniform(s.random, 2, 16) {
-		target := drawElement(s.random, home.nodes...)
+		target := drawElement(s.random, removeGateways(home.nodes)...)
 		names, _ := target.disk.List() // It cannot fail in memory.
 		if names = slices.DeleteFunc(names, func(name string) bool { return len(target.disk.GetContent(name)) == 0 }); len(names) == 0 {
 			continue

@@ -103,7 +103,7 @@ func (s *simulation) drawServer(region int) *node {
 
 func (s *simulation) selectServer(region int, accountID string) *node {
 	if !s.options.RouteToLeaders {
-		return s.drawServer(region)
+		return s.drawEntryNode(region)
 	}
 	home := s.regions[region]
 	return home.nodes[home.placement[ids.GetShard(accountID, s.cluster.ShardCount)][0].Index()]
@@ -164,12 +164,12 @@ func (c blockingCluster) Execute(region int, operations []*pb.Operation) []*pb.R
 func (c blockingCluster) ListEntries(region int, source *pb.ListEntriesRequest) (*pb.ListEntriesResponse, error) {
 	converter, request := c.s.regions[region].converter, new(wire.Request)
 	requireValid(converter.ConvertListEntries(source, request))
-	response := c.s.callNode(c.s.drawServer(region), request)
+	response := c.s.callNode(c.s.drawEntryNode(region), request)
 	return converter.RenderEntries(request, response), server.ConvertError(response)
 }
 
 func (c blockingCluster) GetAudit(region int) (*pb.Audit, error) {
-	response := c.s.callNode(c.s.drawServer(region), &wire.Request{Operation: wire.Operation_AUDIT})
+	response := c.s.callNode(c.s.drawEntryNode(region), &wire.Request{Operation: wire.Operation_AUDIT})
 	return response.GetAudit(), server.ConvertError(response)
 }
 

@@ -196,7 +196,7 @@ type feedReader struct {
 func (f *feedReader) readPage(done func(isAtEnd bool)) {
 	converter, request := f.s.regions[f.region].converter, new(wire.Request)
 	requireValid(converter.ConvertListChanges(&f.query, request))
-	f.s.sendRequest(f.s.drawServer(f.region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
+	f.s.sendRequest(f.s.drawEntryNode(f.region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
 		f.lastMessage = response.GetMessage()
 		page := converter.RenderChanges(request, response)
 		if response.GetCode() == wire.Code_OK {

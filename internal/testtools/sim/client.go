@@ -156,7 +156,7 @@ func (c *client) readAccount(from reader, account checker.AccountIndex, accountI
 
 // sendRead sends a read of accounts that are known to be open, account among them, and calls handle if it succeeds.
 func (c *client) sendRead(from reader, account checker.AccountIndex, request *wire.Request, handle func(checker.Attempt, *wire.Response)) {
-	c.s.sendRequest(c.s.drawServer(from.region), request, server.DefaultTimeout, func(attempt checker.Attempt, response *wire.Response) {
+	c.s.sendRequest(c.s.drawEntryNode(from.region), request, server.DefaultTimeout, func(attempt checker.Attempt, response *wire.Response) {
 		if err := server.ConvertError(response); err != nil {
 			c.s.checker.RecordReadError(account, attempt, checker.ParseCode(status.Code(err)))
 		} else {

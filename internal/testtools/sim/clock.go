@@ -108,7 +108,7 @@ func (m *clockMonitor) countSteppedServers(home *region) int {
 func countClockVoters(home *region, predicate func(*node) bool) (count int) {
 	for _, target := range home.nodes {
 		settings := target.s.cluster.GetNode(target.id)
-		if predicate(target) && (settings == nil || !settings.Witness) {
+		if predicate(target) && (settings == nil || !settings.Witness && !settings.Gateway) {
 			count++
 		}
 	}

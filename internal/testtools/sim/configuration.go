@@ -145,12 +145,12 @@ func (i *injector) splitConfiguration() {
 		i.raiseCounts(i.drawLinks(), duration, getBlockedCount)
 	}
 	for _, region := range order[:min(2, len(order))] {
-		s.operator.changeCredentials(s.drawServer(region))
+		s.operator.changeCredentials(s.drawEntryNode(region))
 		for position := 1; position < config.ReplicaCount; position++ {
 			next := s.cluster.NewRegionSuccessor(region)
 			replicas := drawElement(s.random, next.Regions[region].Groups...).Replicas
 			replicas[0], replicas[position] = replicas[position], replicas[0]
-			s.proposeMembership(s.drawServer(region), next)
+			s.proposeMembership(s.drawEntryNode(region), next)
 		}
 	}
 }

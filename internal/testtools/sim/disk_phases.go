@@ -112,7 +112,7 @@ func (s *simulation) rollBackRegion(home *region) {
 		backups = append(backups, target.disk.Clone())
 	}
 	s.runFor(2 * witnessContactPeriod)
-	exposed := drawElement(s.random, home.nodes...)
+	exposed := drawElement(s.random, removeGateways(home.nodes)...)
 	witnessID := drawElement(s.random, witness.NewAssignment(s.cluster, nil).ListCounterparts(exposed.id)...)
 	remoteWitness, remoteNodes := s.regions[witnessID.Region()].nodes[witnessID.Index()], s.listRemoteNodes(exposed)
 	hasOneLink := s.random.drawChance(0.5)

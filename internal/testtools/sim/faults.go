@@ -98,6 +98,7 @@ func (i *injector) injectFaults() (firstFaultAt time.Duration) {
 		s.runFor(s.scenario.duration)
 		return s.now
 	}
+	i.disturbGateways()
 	meanGap := drawLogUniform(s.random, 100*time.Millisecond, time.Second)
 	s.runFor(s.random.drawUniform(time.Second))
 	for firstFaultAt = s.now; s.now < i.loadEnd; s.runFor(s.random.drawUniform(2 * meanGap)) {
@@ -144,11 +145,12 @@ func (i *injector) healAll() {
 
 func (i *injector) drawRegion() *region { return drawElement(i.s.random, i.s.regions...) }
 
-// drawNode prefers a node that leads a group.
+// drawNode prefers a node that leads a group, and returns no gateway.
 func (i *injector) drawNode() *node {
-	target := drawElement(i.s.random, i.s.nodes...)
+	nodes := removeGateways(i.s.nodes)
+	target := drawElement(i.s.random, nodes...)
 	if target.process == nil || !target.process.host.IsLeading() {
-		return drawElement(i.s.random, i.s.nodes...)
+		return drawElement(i.s.random, nodes...)
 	}
 	return target
 }

@@ -62,6 +62,7 @@ func (n *network) sendMessage(sent message, bulk bool) {
 	_, _ = s.trace.Write(header[:])
 	_, _ = s.trace.Write(sent.payload)
 	n.sampleForReplay(sent)
+	s.checkGatewayMessage(sent)
 	if n.observe != nil {
 		n.observe(sent)
 	}

@@ -27,9 +27,9 @@ var epoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 type region struct {
 	nodes []*node
-	// servers lists the nodes that are not witnesses.
-	servers   []*node
-	converter *server.Converter
+	// servers lists the nodes that are neither witnesses nor gateways.
+	servers, gateways []*node
+	converter         *server.Converter
 	// placement is that of the initial configuration.
 	placement [][]config.NodeID
 	// damagedNode lost data, and has not been seen to recover since.
@@ -113,7 +113,9 @@ func (s *simulation) startCluster() {
 		s.nodes = append(s.nodes, created)
 		home := s.regions[id.Region()]
 		home.nodes = append(home.nodes, created)
-		if !settings.Witness {
+		if settings.Gateway {
+			home.gateways = append(home.gateways, created)
+		} else if !settings.Witness {
 			home.servers = append(home.servers, created)
 		}
 		s.scheduleAfter(s.random.drawUniform(20*time.Millisecond), created.startProcess)

@@ -36,7 +36,7 @@ func (t *randomTraffic) sendPlacementProbe() {
 		AccountId: t.accountIDs[account], Region: drawElement(random, t.s.scenario.topology.Regions...),
 		Amount: drawElement(random, 0, t.drawAmount()), DurationSeconds: uint32(drawLogUniform(random, 1, 100)),
 	}, request))
-	t.s.sendRequest(t.s.drawServer(region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
+	t.s.sendRequest(t.s.drawEntryNode(region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
 		if response.GetCode() == wire.Code_OK {
 			t.s.counters["sim_hints"]++
 		}

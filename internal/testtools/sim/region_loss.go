@@ -152,7 +152,9 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 		l.changeIsolation(1)
 	}
 	for _, lost := range s.regions[l.region].nodes {
-		lost.cutPower()
+		if !lost.isGateway() || random.drawChance(0.5) { // A gateway may outlast its region, and must then follow the restore.
+			lost.cutPower()
+		}
 	}
 	l.lossTime = s.now
 	l.changeIsolation(-1)
@@ -230,7 +232,7 @@ func (l *regionLoss) mayBeLost(write *replayedWrite) bool {
 func (l *regionLoss) readAccount(region int, accountID, consistencyToken string) *wire.Response {
 	request := l.s.newRequest(consistencyToken)
 	request.Operation, request.Account = wire.Operation_GET_ACCOUNT, accountID
-	return l.s.callNode(l.s.drawServer(region), request)
+	return l.s.callNode(l.s.drawEntryNode(region), request)
 }
 
 // requireAccount retries a read until it succeeds.
@@ -270,7 +272,7 @@ func (l *regionLoss) waitForEqualAudits() {
 	for deadline := s.now + recoveryTimeout; s.now < deadline; s.runFor(catchUpPollInterval) {
 		for region := range audits {
 			request := &wire.Request{Operation: wire.Operation_AUDIT}
-			s.sendRequest(s.drawServer(region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
+			s.sendRequest(s.drawEntryNode(region), request, server.DefaultTimeout, func(_ checker.Attempt, response *wire.Response) {
 				audits[region] = response.GetAudit()
 				for _, total := range audits[region].GetTotals() {
 					if total.GetBalanceSum() != total.GetNetInflow() {

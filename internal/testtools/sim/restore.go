@@ -127,7 +127,7 @@ func (s *simulation) gatherAndFence(planner *backup.Planner) {
 	requireRestoreStep(err)
 	s.cluster = next
 	for _, peer := range s.nodes {
-		if running := peer.process; running != nil {
+		if running := peer.process; running != nil && !peer.isGateway() {
 			running.enqueueInput(func() { running.host.SetCluster(next); peer.cluster = next })
 		}
 	}
@@ -147,5 +147,8 @@ func (s *simulation) rebuildRegion(planner *backup.Planner, region int) *backup.
 	s.clockMonitor.forgetListedExtensions()
 	reports, err := planner.RebuildRegions(s.cluster, []int{region}, func(int) time.Time { return epoch.Add(s.now) })
 	requireRestoreStep(err)
+	for _, gateway := range s.regions[region].gateways {
+		gateway.startProcess() // Its file lacks the restore.
+	}
 	return reports[0]
 }

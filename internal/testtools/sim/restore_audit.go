@@ -38,7 +38,7 @@ func (s *simulation) checkCutOffAfterRestore(report *backup.RegionReport, cutOff
 		for deadline := s.now + recoveryTimeout; s.now < deadline; s.runFor(statusPollInterval) {
 			request := new(wire.Request)
 			requireValid(s.regions[region].converter.ConvertGetAudit(&pb.GetAuditRequest{Time: timestamppb.New(cutOff)}, request))
-			if response = s.callNode(s.drawServer(region), request); response.GetAudit() != nil || response.GetCode() == wire.Code_RESTORED {
+			if response = s.callNode(s.drawEntryNode(region), request); response.GetAudit() != nil || response.GetCode() == wire.Code_RESTORED {
 				break
 			}
 		}

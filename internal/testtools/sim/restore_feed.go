@@ -19,7 +19,7 @@ func (s *simulation) checkFeedsAfterRestore(restored int) {
 		requireValid(s.regions[feed.region].converter.ConvertListChanges(&feed.query, request))
 		var response *wire.Response
 		for deadline := s.now + recoveryTimeout; response.GetCode() != wire.Code_RESTORED; s.runFor(statusPollInterval) {
-			if response = s.callNode(s.drawServer(feed.region), request); response.GetFeed() != nil || s.now > deadline {
+			if response = s.callNode(s.drawEntryNode(feed.region), request); response.GetFeed() != nil || s.now > deadline {
 				failRun("region %d answered a feed cursor from before the restore of region %d with {%v}", feed.region, restored, response)
 			}
 		}

@@ -125,7 +125,7 @@ func (l *regionLoss) checkHoldTotals() {
 		for deadline := l.s.now + recoveryTimeout; actual == nil && l.s.now < deadline; {
 			request := l.s.newRequest("")
 			requireValid(l.s.regions[l.region].converter.ConvertGetHold(&pb.GetHoldRequest{AccountId: hold.accountID, HoldId: hold.id}, request))
-			if actual = l.s.callNode(l.s.drawServer(l.region), request).GetHold(); actual == nil {
+			if actual = l.s.callNode(l.s.drawEntryNode(l.region), request).GetHold(); actual == nil {
 				l.s.runFor(statusPollInterval)
 			}
 		}

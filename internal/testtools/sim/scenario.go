@@ -116,7 +116,7 @@ func (s scenario) String() string {
 	var nodeCounts []int
 	for _, region := range s.cluster.Regions {
 		nodeCounts = append(nodeCounts, len(slices.DeleteFunc(slices.Clone(region.Nodes),
-			func(node config.Node) bool { return node.Witness })))
+			func(node config.Node) bool { return node.Witness || node.Gateway })))
 	}
 	return fmt.Sprintf("nodes %v, shards %d, duration %v, tick %v, batch %v, local %v, disk %v, tuning %+v, links %v",
 		nodeCounts, s.cluster.ShardCount, s.duration, s.tickInterval, s.batchDelay, s.localDelay, s.diskDelay, s.tuning, s.topology.Links)

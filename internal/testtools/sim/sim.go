@@ -41,6 +41,8 @@ type Options struct {
 	Rate         float64
 	// NodeCount, per region, and ShardCount apply with Workload. The defaults are 3 and 4.
 	NodeCount, ShardCount int
+	// GatewayCount, per region, overrides the drawn one. With Workload, the gateways get all requests unless RouteToLeaders is set.
+	GatewayCount int
 	// RegionCount applies with Workload, and selects the first regions of the default topology. The default is all.
 	RegionCount int
 	// IsSingleCore applies with Workload, and selects the tuning of one-core machines.
@@ -174,6 +176,7 @@ func (s *simulation) runPhases() {
 	}
 	hasStaticRights := s.useStaticRights()
 	s.selectClusterVersion()
+	s.drawGateways()
 	s.selectRecreationDelay()
 	s.logger.Info("scenario", "value", s.scenario.String())
 	injector := newInjector(s)

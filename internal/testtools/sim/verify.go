@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -43,7 +44,7 @@ func (s *simulation) findDefect(home *region) string {
 			return fmt.Sprintf("%s is not ready: %v", target.name, status.GetReplicas())
 		}
 	}
-	return s.findMissingReplica(home)
+	return cmp.Or(s.findMissingReplica(home), s.findGatewayDefect(home))
 }
 
 func (s *simulation) waitUntilRecovered() {

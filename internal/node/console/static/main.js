@@ -6,7 +6,7 @@ import {createElement, getElement, getInput, getRegionColor, updateChildren} fro
 import {describeStaleness, formatDuration, formatNumber, formatPercent} from './format.js';
 import {takeTokenFromUrl} from './location.js';
 import {PaymentView} from './payment.js';
-import {describeLag, getRegionState, listFailedWitnesses, listSilentNodes, stateSeverities} from './regions.js';
+import {describeLag, describeReadiness, getRegionState, listFailedWitnesses, listSilentNodes, stateSeverities} from './regions.js';
 import {computeQuantile, computeRate, computeSample, computeSum, listRegions, outcomes} from './samples.js';
 import {renderHotAccounts, renderRegionRates, renderShards} from './tables.js';
 import {renderTopology} from './topology.js';
@@ -54,7 +54,7 @@ function renderHealth(report) {
   else if (readyCount < report.nodes.length || failedWitnesses.length > 0 || peers.some((peer) => peer.link !== 'direct')) setHealth('Degraded', 'warning');
   else if (regions.some((region) => describeLag(report, region))) setHealth('Lagging', 'warning');
   else setHealth('Healthy', 'good');
-  getElement('summary').textContent = `${readyCount} of ${report.nodes.length} nodes ready`;
+  getElement('summary').textContent = describeReadiness(report.nodes);
   const unreadyNodes = report.nodes.filter((node) => node.report && !node.report.status.ready).map((node) => node.name);
   getElement('failed-nodes').textContent = Object.entries({'No answer': [...silentNodes, ...failedWitnesses], 'Not ready': unreadyNodes})
     .filter(([, names]) => names.length > 0).map(([state, names]) => `${state}: ${names.join(', ')}.`).join(' ');

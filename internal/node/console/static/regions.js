@@ -29,6 +29,13 @@ export function groupReplicas(report, region) {
 /** @type {(report: ClusterReport, region: string) => number} */
 export const countReadyNodes = (report, region) => listNodes(report, region).filter((node) => node.report?.status.ready).length;
 
+/** @type {(nodes: import('./samples.js').NodeRow[]) => string} a text such as "9 of 9 nodes and 2 of 3 gateways ready" */
+export function describeReadiness(nodes) {
+  const parts = [...Map.groupBy(nodes.toSorted((a, b) => Number(a.gateway ?? 0) - Number(b.gateway ?? 0)), (node) => (node.gateway ? 'gateways' : 'nodes'))]
+    .map(([role, members]) => `${members.filter((node) => node.report?.status.ready).length} of ${members.length} ${role}`);
+  return `${parts.join(' and ')} ready`;
+}
+
 /** @type {(report: ClusterReport) => string[]} */
 export const listSilentNodes = (report) => report.nodes.filter((node) => !node.report).map((node) => node.name);
 

@@ -7,7 +7,7 @@
 /** @typedef {{ready: boolean, closed: boolean, replicas: Replica[], peers: Peer[], alarms: string[], hot_accounts?: HotAccount[], version?: {witness_wire_versions: Record<string, number>}}} NodeStatus */
 /** @typedef {{operation: string, outcome: string, cross_region: boolean, counts: number[]}} Series */
 /** @typedef {{status: NodeStatus, uptime_seconds: number, latency_bounds: number[], requests?: Series[]}} NodeReport */
-/** @typedef {{name: string, region: string, report?: NodeReport, error?: string}} NodeRow */
+/** @typedef {{name: string, region: string, gateway?: boolean, report?: NodeReport, error?: string}} NodeRow */
 /** @typedef {{shard_count: number, region: string, nodes: NodeRow[], witnesses?: NodeRow[], extension?: string}} ClusterReport */
 
 /** @typedef {'confirmed' | 'refused' | 'failed'} Outcome A failure is any error, and each retry counts again. */

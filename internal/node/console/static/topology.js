@@ -48,7 +48,7 @@ function createRegion(report, {name, x, y}, index, radius) {
   const readyCount = countReadyNodes(report, name);
   const readyCaption = isClosed(report, name) ? 'Closed' : `${readyCount}/${nodes.length} up`;
   const caption = readyCount > 0 ? readyCaption : getRegionState(report, name);
-  const descriptions = nodes.map((node) => `${node.name}: ${node.error ?? (node.report?.status.ready ? 'ready' : 'not ready')}`);
+  const descriptions = nodes.map((node) => `${node.name}${node.gateway ? ' (gateway)' : ''}: ${node.error ?? (node.report?.status.ready ? 'ready' : 'not ready')}`);
   const color = readyCount > 0 && !isClosed(report, name) ? getRegionColor(index) : 'var(--bad)';
   return createShape('g', {color, 'data-region': name, ...getButtonAttributes(report)},
     createShape('title', {}, descriptions.join('\n')),
