@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"math"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
@@ -15,7 +14,6 @@ type commandLimits struct {
 	command      uint8
 	kind         postings.Kind
 	nameEncoding postings.NameEncoding
-	flags        uint8
 	role         postings.RepairRole
 	reason       postings.StoredReason
 }
@@ -26,14 +24,14 @@ var earlierVersions = [...]struct {
 	number version.Number
 	limits commandLimits
 }{
-	{version.Negotiated, commandLimits{commandElapsedTime, postings.KindSummaryDebit, postings.NameRecent, postings.FlagRole<<1 - 1, postings.RoleAdvance, postings.ReasonAmountExceedsPayment}},
-	{version.V4, commandLimits{commandEvidence, postings.KindHint, postings.NameRecent, math.MaxUint8, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
-	{version.V5, commandLimits{commandWatchedKeys, postings.KindHint, postings.NameRecent, math.MaxUint8, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
+	{version.Negotiated, commandLimits{commandElapsedTime, postings.KindSummaryDebit, postings.NameRecent, postings.RoleAdvance, postings.ReasonAmountExceedsPayment}},
+	{version.V4, commandLimits{commandEvidence, postings.KindHint, postings.NameRecent, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
+	{version.V5, commandLimits{commandWatchedKeys, postings.KindHint, postings.NameRecent, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
 }
 
 func (used commandLimits) getVersion() version.Number {
 	for _, earlier := range earlierVersions {
-		if limits := earlier.limits; used.command <= limits.command && used.kind <= limits.kind && used.flags <= limits.flags &&
+		if limits := earlier.limits; used.command <= limits.command && used.kind <= limits.kind &&
 			used.nameEncoding <= limits.nameEncoding && used.role <= limits.role && used.reason <= limits.reason {
 			return earlier.number
 		}
@@ -47,7 +45,7 @@ func GetCommandVersion(command []byte) version.Number {
 	used := commandLimits{command: reader.ReadUint8()}
 	if used.command == commandWrite {
 		var posting postings.Posting
-		if used.flags = posting.ReadFields(&reader, false); reader.Err() != nil {
+		if posting.ReadFields(&reader, false); reader.Err() != nil || posting.HasLongFlags() {
 			return version.Latest
 		}
 		used.kind, used.nameEncoding = posting.Kind, postings.NameEncoding(command[1]>>postings.NameEncodingShift)
@@ -58,7 +56,7 @@ func GetCommandVersion(command []byte) version.Number {
 		if posting.CrossRegion {
 			return max(version.V5, used.getVersion())
 		}
-		if len(posting.GetRightsRegions()) > 0 || posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {
+		if len(posting.Author) > 0 || len(posting.GetRightsRegions()) > 0 || posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {
 			return max(version.V4, used.getVersion())
 		}
 	}

@@ -31,10 +31,9 @@ func TestCommandVersionCoversEveryEnumeration(t *testing.T) {
 	for reason := range pb.Reason_name {
 		requireVersion(reason <= 11, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Refusal: pb.Reason(reason)}))
 	}
-	flagged := encodeWrite(postings.Posting{Kind: postings.KindDeposit, LocalOnly: true, OpensFrozen: true})
-	requireVersion(true, flagged)
-	flagged[len(flagged)-3] |= 0x80 // The reserve and the payee count follow the flags.
-	requireVersion(false, flagged)
+	requireVersion(true, encodeWrite(postings.Posting{Kind: postings.KindDeposit, LocalOnly: true, OpensFrozen: true}))
+	requireVersion(false, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Author: []byte("a")}))
+	require.Equal(t, version.V6, ledger.GetCommandVersion(encodeWrite(postings.Posting{Kind: postings.KindDeposit, CrossRegion: true})))
 }
 
 // The numbers are those of the release d572b19.

@@ -146,7 +146,7 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 		if l.Restores.IsAffectedBy(record) {
 			l.Restores.ObservePosting(record, l.version)
 		}
-		if record.Kind >= postings.KindFreeze && l.History.Archive.CountSegments() > 0 {
+		if record.Kind.ChangesFreezes() && l.History.Archive.CountSegments() > 0 {
 			l.History.Archive.RetainFreezeChange(record, postings.Link(l.History.GetArrivalCount()+1))
 		}
 	} else {
@@ -169,7 +169,7 @@ func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) erro
 	if !isIndexed {
 		l.Index.IndexRecord(record, account, self)
 	}
-	if account != nil && record.Kind >= postings.KindHold {
+	if account != nil && record.Kind.ChangesHolds() {
 		if l.Holds.UpdateOpenHolds(record); record.Origin == l.options.Region && l.History.Archive.CountSegments() > 0 {
 			l.Index.RetainHoldPosting(record, account, self)
 		}

@@ -55,7 +55,7 @@ func (r *RetainedHolds) FindByOffset(offset uint64) []byte {
 	return nil
 }
 
-// RetainHoldPosting is called with each confirmed posting of this region from KindHold on. Like UpdateOpenHolds, it is idempotent.
+// RetainHoldPosting is called with each confirmed posting of this region that changes a hold. Like UpdateOpenHolds, it is idempotent.
 func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row, self postings.Link) {
 	encodeItem := func(key Key) []byte {
 		item := evidenceItem{segmentEntry{key.Hash, uint64(self)}, record.Arrival, new(stream.Cursor).AppendRecord(nil, record.AppendTo(nil))}

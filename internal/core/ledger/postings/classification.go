@@ -1,5 +1,48 @@
 package postings
 
+// kindTraits is a set of properties of a Kind. A kind has only those that traitsByKind lists, so a new one inherits no behaviour.
+type kindTraits uint8
+
+const (
+	traitRequested        kindTraits = 1 << iota // see Posting.IsRequested
+	traitSummable                                // see Kind.IsSummable
+	traitFoundByOwnerOnly                        // see Record.IsFoundByOwnerOnly
+	traitRefusalsInDigest                        // see Kind.HasRefusalsInDigest
+
+	writeTraits = traitRequested | traitRefusalsInDigest
+)
+
+// traitsByKind ends with the highest kind that this release decodes.
+var traitsByKind = [...]kindTraits{
+	KindOpening:           traitRequested | traitFoundByOwnerOnly,
+	KindDeposit:           writeTraits | traitSummable | traitFoundByOwnerOnly,
+	KindWithdrawal:        writeTraits | traitSummable | traitFoundByOwnerOnly,
+	KindDebit:             writeTraits | traitSummable | traitFoundByOwnerOnly,
+	KindCredit:            traitSummable | traitFoundByOwnerOnly,
+	KindGrant:             traitSummable | traitFoundByOwnerOnly,
+	KindHold:              writeTraits | traitSummable,
+	KindCapture:           writeTraits | traitSummable,
+	KindVoid:              writeTraits | traitSummable,
+	KindExpiry:            traitSummable,
+	KindRefund:            writeTraits | traitSummable,
+	KindFreeze:            writeTraits,
+	KindUnfreezeAll:       writeTraits,
+	KindSummaryCredit:     traitSummable,
+	KindSummaryDebit:      traitSummable,
+	KindRecorded:          writeTraits | traitSummable,
+	KindSummaryDeposit:    traitSummable,
+	KindSummaryWithdrawal: traitSummable,
+	KindUnfreeze:          writeTraits,
+	KindAdjustment:        writeTraits | traitSummable,
+	KindRightsChange:      writeTraits,
+	KindHint:              0,
+}
+
+func (k Kind) hasTrait(trait kindTraits) bool { return traitsByKind[k]&trait != 0 }
+
+// ChangesHolds reports whether k is a hold or follows one.
+func (k Kind) ChangesHolds() bool { return k == KindHold || k.FollowsHold() }
+
 // IsExternal reports whether p moves money into or out of the ledger.
 func (p *Posting) IsExternal() bool {
 	return p.Kind == KindOpening || p.Kind == KindDeposit || p.Kind == KindWithdrawal ||
@@ -20,6 +63,4 @@ func (p *Posting) IsSummable() bool {
 }
 
 // IsSummable reports whether all effects of a confirmed posting of kind k are additions.
-func (k Kind) IsSummable() bool {
-	return k != KindOpening && k != KindRightsChange && k != KindHint && !k.ChangesFreezes()
-}
+func (k Kind) IsSummable() bool { return k.hasTrait(traitSummable) }

@@ -18,7 +18,7 @@ import (
 // Kind is the type of a stream record. The values are stored.
 type Kind uint8
 
-// Each comment gives the layout of Posting.Detail.
+// Each comment gives the layout of Posting.Detail. A new kind takes the next value, up to 255, and needs an entry in traitsByKind.
 const (
 	KindMarker            Kind = 1  // not a posting; see AppendMarker
 	KindOpening           Kind = 2  // the currency (2 bytes), optionally rights regions (see splitOpeningDetail), then a share list
@@ -44,10 +44,9 @@ const (
 	KindAdjustment        Kind = 25 // the hold's name, then the timeout in nanoseconds or 0
 	KindRightsChange      Kind = 28 // one region index per byte
 	KindHint              Kind = 29 // the region (1 byte), then the duration in seconds
-	kindLimit             Kind = 30
 )
 
-// The first byte of an encoded posting holds its Kind, its nameEncoding, and whether a byte of flags follows Amount. For a
+// The first byte of an encoded posting holds its Kind, its nameEncoding, and whether flags follow Amount. For a
 // Kind above KindEscape it holds KindEscape, and the Kind is the byte after the timestamp.
 const (
 	KindMask          = 0x0f
@@ -55,19 +54,6 @@ const (
 	NameEncodingShift = 5
 	// DeclaredHashBit marks a record of a dense replacement whose running hash is given, not computed.
 	DeclaredHashBit = 0x80
-)
-
-// Flags of an encoded posting. Each but flagLocalOnly and flagOpensFrozen announces an optional field. With a PaymentName,
-// which neither an opening nor its completion has, flagOpensFrozen stands for Posting.CrossRegion.
-const (
-	flagLocalOnly = 1 << iota
-	flagRefusal
-	flagAccountID
-	flagAnnotation
-	flagDerived
-	flagOpensFrozen
-	FlagRole
-	flagAuthor
 )
 
 // HeaderSize covers the kind and the timestamp, which start every stream record.
@@ -82,7 +68,7 @@ type Posting struct {
 	LocalOnly bool
 	// OpensFrozen marks an opening that a freeze with the same timestamp follows. It has no effect of its own.
 	OpensFrozen bool
-	// CrossRegion marks a write with a PaymentName that waited for another region. It is not part of the body. Cluster version 5.
+	// CrossRegion marks a write that waited for another region. It is not part of the body. Cluster version 5.
 	CrossRegion bool
 	// Role is set on the postings that result from a restore.
 	Role RepairRole
@@ -124,48 +110,35 @@ func (p *Posting) AppendFields(buffer []byte, hasTimestamp bool) []byte {
 	buffer[kindIndex] |= byte(encoding) << NameEncodingShift
 	buffer = codec.AppendBytes(buffer, p.Detail)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.Account)), uint64(p.Amount))
-	if !p.LocalOnly && !p.OpensFrozen && !p.CrossRegion && p.Role == 0 && !p.IsRefused() &&
-		len(p.AccountID)+len(p.Annotation)+len(p.Derived)+len(p.Author) == 0 {
+	flags := p.getFlags()
+	if flags == 0 {
 		return buffer
 	}
 	buffer[kindIndex] |= hasFlagsBit
-	flagsIndex := len(buffer)
-	buffer = append(buffer, 0)
-	if p.LocalOnly {
-		buffer[flagsIndex] |= flagLocalOnly
-	}
-	if p.OpensFrozen || p.CrossRegion {
-		buffer[flagsIndex] |= flagOpensFrozen
-	}
-	if p.IsRefused() {
-		buffer[flagsIndex] |= flagRefusal
+	buffer = p.appendFlags(buffer, flags)
+	if flags&flagRefusal != 0 {
 		buffer = append(buffer, byte(ToStoredReason(p.Refusal)))
 	}
-	if len(p.AccountID) > 0 {
-		buffer[flagsIndex] |= flagAccountID
+	if flags&flagAccountID != 0 {
 		buffer = codec.AppendBytes(buffer, p.AccountID)
 	}
-	if len(p.Annotation) > 0 {
-		buffer[flagsIndex] |= flagAnnotation
+	if flags&flagAnnotation != 0 {
 		buffer = codec.AppendBytes(buffer, p.Annotation)
 	}
-	if len(p.Derived) > 0 {
-		buffer[flagsIndex] |= flagDerived
+	if flags&flagDerived != 0 {
 		buffer = codec.AppendBytes(buffer, p.Derived)
 	}
-	if p.Role != 0 {
-		buffer[flagsIndex] |= FlagRole
+	if flags&flagRole != 0 {
 		buffer = binary.AppendUvarint(append(buffer, byte(p.Role)), uint64(p.WholeAmount))
 	}
-	if len(p.Author) > 0 {
-		buffer[flagsIndex] |= flagAuthor
+	if flags&flagAuthor != 0 {
 		buffer = codec.AppendBytes(buffer, p.Author)
 	}
 	return buffer
 }
 
 // ReadFields decodes what AppendFields wrote, and fails the reader if it is malformed.
-func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) (flags uint8) {
+func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) {
 	*p = Posting{}
 	first := reader.ReadUint8()
 	if p.Kind = Kind(first & KindMask); hasTimestamp {
@@ -178,13 +151,11 @@ func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 	p.Detail = reader.ReadBytes()
 	p.Account = AccountKey(reader.ReadUvarint(math.MaxUint32))
 	p.Amount = int64(reader.ReadUvarint(math.MaxInt64))
+	var flags postingFlags
 	if first&hasFlagsBit != 0 {
-		flags = reader.ReadUint8()
+		flags = p.readFlags(reader)
 	}
-	if p.LocalOnly = flags&flagLocalOnly != 0; flags&flagOpensFrozen != 0 {
-		p.OpensFrozen = p.PaymentName.IsEqual(new(Name))
-		p.CrossRegion = !p.OpensFrozen
-	}
+	p.LocalOnly, p.OpensFrozen, p.CrossRegion = flags&flagLocalOnly != 0, flags&flagOpensFrozen != 0, flags&flagCrossRegion != 0
 	if flags&flagRefusal != 0 {
 		p.Refusal = ReadReason(reader)
 	}
@@ -197,7 +168,7 @@ func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 	if flags&flagDerived != 0 {
 		p.Derived = reader.ReadBytes()
 	}
-	if flags&FlagRole != 0 {
+	if flags&flagRole != 0 {
 		p.Role, p.WholeAmount = RepairRole(reader.ReadUvarint(uint64(RoleUnreserved))), int64(reader.ReadUvarint(math.MaxInt64))
 	}
 	if flags&flagAuthor != 0 {
@@ -206,14 +177,13 @@ func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) (flags uin
 	if p.Kind <= KindMarker || (p.Kind == KindOpening && len(p.Detail) < currencySize) {
 		reader.Fail()
 	}
-	return flags
 }
 
 func readEscapedKind(reader *codec.Reader) Kind {
 	kind := Kind(reader.ReadUint8())
 	if kind <= KindEscape {
 		reader.Fail()
-	} else if kind >= kindLimit {
+	} else if int(kind) >= len(traitsByKind) {
 		reader.FailWith(fmt.Errorf("posting kind %d is %w", kind, version.ErrUnsupported))
 	}
 	return kind
@@ -240,7 +210,7 @@ func (p *Posting) IsRefused() bool { return p.Refusal != pb.Reason_none }
 
 // IsRequested reports whether a client's request made p, so that a retry must find it.
 func (p *Posting) IsRequested() bool {
-	return p.Kind != KindCredit && p.Kind != KindGrant && p.Kind != KindExpiry && !p.IsSummary() && !p.IsPlacementOnly()
+	return p.Kind.hasTrait(traitRequested) && !p.IsPlacementOnly()
 }
 
 // HasSameBody reports whether p and other, which have the same ID, stand for the same request.

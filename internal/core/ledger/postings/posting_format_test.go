@@ -1,6 +1,8 @@
 package postings
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"testing"
@@ -47,7 +49,7 @@ func TestEveryKindRoundTripsOrIsUnsupported(t *testing.T) {
 		require.EqualValues(t, 77, GetTimestamp(encoded))
 		require.False(t, IsMarker(encoded))
 		var decoded Posting
-		if err := decoded.Decode(encoded); posting.Kind < kindLimit {
+		if err := decoded.Decode(encoded); value < len(traitsByKind) {
 			require.NoError(t, err)
 			require.True(t, posting.HasSameBody(&decoded))
 		} else {
@@ -61,4 +63,41 @@ func TestEscapedShortKindIsMalformed(t *testing.T) {
 	encoded := (&Posting{Kind: KindEscape + 1}).AppendTo(nil)
 	encoded[HeaderSize] = byte(KindDeposit)
 	require.ErrorIs(t, new(Posting).Decode(encoded), codec.ErrMalformed)
+}
+
+// The expected bytes are those of 74d0812.
+func TestReleasedFlagsKeepTheirBytes(t *testing.T) {
+	name := NewName([]byte("k"))
+	for expected, posting := range map[string]Posting{
+		"1200020102000021":   {Kind: KindOpening, Detail: []byte{1, 2}, LocalOnly: true, OpensFrozen: true},
+		"13016b000000a00161": {Kind: KindDeposit, PaymentName: name, CrossRegion: true, Author: []byte("a")},
+	} {
+		require.Equal(t, expected, hex.EncodeToString(posting.AppendFields(nil, false)))
+	}
+}
+
+func TestOpensFrozenAndCrossRegionAreIndependent(t *testing.T) {
+	for combination := range 8 {
+		posting := Posting{Kind: KindDeposit, OpensFrozen: combination&1 != 0, CrossRegion: combination&2 != 0, Author: []byte("a")}
+		hasName := combination&4 != 0
+		if hasName {
+			posting.PaymentName = NewName([]byte("k"))
+		}
+		var decoded Posting
+		encoded := posting.AppendTo(nil)
+		require.NoError(t, decoded.Decode(encoded))
+		require.Equal(t, [...]bool{posting.OpensFrozen, posting.CrossRegion}, [...]bool{decoded.OpensFrozen, decoded.CrossRegion})
+		require.Equal(t, encoded, decoded.AppendTo(nil))
+		require.Equal(t, hasName && posting.OpensFrozen || !hasName && posting.CrossRegion, posting.HasLongFlags())
+	}
+}
+
+func TestLongFlagsAreChecked(t *testing.T) {
+	prefix := (&Posting{Kind: KindDeposit, LocalOnly: true}).AppendTo(nil)
+	prefix[len(prefix)-1] = 0
+	for flags, expected := range map[postingFlags]error{
+		flagLimit: version.ErrUnsupported, flagOpensFrozen: codec.ErrMalformed, flagCrossRegion | shortAliasBit: codec.ErrMalformed, flagCrossRegion: nil,
+	} {
+		require.ErrorIs(t, new(Posting).Decode(binary.AppendUvarint(prefix, uint64(flags))), expected, "flags %#x", flags)
+	}
 }

@@ -16,7 +16,7 @@ func TestPlainDecodingMatchesGeneralDecoding(t *testing.T) {
 	for range 50_000 {
 		_, name := ids.Split(ids.MintOrdered("eu", now, random.Uint64))
 		posting := Posting{
-			Kind: Kind(random.IntN(int(kindLimit))), Timestamp: uint64(now.UnixNano()), PaymentName: NewName([]byte(name)),
+			Kind: Kind(random.IntN(int(Kind(len(traitsByKind))))), Timestamp: uint64(now.UnixNano()), PaymentName: NewName([]byte(name)),
 			Account: AccountKey(random.Uint32() >> random.IntN(32)), Amount: random.Int64() >> random.IntN(64),
 			Detail: make([]byte, random.IntN(140)),
 		}

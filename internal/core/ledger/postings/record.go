@@ -73,7 +73,7 @@ func (r *Record) GetShareChange() (change int64) {
 
 // IsFoundByOwnerOnly reports whether a region that does not find r under its ID loses nothing by asking the origin.
 func (r *Record) IsFoundByOwnerOnly() bool {
-	return r.Role == 0 && r.Kind < KindHold && (r.Kind != KindOpening || len(r.Annotation) == 0)
+	return r.Role == 0 && r.Kind.hasTrait(traitFoundByOwnerOnly) && (r.Kind != KindOpening || len(r.Annotation) == 0)
 }
 
 // SortKey orders postings by timestamp, identically in every region.

@@ -22,7 +22,7 @@ func (p *Posting) isReplayCommandRefusal() bool {
 }
 
 // HasRefusalsInDigest reports whether a NameDigest has the refusals of kind k. A net change has no record of any refusal.
-func (k Kind) HasRefusalsInDigest() bool { return k != KindOpening && k != KindHint }
+func (k Kind) HasRefusalsInDigest() bool { return k.hasTrait(traitRefusalsInDigest) }
 
 // NewAccountScopedName returns the second name of a refusal in a NameDigest, which tells it from a write with name on another account.
 // It is no valid name of a write, and has no time order.
