@@ -61,6 +61,9 @@ func (c *Cluster) CheckSameCluster(other *Cluster) error {
 		return fmt.Errorf("shard_count is %d, expected %d: it cannot change", other.ShardCount, c.ShardCount)
 	case len(other.Regions) != len(c.Regions):
 		return fmt.Errorf("regions has %d entries, expected %d: it cannot change", len(other.Regions), len(c.Regions))
+	case other.InitialShardCount != c.InitialShardCount || other.InitialRegionCount != c.InitialRegionCount:
+		return fmt.Errorf("initial_shard_count is %d and initial_region_count %d, expected %d and %d: they cannot change",
+			other.InitialShardCount, other.InitialRegionCount, c.InitialShardCount, c.InitialRegionCount)
 	}
 	for index, region := range c.Regions {
 		if name := other.Regions[index].Name; name != region.Name {

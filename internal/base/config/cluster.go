@@ -29,6 +29,10 @@ type Cluster struct {
 	ShardCount int      `json:"shard_count"`
 	Regions    []Region `json:"regions"`
 	Tokens     []Token  `json:"tokens"`
+	// InitialShardCount and InitialRegionCount are the counts with which the cluster was created. They number its groups and logs,
+	// and are the lengths of stored vectors that state none. Zero stands for ShardCount, and for the length of Regions.
+	InitialShardCount  int `json:"initial_shard_count,omitempty"`
+	InitialRegionCount int `json:"initial_region_count,omitempty"`
 	// IssuedTokens lists the SHA256 of every token that has existed. Those that Tokens lacks are revoked.
 	IssuedTokens []string `json:"issued_tokens,omitempty"`
 	// RightsPolicy may change at any time. A shard adopts it with its next leader.

@@ -83,7 +83,7 @@ func (c *Cluster) GetGroups(region int) []Group {
 	if stored := c.Regions[region].Groups; len(stored) > 0 {
 		return stored
 	}
-	groups := make([]Group, c.ShardCount+1)
+	groups := make([]Group, c.CountGroups())
 	for index, nodes := range c.placeInitialGroups(region) {
 		for _, id := range nodes {
 			groups[index].Replicas = append(groups[index].Replicas, Replica{Node: c.GetNode(id).Name})
@@ -96,7 +96,7 @@ func (c *Cluster) GetGroups(region int) []Group {
 // preferred leader first, and then the departing ones.
 func (c *Cluster) PlaceGroups(region int) [][]NodeID {
 	indexes := c.Regions[region].IndexNodesByName()
-	placement := make([][]NodeID, c.ShardCount+1)
+	placement := make([][]NodeID, c.CountGroups())
 	for index, group := range c.GetGroups(region) {
 		for _, replica := range group.ListMembers() {
 			placement[index] = append(placement[index], NewNodeID(region, indexes[replica.Node]))
@@ -107,7 +107,7 @@ func (c *Cluster) PlaceGroups(region int) [][]NodeID {
 
 // GetGroupName returns the name of a group in statuses and logs.
 func (c *Cluster) GetGroupName(group int) string {
-	if group == c.ShardCount {
+	if !c.IsShardGroup(group) {
 		return "coordinator"
 	}
 	return fmt.Sprintf("shard-%d", group)
@@ -128,8 +128,8 @@ func (c *Cluster) validateGroups(region *Region) error {
 			return fmt.Errorf("node %q: state is %q, expected none, %s or %s", node.Name, node.State, NodeDraining, NodeRemoved)
 		}
 	}
-	if count := len(region.Groups); count != 0 && count != c.ShardCount+1 {
-		return fmt.Errorf("groups has %d entries, expected none or shard_count + 1 = %d", count, c.ShardCount+1)
+	if count := len(region.Groups); count != 0 && count != c.CountGroups() {
+		return fmt.Errorf("groups has %d entries, expected none or shard_count + 1 = %d", count, c.CountGroups())
 	}
 	indexes := region.IndexNodesByName()
 	for groupIndex, group := range region.Groups {

@@ -114,7 +114,7 @@ func (c *Cluster) BalanceLeaders(regionIndex int) bool {
 // separateCoordinatorLeader prefers a replica of the coordinator whose node leads no shard, if there is one.
 func (c *Cluster) separateCoordinatorLeader(regionIndex int) (isChanged bool) {
 	groups := c.Regions[regionIndex].Groups
-	replicas := groups[c.ShardCount].Replicas
+	replicas := groups[c.GetCoordinatorGroup()].Replicas
 	index := slices.IndexFunc(replicas, func(replica Replica) bool {
 		return !slices.ContainsFunc(groups[:c.ShardCount], func(shard Group) bool { return shard.Replicas[0].Node == replica.Node })
 	})

@@ -107,7 +107,7 @@ func (c *Replica) ObserveNewLeader(group int) {
 	if c.GetLatest().Number > 0 { // The first leaders of a region find no backlog.
 		c.leader.pacingEnd = c.turn.Now + backlogPacingPeriod
 	}
-	if group < c.turn.ShardCount {
+	if c.turn.IsShardGroup(group) {
 		c.sendCuts(group)
 	}
 }

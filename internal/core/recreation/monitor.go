@@ -44,10 +44,10 @@ type nodeState struct {
 func (n *nodeState) isSilent() bool { return n.unansweredCount >= silentPollCount }
 func (n *nodeState) isDead() bool   { return n.unansweredCount > roundsPerDelay }
 
-// findReplica returns nil unless the node reports a replica of group.
-func (n *nodeState) findReplica(group int) *wire.ReplicaReport {
+// findReplica returns nil unless the node reports a replica of the group with the given number.
+func (n *nodeState) findReplica(number uint32) *wire.ReplicaReport {
 	replicas := n.report.GetReplicas()
-	if index := slices.IndexFunc(replicas, func(replica *wire.ReplicaReport) bool { return int(replica.Group) == group }); index >= 0 {
+	if index := slices.IndexFunc(replicas, func(replica *wire.ReplicaReport) bool { return replica.Group == number }); index >= 0 {
 		return replicas[index]
 	}
 	return nil

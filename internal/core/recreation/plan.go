@@ -45,7 +45,7 @@ func (p *planner) buildPlan() *Plan {
 	}
 	p.exemptZoneOutages()
 	// The coordinator, which is the last group, goes first: every other change depends on its majority.
-	for group := p.cluster.ShardCount; group >= 0; group-- {
+	for group := p.cluster.CountGroups() - 1; group >= 0; group-- {
 		p.planGroup(group)
 	}
 	return &p.plan
@@ -111,7 +111,7 @@ func (p *planner) planGroup(group int) {
 func (p *planner) isPlaced(group int) bool {
 	return !slices.ContainsFunc(p.region.Groups[group].Replicas, func(replica config.Replica) bool {
 		state := p.getState(replica)
-		reported := state.findReplica(group)
+		reported := state.findReplica(p.cluster.GetGroupNumber(group))
 		return !reported.GetIsPlaced() || !reported.IsVoter || state.report.MembershipVersion != p.cluster.Regions[p.regionIndex].Version
 	})
 }
@@ -121,8 +121,8 @@ func (p *planner) cancelRedundantCopy(group int) {
 	placement := p.region.Groups[group]
 	for _, returned := range placement.Departing {
 		for _, created := range placement.Replicas {
-			if created.JoinVersion > returned.JoinVersion && p.getState(returned).findReplica(group).GetIsVoter() &&
-				!p.getState(created).findReplica(group).GetIsVoter() && p.region.CanMove(placement, created, p.nodeIndexes[returned.Node], p.nodeIndexes) {
+			if created.JoinVersion > returned.JoinVersion && p.getState(returned).findReplica(p.cluster.GetGroupNumber(group)).GetIsVoter() &&
+				!p.getState(created).findReplica(p.cluster.GetGroupNumber(group)).GetIsVoter() && p.region.CanMove(placement, created, p.nodeIndexes[returned.Node], p.nodeIndexes) {
 				edited := p.editGroup(group, fmt.Sprintf("returns from %s to %s", created.Node, returned.Node))
 				edited.StartMove(created.Node, returned.Node, p.region.Version)
 				return
@@ -133,13 +133,15 @@ func (p *planner) cancelRedundantCopy(group int) {
 
 func (p *planner) replaceReplica(group int, dead config.Replica) {
 	members := p.region.Groups[group].ListMembers()
-	leaderIndex := slices.IndexFunc(members, func(member config.Replica) bool { return p.getState(member).findReplica(group).GetIsLeader() })
+	leaderIndex := slices.IndexFunc(members, func(member config.Replica) bool {
+		return p.getState(member).findReplica(p.cluster.GetGroupNumber(group)).GetIsLeader()
+	})
 	if leaderIndex < 0 {
 		p.addUnmetCondition("%s is dead, and %s cannot be re-created: it has no leader", dead.Node, p.cluster.GetGroupName(group))
 		return
 	}
-	target := p.selectTarget(group, dead, p.getState(members[leaderIndex]).findReplica(group))
-	if target == "" || group < p.cluster.ShardCount && !p.region.Groups[group].IsRecreating &&
+	target := p.selectTarget(group, dead, p.getState(members[leaderIndex]).findReplica(p.cluster.GetGroupNumber(group)))
+	if target == "" || p.cluster.IsShardGroup(group) && !p.region.Groups[group].IsRecreating &&
 		CountRecreatingGroups(p.region.Groups[:p.cluster.ShardCount]) >= maxCopyCount {
 		return
 	}
@@ -176,8 +178,8 @@ func (p *planner) computeLoads() []nodeLoad {
 	loads := make([]nodeLoad, len(p.nodes))
 	for group, placement := range p.region.Groups {
 		for _, replica := range placement.Replicas {
-			load, reported := &loads[p.nodeIndexes[replica.Node]], p.getState(replica).findReplica(group)
-			if load.groupCount++; group == p.cluster.ShardCount {
+			load, reported := &loads[p.nodeIndexes[replica.Node]], p.getState(replica).findReplica(p.cluster.GetGroupNumber(group))
+			if load.groupCount++; !p.cluster.IsShardGroup(group) {
 				continue
 			}
 			if load.shardCount++; reported.GetIsLeader() {
@@ -199,10 +201,10 @@ func (p *planner) selectTarget(group int, dead config.Replica, source *wire.Repl
 			continue
 		}
 		hasCandidate = true
-		switch departing := state.findReplica(group); {
+		switch departing := state.findReplica(p.cluster.GetGroupNumber(group)); {
 		case state.report.AvailableMemory+departing.GetMemorySize() < source.MemorySize:
 		case state.report.AvailableDisk+departing.GetDiskSize() < source.DiskSize:
-		case loads[index].isReceiving && group < p.cluster.ShardCount:
+		case loads[index].isReceiving && p.cluster.IsShardGroup(group):
 			mustWait = true
 		case bestIndex < 0 || loads[index].isLess(loads[bestIndex]):
 			bestIndex = index

@@ -73,7 +73,7 @@ func (h *Host) switchCluster(merged *config.Cluster) {
 	h.RecordFailure(h.adoptCluster())
 	h.startup.check.SetWitnesses(h.startup.witnesses, h.listHostedPlacements())
 	for group := range h.membership.groups {
-		if running := h.findGroup(uint32(group)); running != nil {
+		if running := h.findGroup(group); running != nil {
 			running.Placement, running.JoinVersions = h.getTargetPlacement(group)
 		}
 	}

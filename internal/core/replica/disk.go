@@ -57,6 +57,9 @@ func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord
 	for _, region := range cluster.Regions {
 		layout += " " + region.Name
 	}
+	if cluster.InitialShardCount > 0 || cluster.InitialRegionCount > 0 {
+		layout += fmt.Sprint(" ", cluster.InitialShardCount, cluster.InitialRegionCount)
+	}
 	return &wire.NodeRecord{
 		FormatVersion: cluster.GetClusterVersion(),
 		ClusterId:     cluster.ID, NodeName: cluster.GetNode(node).Name, Layout: xxhash.Sum64String(layout),

@@ -78,17 +78,17 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 
 func (h *Host) dispatchRaft(from config.NodeID, envelope *wire.Envelope) {
 	for _, message := range envelope.RaftMessages {
-		if group := h.findGroup(message.Group); group != nil {
+		if group := h.findGroupByNumber(message.Group); group != nil {
 			group.Receive(message)
 		}
 	}
 	for _, request := range envelope.LogRequests {
-		if group := h.findGroup(request.Group); group != nil {
+		if group := h.findGroupByNumber(request.Group); group != nil {
 			group.ServeHistory(from, request)
 		}
 	}
 	for _, chunk := range envelope.LogChunks {
-		if group := h.findGroup(chunk.Group); group != nil {
+		if group := h.findGroupByNumber(chunk.Group); group != nil {
 			group.ReceiveHistory(chunk)
 		}
 	}
@@ -99,21 +99,22 @@ func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 		h.answerNoticeRequest(node, notice)
 		return
 	}
-	if int(notice.Group) >= len(h.Leaders) || notice.Term < h.Leaders[notice.Group].Term {
+	group := h.Cluster.GetGroupIndex(notice.Group)
+	if group >= len(h.Leaders) || notice.Term < h.Leaders[group].Term {
 		return
 	}
 	if notice.QuorumNonce == h.startup.nonce {
-		h.startup.confirmedGroups[int(notice.Group)] = true
+		h.startup.confirmedGroups[group] = true
 	}
-	previous := h.Leaders[notice.Group]
-	if h.Leaders[notice.Group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); notice.Term > previous.Term {
-		if int(notice.Group) < h.ShardCount {
+	previous := h.Leaders[group]
+	if h.Leaders[group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); notice.Term > previous.Term {
+		if h.IsShardGroup(group) {
 			h.LeaderVersion++
-			h.outbox.ObserveNewLeader(int(notice.Group), previous.Node)
+			h.outbox.ObserveNewLeader(group, previous.Node)
 		}
-		h.router.ObserveNewLeader(int(notice.Group))
+		h.router.ObserveNewLeader(group)
 		for _, replica := range h.replicas {
-			replica.ObserveNewLeader(int(notice.Group))
+			replica.ObserveNewLeader(group)
 		}
 	}
 }

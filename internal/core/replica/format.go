@@ -31,7 +31,7 @@ func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return len(region.Groups) > 0 }) {
 		return errors.New("the cluster is not new, since its membership has changed: start the node on an empty data directory instead")
 	}
-	return FormatWithCheckpoints(fs, cluster, node, make([]Checkpoint, cluster.ShardCount+1))
+	return FormatWithCheckpoints(fs, cluster, node, make([]Checkpoint, cluster.CountGroups()))
 }
 
 // FormatWithCheckpoints prepares a disk of a new or restored region. checkpoints is indexed by group, and fs must hold
@@ -59,8 +59,8 @@ func FormatWithCheckpoints(fs storage.FS, cluster *config.Cluster, node config.N
 	for index, group := range cluster.GetGroups(node.Region()) {
 		targets, joinVersions := placement[index][:config.ReplicaCount], listJoinVersions(group)
 		if position := slices.Index(targets, node); position >= 0 {
-			record.Replicas = append(record.Replicas, &wire.HostedReplica{Group: uint32(index), JoinVersion: joinVersions[position]})
-			wal.Append(uint32(index), true, raftgroup.Bootstrap{
+			record.Replicas = append(record.Replicas, &wire.HostedReplica{Group: cluster.GetGroupNumber(index), JoinVersion: joinVersions[position]})
+			wal.Append(cluster.GetGroupNumber(index), true, raftgroup.Bootstrap{
 				Placement: targets, JoinVersions: joinVersions, Incarnation: initial.Incarnation, Term: restore.Count<<restoreTermBits + 1,
 				State: checkpoints[index].State, Files: checkpoints[index].Files,
 			}.Encode())

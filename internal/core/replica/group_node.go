@@ -25,7 +25,7 @@ type groupNode struct {
 	load        *pace.LoadMeter
 	membership  *membership
 	// findGroup returns this node's running replica of a group, or nil.
-	findGroup func(group uint32) *raftgroup.Group
+	findGroup func(group int) *raftgroup.Group
 
 	// leaderEligibleUntil says, by node index, until when a node of this region counts as able to lead.
 	leaderEligibleUntil []time.Duration
@@ -81,7 +81,7 @@ func (n *groupNode) CountLedGroups(node config.NodeID) (count int) {
 		if leader.Term == 0 || leader.Node != node {
 			continue
 		}
-		if local := n.findGroup(uint32(group)); local == nil || !local.IsHandingOver() {
+		if local := n.findGroup(group); local == nil || !local.IsHandingOver() {
 			count++
 		}
 	}

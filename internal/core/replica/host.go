@@ -113,15 +113,20 @@ func NewHost(options Options) (*Host, error) {
 	return h, h.beginStartup(records)
 }
 
-// findGroup returns this node's running replica of a group, or nil.
-func (h *Host) findGroup(group uint32) *raftgroup.Group {
+// findGroup returns this node's running replica of the group with the index group, or nil.
+func (h *Host) findGroup(group int) *raftgroup.Group {
 	switch {
-	case int(group) < h.ShardCount && h.shards[group] != nil:
+	case h.IsShardGroup(group) && h.shards[group] != nil:
 		return h.shards[group].GetGroup()
-	case int(group) == h.GetCoordinatorGroup() && h.coordinator != nil:
+	case group == h.GetCoordinatorGroup() && h.coordinator != nil:
 		return h.coordinator.GetGroup()
 	}
 	return nil
+}
+
+// findGroupByNumber is findGroup for the number in a message or in the write-ahead log.
+func (h *Host) findGroupByNumber(number uint32) *raftgroup.Group {
+	return h.findGroup(h.Cluster.GetGroupIndex(number))
 }
 
 // findShardLeader returns the leader of shard if it is on this node, or nil.
@@ -244,7 +249,7 @@ func (h *Host) Tick() {
 	h.tickUncertainTail()
 	h.tickRecreation()
 	for _, key := range h.disk.wal.GetStaleKeys() {
-		if group := h.findGroup(key); group != nil {
+		if group := h.findGroupByNumber(key); group != nil {
 			group.StartCheckpoint()
 		} else {
 			record, _ := h.encodeBaseRecord(key) // Only a running group can fail.

@@ -80,8 +80,8 @@ func listJoinVersions(group config.Group) (joinVersions []uint64) {
 
 // findHosted returns the node record's entry for a group, or nil.
 func (h *Host) findHosted(group int) *wire.HostedReplica {
-	replicas := h.disk.record.Replicas
-	if index := slices.IndexFunc(replicas, func(hosted *wire.HostedReplica) bool { return int(hosted.Group) == group }); index >= 0 {
+	replicas, number := h.disk.record.Replicas, h.Cluster.GetGroupNumber(group)
+	if index := slices.IndexFunc(replicas, func(hosted *wire.HostedReplica) bool { return hosted.Group == number }); index >= 0 {
 		return replicas[index]
 	}
 	return nil
@@ -119,13 +119,13 @@ func (h *Host) reconcileReplicas() {
 		case hosted != nil && (!isMember || hosted.JoinVersion != member.JoinVersion):
 			h.deleteReplica(hosted)
 		case hosted == nil && isMember:
-			created = append(created, &wire.HostedReplica{Group: uint32(group), JoinVersion: member.JoinVersion, RebuildCount: record.RebuildCount})
+			created = append(created, &wire.HostedReplica{Group: h.Cluster.GetGroupNumber(group), JoinVersion: member.JoinVersion, RebuildCount: record.RebuildCount})
 		}
 	}
 	record.Replicas, record.Quarantines = append(record.Replicas, created...), nil
 	h.disk.storeNodeRecord()
 	for _, hosted := range created {
-		h.RecordFailure(h.createReplica(int(hosted.Group)))
+		h.RecordFailure(h.createReplica(h.Cluster.GetGroupIndex(hosted.Group)))
 	}
 }
 
@@ -140,8 +140,8 @@ func (h *Host) createReplica(group int) error {
 
 // deleteReplica stops a replica, and removes its files once the node record without it is durable.
 func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
-	state, record, group := &h.membership, h.disk.record, int(hosted.Group)
-	if running := h.findGroup(hosted.Group); running != nil { // It may be suspended.
+	state, record, group := &h.membership, h.disk.record, h.Cluster.GetGroupIndex(hosted.Group)
+	if running := h.findGroupByNumber(hosted.Group); running != nil { // It may be suspended.
 		running.Stop()
 		h.replicas = slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica.GetGroup() == running })
 	}

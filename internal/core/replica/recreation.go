@@ -72,8 +72,8 @@ func (h *Host) buildNodeReport() *wire.NodeReport {
 		reported := &wire.ReplicaReport{
 			Group: group, IsLeader: status.Role == "leader", IsVoter: status.Role == "leader" || status.Role == "follower", IsPlaced: status.IsPlaced,
 		}
-		if int(group) < h.ShardCount {
-			reported.MemorySize, reported.DiskSize = h.shards[group].Accounts.EstimateMemorySize(), resources.ShardDiskSizes[int(group)]
+		if shard := h.Cluster.GetGroupIndex(group); h.IsShardGroup(shard) {
+			reported.MemorySize, reported.DiskSize = h.shards[shard].Accounts.EstimateMemorySize(), resources.ShardDiskSizes[shard]
 		}
 		report.Replicas = append(report.Replicas, reported)
 	}

@@ -219,18 +219,19 @@ func (h *Host) RestoreDeletedFiles() error {
 
 // encodeBaseRecord returns the record that supersedes all records of key in the write-ahead log.
 func (h *Host) encodeBaseRecord(key uint32) (_ []byte, err error) {
-	stored := h.startup.stored[int(key)]
-	switch group := h.findGroup(key); {
+	index := h.Cluster.GetGroupIndex(key)
+	stored := h.startup.stored[index]
+	switch group := h.findGroup(index); {
 	case key == nodeRecordKey:
 		return wire.Marshal(h.disk.record), nil
 	case key == witnessTableKey:
 		return h.disk.witnessTable.Encode(), nil
-	case h.findHosted(int(key)) == nil:
+	case h.findHosted(index) == nil:
 		return nil, nil // The tombstone of a deleted replica.
 	case group != nil:
 		stored, err = group.GetStored()
-	case h.isSuspended(key):
-		stored = h.repair.suspended[key].stored
+	case h.isSuspended(index):
+		stored = h.repair.suspended[index].stored
 	}
 	return stored.Encode(), err
 }
@@ -301,8 +302,8 @@ func (h *Host) cancelRepair(shard int) {
 	h.repair.fetcher.CancelShard(shard)
 }
 
-func (h *Host) isSuspended(group uint32) bool {
-	return int(group) < h.ShardCount && h.repair.suspended[group] != nil
+func (h *Host) isSuspended(group int) bool {
+	return h.IsShardGroup(group) && h.repair.suspended[group] != nil
 }
 
 func (h *Host) offerScrubStep() {
@@ -373,7 +374,7 @@ func (h *Host) copyBlocks(request *wire.BlockRange) ([]byte, error) {
 	case h.Err != nil || shard >= h.ShardCount:
 	case h.shards[shard] != nil:
 		return h.shards[shard].History.CopyBlocks(request.FileName, request.Start, end)
-	case h.isSuspended(request.Shard):
+	case h.isSuspended(int(request.Shard)):
 		_, files := h.repair.suspended[shard].stored.GetCheckpoint()
 		return ledger.CopyClosedBlocks(h.getLedgerOptions(shard), files, request.FileName, request.Start, end)
 	}

@@ -48,7 +48,7 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 	}
 	fs := storage.SalvageFS{FS: disk, IsLog: isHistoryFile}
 	for index := range cluster.ShardCount {
-		shard, group := SalvagedShard{Region: node.Region(), Shard: index}, uint32(index)
+		shard, group := SalvagedShard{Region: node.Region(), Shard: index}, cluster.GetGroupNumber(index)
 		shard.RestoreVersion, shard.HasNodeRecord = record.GetRestoreVersion(), record != nil
 		var err error
 		if slices.ContainsFunc(record.GetReplicas(), func(hosted *wire.HostedReplica) bool { return hosted.Group == group }) {

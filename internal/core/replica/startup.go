@@ -43,7 +43,7 @@ type startup struct {
 	nonce           uint64
 	confirmedGroups map[int]bool
 	// uncertainGroups has the groups whose replica may still lack records of a damaged last frame.
-	uncertainGroups map[uint32]bool
+	uncertainGroups map[int]bool
 }
 
 func (h *Host) beginStartup(records map[uint32][][]byte) error {
@@ -57,8 +57,8 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 		if err != nil {
 			return fmt.Errorf("group %d: %w", hosted.Group, err)
 		}
-		h.startup.stored[int(hosted.Group)] = stored
-		if err := h.openStateMachine(int(hosted.Group)); err != nil {
+		h.startup.stored[h.Cluster.GetGroupIndex(hosted.Group)] = stored
+		if err := h.openStateMachine(h.Cluster.GetGroupIndex(hosted.Group)); err != nil {
 			return err
 		}
 	}
@@ -218,7 +218,7 @@ func (h *Host) requestLeaderNotices() {
 
 // requestLeaderNotice sends a notice of term 0 to the replicas of group. The leader answers with its own.
 func (h *Host) requestLeaderNotice(group int) {
-	request := &wire.LeaderNotice{Group: uint32(group)}
+	request := &wire.LeaderNotice{Group: h.Cluster.GetGroupNumber(group)}
 	if !h.startup.check.HasIncarnation() && h.ClusterVersion >= version.V5 {
 		request.QuorumNonce = h.startup.nonce
 	}
@@ -232,8 +232,8 @@ func (h *Host) requestLeaderNotice(group int) {
 
 // answerNoticeRequest sends a notice to node if this node leads the group of request.
 func (h *Host) answerNoticeRequest(node config.NodeID, request *wire.LeaderNotice) {
-	local := h.findGroup(request.Group)
-	if local == nil || !local.IsRaftLeader() || h.Leaders[request.Group].Term != local.GetTerm() {
+	local := h.findGroupByNumber(request.Group)
+	if local == nil || !local.IsRaftLeader() || h.Leaders[h.Cluster.GetGroupIndex(request.Group)].Term != local.GetTerm() {
 		return
 	}
 	notice := &wire.LeaderNotice{Group: request.Group, Term: local.GetTerm(), QuorumNonce: request.QuorumNonce}
@@ -255,7 +255,7 @@ func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(lead
 	}
 	placement, joinVersions := h.getTargetPlacement(group)
 	started, err := raftgroup.Start(raftgroup.Options{
-		Group: uint32(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
+		Group: h.Cluster.GetGroupNumber(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
 		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes, SpeedPeriod: h.Tuning.SpeedPeriod,
 		Node: h.groupNode, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
 		OnLeadership: onLeadership, ListMemberNodes: func() []config.NodeID { return h.Placement[h.Region][group] },
@@ -263,7 +263,7 @@ func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(lead
 	if err != nil {
 		return nil, err
 	}
-	if delete(h.startup.stored, group); h.startup.uncertainGroups[uint32(group)] {
+	if delete(h.startup.stored, group); h.startup.uncertainGroups[group] {
 		started.MarkTailUncertain()
 	}
 	return started, nil

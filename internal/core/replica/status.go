@@ -42,7 +42,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 	for group, placement := range h.Placement[h.Region] {
 		status.Ready = status.Ready && h.HasLeader(group)
 		status.Serving = status.Serving || isOperational && h.HasLeader(group)
-		if group < h.ShardCount {
+		if h.IsShardGroup(group) {
 			status.ShardLeaders = append(status.ShardLeaders, h.getLeaderName(group))
 		}
 		if slices.Contains(placement, h.Node) {
@@ -69,7 +69,7 @@ func (h *Host) getLeaderName(group int) string {
 
 func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 	status := &pb.ReplicaStatus{Group: h.Cluster.GetGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
-	running := h.findGroup(uint32(group))
+	running := h.findGroup(group)
 	if running == nil {
 		return status
 	}

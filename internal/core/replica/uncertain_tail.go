@@ -23,9 +23,9 @@ func (h *Host) loadUncertainTail() {
 	h.Counters["disk_damages"]++
 	h.Logger.Error("dropped a damaged last frame of the write-ahead log, which may have been acknowledged")
 	if !h.options.SkipWitnessCheck {
-		h.startup.uncertainGroups = map[uint32]bool{}
+		h.startup.uncertainGroups = map[int]bool{}
 		for _, hosted := range h.disk.record.Replicas {
-			h.startup.uncertainGroups[hosted.Group] = true
+			h.startup.uncertainGroups[h.Cluster.GetGroupIndex(hosted.Group)] = true
 		}
 	}
 }
@@ -34,9 +34,9 @@ func (h *Host) tickUncertainTail() {
 	if !h.disk.wal.IsTailUncertain() {
 		return
 	}
-	maps.DeleteFunc(h.startup.uncertainGroups, func(group uint32, _ bool) bool {
+	maps.DeleteFunc(h.startup.uncertainGroups, func(group int, _ bool) bool {
 		running := h.findGroup(group)
-		return h.findHosted(int(group)) == nil || running != nil && !running.IsTailUncertain()
+		return h.findHosted(group) == nil || running != nil && !running.IsTailUncertain()
 	})
 	if len(h.startup.uncertainGroups) == 0 {
 		h.disk.wal.ClearUncertainTail()

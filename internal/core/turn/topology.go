@@ -37,8 +37,11 @@ func (t *Topology) AdoptCluster(cluster *config.Cluster) {
 	t.Cluster, t.Placement = cluster, cluster.PlaceAllGroups()
 }
 
-// GetCoordinatorGroup returns the number of the coordinator's Raft group.
-func (t *Topology) GetCoordinatorGroup() int { return t.ShardCount }
+// GetCoordinatorGroup returns the index of the coordinator's Raft group.
+func (t *Topology) GetCoordinatorGroup() int { return t.Cluster.GetCoordinatorGroup() }
+
+// IsShardGroup reports whether group is the index of a shard's Raft group.
+func (t *Topology) IsShardGroup(group int) bool { return t.Cluster.IsShardGroup(group) }
 
 // IsGateway reports whether a node is a gateway in the current configuration.
 func (t *Topology) IsGateway(node config.NodeID) bool { return t.Cluster.IsGateway(node) }

@@ -40,7 +40,7 @@ func NewContext(cluster *config.Cluster, node config.NodeID, tuning Tuning, rand
 		Clock: Clock{WallTime: walltime.NewAgreement(node, len(cluster.Regions))},
 		Topology: Topology{
 			Node: node, Region: node.Region(), RegionCount: len(cluster.Regions), ShardCount: cluster.ShardCount,
-			Leaders: make([]Leader, cluster.ShardCount+1), ClusterVersion: cluster.GetClusterVersion(),
+			Leaders: make([]Leader, cluster.CountGroups()), ClusterVersion: cluster.GetClusterVersion(),
 		},
 		Pacing: Pacing{Tuning: tuning.ApplyDefaults(cluster.ShardCount)}, Counters: Counters{}, Random: random,
 	}

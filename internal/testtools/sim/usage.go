@@ -85,7 +85,7 @@ func (m *usageMeter) buildReport() *UsageReport {
 			followers = append(followers, perSecond)
 		}
 		if slices.ContainsFunc(status.GetReplicas(), func(replica *pb.ReplicaStatus) bool {
-			return replica.Role == "leader" && replica.Group == s.cluster.GetGroupName(s.cluster.ShardCount)
+			return replica.Role == "leader" && replica.Group == s.cluster.GetGroupName(s.cluster.GetCoordinatorGroup())
 		}) {
 			coordinators = append(coordinators, perSecond)
 		}
