@@ -523,7 +523,9 @@ type LedgerState struct {
 	// Not replicated. Absent unless the replica that encoded the state has deleted history.
 	Base *LocalBase `protobuf:"bytes,31,opt,name=base,proto3" json:"base,omitempty"`
 	// The arrival count and the timestamp of each ledger.timeMark, each less that of the mark before it.
-	TimeMarks     []uint64 `protobuf:"varint,50,rep,packed,name=time_marks,json=timeMarks,proto3" json:"time_marks,omitempty"`
+	TimeMarks []uint64 `protobuf:"varint,50,rep,packed,name=time_marks,json=timeMarks,proto3" json:"time_marks,omitempty"`
+	// Absent before cluster version 6. The counts are then the initial ones.
+	Layout        *Layout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +665,83 @@ func (x *LedgerState) GetTimeMarks() []uint64 {
 	return nil
 }
 
+func (x *LedgerState) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// Layout is the shards and regions that a shard's replicated state covers. Both are numbered from 0, and their counts only rise.
+type Layout struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ShardCount  uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	RegionCount uint32                 `protobuf:"varint,2,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
+	// The counts with which the cluster was created.
+	InitialShardCount  uint32 `protobuf:"varint,3,opt,name=initial_shard_count,json=initialShardCount,proto3" json:"initial_shard_count,omitempty"`
+	InitialRegionCount uint32 `protobuf:"varint,4,opt,name=initial_region_count,json=initialRegionCount,proto3" json:"initial_region_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Layout) Reset() {
+	*x = Layout{}
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Layout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Layout) ProtoMessage() {}
+
+func (x *Layout) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Layout) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Layout) GetRegionCount() uint32 {
+	if x != nil {
+		return x.RegionCount
+	}
+	return 0
+}
+
+func (x *Layout) GetInitialShardCount() uint32 {
+	if x != nil {
+		return x.InitialShardCount
+	}
+	return 0
+}
+
+func (x *Layout) GetInitialRegionCount() uint32 {
+	if x != nil {
+		return x.InitialRegionCount
+	}
+	return 0
+}
+
 // ArchiveState is the replicated state of a shard's archive.
 type ArchiveState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -675,14 +754,16 @@ type ArchiveState struct {
 	FreezeChanges   []*FreezeChange `protobuf:"bytes,4,rep,name=freeze_changes,json=freezeChanges,proto3" json:"freeze_changes,omitempty"`
 	SubtotalsLength uint64          `protobuf:"varint,5,opt,name=subtotals_length,json=subtotalsLength,proto3" json:"subtotals_length,omitempty"`
 	// The order of a time-ordered ID that was minted at the shard's first posting.
-	FirstOrder    uint64 `protobuf:"varint,6,opt,name=first_order,json=firstOrder,proto3" json:"first_order,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstOrder uint64 `protobuf:"varint,6,opt,name=first_order,json=firstOrder,proto3" json:"first_order,omitempty"`
+	// For each region after the initial ones, the number of the first segment whose record in the catalog covers it.
+	RegionStartSegments []uint64 `protobuf:"varint,20,rep,packed,name=region_start_segments,json=regionStartSegments,proto3" json:"region_start_segments,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +775,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +788,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchiveState) GetSealed() []*Segment {
@@ -752,10 +833,17 @@ func (x *ArchiveState) GetFirstOrder() uint64 {
 	return 0
 }
 
+func (x *ArchiveState) GetRegionStartSegments() []uint64 {
+	if x != nil {
+		return x.RegionStartSegments
+	}
+	return nil
+}
+
 // Segment is the next range of each history log.
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order of LedgerFiles.logs. It is 0 for a log that is not archived.
+	// In the order of LedgerFiles.logs. It is 0 for a log that is not archived, and absent for those of later regions.
 	LogEnds []uint64 `protobuf:"varint,1,rep,packed,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"`
 	// Absent until the segment is in the catalog.
 	Objects *SegmentObjects `protobuf:"bytes,3,opt,name=objects,proto3" json:"objects,omitempty"`
@@ -769,7 +857,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +869,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +882,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Segment) GetLogEnds() []uint64 {
@@ -839,7 +927,7 @@ type SegmentObjects struct {
 
 func (x *SegmentObjects) Reset() {
 	*x = SegmentObjects{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +939,7 @@ func (x *SegmentObjects) String() string {
 func (*SegmentObjects) ProtoMessage() {}
 
 func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +952,7 @@ func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentObjects.ProtoReflect.Descriptor instead.
 func (*SegmentObjects) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SegmentObjects) GetShard() uint32 {
@@ -914,7 +1002,7 @@ type FreezeChange struct {
 
 func (x *FreezeChange) Reset() {
 	*x = FreezeChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1014,7 @@ func (x *FreezeChange) String() string {
 func (*FreezeChange) ProtoMessage() {}
 
 func (x *FreezeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1027,7 @@ func (x *FreezeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeChange.ProtoReflect.Descriptor instead.
 func (*FreezeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FreezeChange) GetAccount() uint32 {
@@ -982,7 +1070,7 @@ type LocalBase struct {
 
 func (x *LocalBase) Reset() {
 	*x = LocalBase{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1082,7 @@ func (x *LocalBase) String() string {
 func (*LocalBase) ProtoMessage() {}
 
 func (x *LocalBase) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1095,7 @@ func (x *LocalBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalBase.ProtoReflect.Descriptor instead.
 func (*LocalBase) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LocalBase) GetDeletedSegmentCount() uint64 {
@@ -1046,7 +1134,7 @@ type ReplayState struct {
 
 func (x *ReplayState) Reset() {
 	*x = ReplayState{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1146,7 @@ func (x *ReplayState) String() string {
 func (*ReplayState) ProtoMessage() {}
 
 func (x *ReplayState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1159,7 @@ func (x *ReplayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayState.ProtoReflect.Descriptor instead.
 func (*ReplayState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplayState) GetRestoreTime() uint64 {
@@ -1114,7 +1202,7 @@ type ReconstructedDebit struct {
 
 func (x *ReconstructedDebit) Reset() {
 	*x = ReconstructedDebit{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1214,7 @@ func (x *ReconstructedDebit) String() string {
 func (*ReconstructedDebit) ProtoMessage() {}
 
 func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1227,7 @@ func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconstructedDebit.ProtoReflect.Descriptor instead.
 func (*ReconstructedDebit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReconstructedDebit) GetAccount() uint32 {
@@ -1181,7 +1269,7 @@ type SummarizedPeriod struct {
 
 func (x *SummarizedPeriod) Reset() {
 	*x = SummarizedPeriod{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1281,7 @@ func (x *SummarizedPeriod) String() string {
 func (*SummarizedPeriod) ProtoMessage() {}
 
 func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1294,7 @@ func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizedPeriod.ProtoReflect.Descriptor instead.
 func (*SummarizedPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SummarizedPeriod) GetAfter() uint64 {
@@ -1255,7 +1343,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1355,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1368,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -1310,7 +1398,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1410,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1423,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -1373,7 +1461,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1473,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1486,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -1457,7 +1545,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1557,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1570,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -1596,7 +1684,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1696,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1709,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -1662,7 +1750,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1762,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1775,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -1747,7 +1835,7 @@ type StagedNetChange struct {
 
 func (x *StagedNetChange) Reset() {
 	*x = StagedNetChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1847,7 @@ func (x *StagedNetChange) String() string {
 func (*StagedNetChange) ProtoMessage() {}
 
 func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1860,7 @@ func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChange.ProtoReflect.Descriptor instead.
 func (*StagedNetChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StagedNetChange) GetSource() uint32 {
@@ -1832,7 +1920,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1932,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1945,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -1905,7 +1993,7 @@ type WatchedKeys struct {
 
 func (x *WatchedKeys) Reset() {
 	*x = WatchedKeys{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2005,7 @@ func (x *WatchedKeys) String() string {
 func (*WatchedKeys) ProtoMessage() {}
 
 func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2018,7 @@ func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedKeys.ProtoReflect.Descriptor instead.
 func (*WatchedKeys) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchedKeys) GetKeys() []uint32 {
@@ -1951,7 +2039,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2051,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2064,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -2003,7 +2091,7 @@ func (x *Inflow) GetLow() uint64 {
 // LedgerFiles describes one replica's durable files.
 type LedgerFiles struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One stream log per origin, the arrival log, a backfill log and a net log per origin, and the catalog.
+	// In the order of history.LogTable.
 	Logs                []*LogFile    `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
 	Index               []byte        `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
 	Image               *AccountImage `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
@@ -2020,7 +2108,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2120,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2133,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -2122,7 +2210,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2222,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2235,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -2179,14 +2267,16 @@ type AccountImage struct {
 	// By origin: the number of net changes that are included.
 	NetChangeCounts []uint64 `protobuf:"varint,3,rep,packed,name=net_change_counts,json=netChangeCounts,proto3" json:"net_change_counts,omitempty"`
 	// Identifies the content, which differs between replicas. It is 0 in the images of earlier releases.
-	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The number of shares per account. It is 0 in the images of earlier releases, which have the initial count.
+	RegionCount   uint32 `protobuf:"varint,20,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2288,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2301,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -2242,6 +2332,13 @@ func (x *AccountImage) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *AccountImage) GetRegionCount() uint32 {
+	if x != nil {
+		return x.RegionCount
+	}
+	return 0
+}
+
 // DiskPosition orders the states of a node's disk.
 type DiskPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2257,7 +2354,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2366,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2379,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -2346,7 +2443,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2455,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2468,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -2486,7 +2583,7 @@ type WitnessedStarts struct {
 
 func (x *WitnessedStarts) Reset() {
 	*x = WitnessedStarts{}
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2595,7 @@ func (x *WitnessedStarts) String() string {
 func (*WitnessedStarts) ProtoMessage() {}
 
 func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2608,7 @@ func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedStarts.ProtoReflect.Descriptor instead.
 func (*WitnessedStarts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WitnessedStarts) GetWitness() uint32 {
@@ -2548,7 +2645,7 @@ type StoredRollbackNotice struct {
 
 func (x *StoredRollbackNotice) Reset() {
 	*x = StoredRollbackNotice{}
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2657,7 @@ func (x *StoredRollbackNotice) String() string {
 func (*StoredRollbackNotice) ProtoMessage() {}
 
 func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2670,7 @@ func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRollbackNotice.ProtoReflect.Descriptor instead.
 func (*StoredRollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredRollbackNotice) GetNode() uint32 {
@@ -2611,7 +2708,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2720,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2733,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Exposure) GetDiskEnd() *DiskPosition {
@@ -2671,7 +2768,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2780,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2793,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -2728,7 +2825,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2837,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2850,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -2794,7 +2891,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2903,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2916,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -2839,7 +2936,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2948,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2961,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -2928,7 +3025,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\fR\x06region\"\xa6\x05\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\"\xd5\x05\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -2945,7 +3042,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aarchive\x18\x1e \x01(\v2\x1b.escrowdb.wire.ArchiveStateR\aarchive\x12,\n" +
 	"\x04base\x18\x1f \x01(\v2\x18.escrowdb.wire.LocalBaseR\x04base\x12\x1d\n" +
 	"\n" +
-	"time_marks\x182 \x03(\x04R\ttimeMarks\"\x8f\x02\n" +
+	"time_marks\x182 \x03(\x04R\ttimeMarks\x12-\n" +
+	"\x06layout\x18< \x01(\v2\x15.escrowdb.wire.LayoutR\x06layout\"\xae\x01\n" +
+	"\x06Layout\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12!\n" +
+	"\fregion_count\x18\x02 \x01(\rR\vregionCount\x12.\n" +
+	"\x13initial_shard_count\x18\x03 \x01(\rR\x11initialShardCount\x120\n" +
+	"\x14initial_region_count\x18\x04 \x01(\rR\x12initialRegionCount\"\xc3\x02\n" +
 	"\fArchiveState\x12.\n" +
 	"\x06sealed\x18\x01 \x03(\v2\x16.escrowdb.wire.SegmentR\x06sealed\x12%\n" +
 	"\x0ecatalog_length\x18\x02 \x01(\x04R\rcatalogLength\x12\x18\n" +
@@ -2953,7 +3057,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0efreeze_changes\x18\x04 \x03(\v2\x1b.escrowdb.wire.FreezeChangeR\rfreezeChanges\x12)\n" +
 	"\x10subtotals_length\x18\x05 \x01(\x04R\x0fsubtotalsLength\x12\x1f\n" +
 	"\vfirst_order\x18\x06 \x01(\x04R\n" +
-	"firstOrder\"\x91\x01\n" +
+	"firstOrder\x122\n" +
+	"\x15region_start_segments\x18\x14 \x03(\x04R\x13regionStartSegments\"\x91\x01\n" +
 	"\aSegment\x12\x19\n" +
 	"\blog_ends\x18\x01 \x03(\x04R\alogEnds\x127\n" +
 	"\aobjects\x18\x03 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x12\x14\n" +
@@ -3066,12 +3171,13 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aLogFile\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\fR\x04tail\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x04R\x05start\"\x98\x01\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05start\"\xbb\x01\n" +
 	"\fAccountImage\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12*\n" +
 	"\x04file\x18\x02 \x01(\v2\x16.escrowdb.wire.LogFileR\x04file\x12*\n" +
 	"\x11net_change_counts\x18\x03 \x03(\x04R\x0fnetChangeCounts\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x8a\x01\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12!\n" +
+	"\fregion_count\x18\x14 \x01(\rR\vregionCount\"\x8a\x01\n" +
 	"\fDiskPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
@@ -3137,7 +3243,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),               // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                  // 1: escrowdb.wire.Cut
@@ -3147,36 +3253,37 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*CoordinatorState)(nil),     // 5: escrowdb.wire.CoordinatorState
 	(*Membership)(nil),           // 6: escrowdb.wire.Membership
 	(*LedgerState)(nil),          // 7: escrowdb.wire.LedgerState
-	(*ArchiveState)(nil),         // 8: escrowdb.wire.ArchiveState
-	(*Segment)(nil),              // 9: escrowdb.wire.Segment
-	(*SegmentObjects)(nil),       // 10: escrowdb.wire.SegmentObjects
-	(*FreezeChange)(nil),         // 11: escrowdb.wire.FreezeChange
-	(*LocalBase)(nil),            // 12: escrowdb.wire.LocalBase
-	(*ReplayState)(nil),          // 13: escrowdb.wire.ReplayState
-	(*ReconstructedDebit)(nil),   // 14: escrowdb.wire.ReconstructedDebit
-	(*SummarizedPeriod)(nil),     // 15: escrowdb.wire.SummarizedPeriod
-	(*Debt)(nil),                 // 16: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),          // 17: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),         // 18: escrowdb.wire.Postponement
-	(*OriginState)(nil),          // 19: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),          // 20: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),          // 21: escrowdb.wire.NettedRange
-	(*StagedNetChange)(nil),      // 22: escrowdb.wire.StagedNetChange
-	(*CreditStreamState)(nil),    // 23: escrowdb.wire.CreditStreamState
-	(*WatchedKeys)(nil),          // 24: escrowdb.wire.WatchedKeys
-	(*Inflow)(nil),               // 25: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),          // 26: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),              // 27: escrowdb.wire.LogFile
-	(*AccountImage)(nil),         // 28: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),         // 29: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),           // 30: escrowdb.wire.NodeRecord
-	(*WitnessedStarts)(nil),      // 31: escrowdb.wire.WitnessedStarts
-	(*StoredRollbackNotice)(nil), // 32: escrowdb.wire.StoredRollbackNotice
-	(*Exposure)(nil),             // 33: escrowdb.wire.Exposure
-	(*Quarantine)(nil),           // 34: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),        // 35: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),         // 36: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),        // 37: escrowdb.wire.WitnessRecord
+	(*Layout)(nil),               // 8: escrowdb.wire.Layout
+	(*ArchiveState)(nil),         // 9: escrowdb.wire.ArchiveState
+	(*Segment)(nil),              // 10: escrowdb.wire.Segment
+	(*SegmentObjects)(nil),       // 11: escrowdb.wire.SegmentObjects
+	(*FreezeChange)(nil),         // 12: escrowdb.wire.FreezeChange
+	(*LocalBase)(nil),            // 13: escrowdb.wire.LocalBase
+	(*ReplayState)(nil),          // 14: escrowdb.wire.ReplayState
+	(*ReconstructedDebit)(nil),   // 15: escrowdb.wire.ReconstructedDebit
+	(*SummarizedPeriod)(nil),     // 16: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),                 // 17: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),          // 18: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),         // 19: escrowdb.wire.Postponement
+	(*OriginState)(nil),          // 20: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),          // 21: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),          // 22: escrowdb.wire.NettedRange
+	(*StagedNetChange)(nil),      // 23: escrowdb.wire.StagedNetChange
+	(*CreditStreamState)(nil),    // 24: escrowdb.wire.CreditStreamState
+	(*WatchedKeys)(nil),          // 25: escrowdb.wire.WatchedKeys
+	(*Inflow)(nil),               // 26: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),          // 27: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),              // 28: escrowdb.wire.LogFile
+	(*AccountImage)(nil),         // 29: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),         // 30: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),           // 31: escrowdb.wire.NodeRecord
+	(*WitnessedStarts)(nil),      // 32: escrowdb.wire.WitnessedStarts
+	(*StoredRollbackNotice)(nil), // 33: escrowdb.wire.StoredRollbackNotice
+	(*Exposure)(nil),             // 34: escrowdb.wire.Exposure
+	(*Quarantine)(nil),           // 35: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),        // 36: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),         // 37: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),        // 38: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -3185,56 +3292,57 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 3: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	6,  // 4: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
 	1,  // 5: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	19, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	23, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	25, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	17, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	16, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	13, // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
-	8,  // 12: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
-	12, // 13: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
-	9,  // 14: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
-	11, // 15: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
-	10, // 16: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
-	28, // 17: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
-	15, // 18: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
-	14, // 19: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
-	18, // 20: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	18, // 21: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 22: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 23: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	21, // 24: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	22, // 25: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
-	20, // 26: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	15, // 27: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
-	0,  // 28: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 29: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 30: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 31: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
-	0,  // 32: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 33: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	24, // 34: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
-	27, // 35: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	28, // 36: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	12, // 37: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
-	27, // 38: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
-	27, // 39: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	29, // 40: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	35, // 41: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	34, // 42: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	32, // 43: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
-	31, // 44: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
-	29, // 45: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
-	29, // 46: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
-	29, // 47: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
-	37, // 48: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
-	37, // 49: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	29, // 50: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	20, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	24, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	26, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	18, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	17, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	14, // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
+	9,  // 12: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
+	13, // 13: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
+	8,  // 14: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
+	10, // 15: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
+	12, // 16: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	11, // 17: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
+	29, // 18: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
+	16, // 19: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	15, // 20: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
+	19, // 21: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	19, // 22: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 23: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 24: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	22, // 25: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	23, // 26: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
+	21, // 27: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	16, // 28: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
+	0,  // 29: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 30: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 31: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 32: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
+	0,  // 33: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 34: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	25, // 35: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
+	28, // 36: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	29, // 37: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	13, // 38: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	28, // 39: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	28, // 40: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	30, // 41: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	36, // 42: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	35, // 43: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	33, // 44: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
+	32, // 45: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
+	30, // 46: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
+	30, // 47: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
+	30, // 48: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
+	38, // 49: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
+	38, // 50: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	30, // 51: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -3242,15 +3350,15 @@ func file_internal_wire_state_proto_init() {
 	if File_internal_wire_state_proto != nil {
 		return
 	}
-	file_internal_wire_state_proto_msgTypes[32].OneofWrappers = []any{}
 	file_internal_wire_state_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_wire_state_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

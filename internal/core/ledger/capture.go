@@ -19,7 +19,7 @@ func (l *Ledger) prepareCapture(write *Write, hold *lookup.Hold, last *postings.
 		}
 	} else {
 		next.PayeeID = hold.GetPayeeID()
-		write.Payees = append(write.Payees[:0], Payee{Shard: ids.GetShard(string(next.PayeeID), l.options.ShardCount), Key: next.PayeeKey})
+		write.Payees = append(write.Payees[:0], Payee{Shard: ids.GetShard(string(next.PayeeID), l.countShards()), Key: next.PayeeKey})
 	}
 	result := l.checkDrawnAmount(write, next.Drawn)
 	if result.IsConfirmed() {

@@ -44,6 +44,8 @@ const (
 	commandWatchList   = 35
 	commandRefusal     = 36
 	commandWatchedKeys = 37
+	commandLayout      = 60
+	commandSizedCut    = 61
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -136,14 +138,34 @@ func AppendReplicate(entry []byte, origin int, batch stream.Batch) []byte {
 	return postings.AppendPackedBatch(append(entry, commandReplicate), origin, batch)
 }
 
-// AppendCut appends the command to apply the region's next cut.
+// AppendCut appends the command to apply the region's next cut, in the format that has no length. regionCount must be the initial one.
 func AppendCut(entry []byte, next *cut.Cut, regionCount int) []byte {
-	entry = binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(entry, commandCut), next.Number), next.Clock)
+	return appendCutFields(append(entry, commandCut), next, regionCount)
+}
+
+// AppendSizedCut is AppendCut for a vector of any length up to that of the layout. It needs version.V6.
+func AppendSizedCut(entry []byte, next *cut.Cut, regionCount int) []byte {
+	return appendCutFields(append(entry, commandSizedCut, byte(regionCount)), next, regionCount)
+}
+
+func appendCutFields(entry []byte, next *cut.Cut, regionCount int) []byte {
+	entry = binary.LittleEndian.AppendUint64(binary.AppendUvarint(entry, next.Number), next.Clock)
 	entry = binary.AppendUvarint(entry, next.NetChangeEpoch)
 	for _, component := range next.Vector[:regionCount] {
 		entry = binary.LittleEndian.AppendUint64(entry, component)
 	}
 	return entry
+}
+
+func (l *Ledger) applyCutFields(reader *codec.Reader, regionCount int) error {
+	next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64(), NetChangeEpoch: reader.ReadUvarint(math.MaxUint64)}
+	for origin := range regionCount {
+		next.Vector[origin] = reader.ReadUint64()
+	}
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	return l.ApplyCut(&next, l.version >= version.V5)
 }
 
 func appendBatch(entry []byte, sender int, batch stream.Batch) []byte {
@@ -182,7 +204,7 @@ func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
 	write.Reserve, write.Payees = int64(reader.ReadUvarint(math.MaxInt64)), write.Payees[:0]
 	for range reader.ReadUvarint(math.MaxUint8) {
 		write.Payees = append(write.Payees, Payee{
-			Shard:    int(reader.ReadUvarint(uint64(l.options.ShardCount - 1))),
+			Shard:    int(reader.ReadUvarint(uint64(l.countShards() - 1))),
 			Key:      postings.AccountKey(reader.ReadUvarint(math.MaxUint32)),
 			Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
 		})
@@ -211,7 +233,7 @@ func (l *Ledger) applyWrites(reader *codec.Reader) error {
 }
 
 func (l *Ledger) applyCommand(reader *codec.Reader) error {
-	lastShard := uint64(l.options.ShardCount - 1)
+	lastShard, regionCount := uint64(l.countShards()-1), l.History.CountRegions()
 	switch command := reader.ReadUint8(); command {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
@@ -244,7 +266,7 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			return l.applyGrant(account, list, reserve)
 		}
 	case commandCredits:
-		if shard, batch := l.unpacker.ReadBatch(reader, l.options.ShardCount); reader.Err() == nil {
+		if shard, batch := l.unpacker.ReadBatch(reader, l.countShards()); reader.Err() == nil {
 			return l.receiveCredits(shard, batch)
 		}
 	case commandTrimCredits:
@@ -252,20 +274,20 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandWatchList, commandWatchedKeys:
 		l.applyWatchList(reader, command == commandWatchedKeys)
 	case commandReplicate:
-		if origin, batch := l.unpacker.ReadBatch(reader, l.options.RegionCount); reader.Err() == nil {
+		if origin, batch := l.unpacker.ReadBatch(reader, regionCount); reader.Err() == nil {
 			return l.History.ReceivePostings(origin, batch)
 		}
 	case commandNetChange:
-		source := int(reader.ReadUvarint(uint64(l.options.RegionCount - 1)))
-		if origin, batch := readBatch(reader, l.options.RegionCount); reader.Err() == nil {
+		source := int(reader.ReadUvarint(uint64(regionCount - 1)))
+		if origin, batch := readBatch(reader, regionCount); reader.Err() == nil {
 			return l.History.ReceiveNetChange(origin, source, batch)
 		}
 	case commandBackfill:
-		if origin, batch := readBatch(reader, l.options.RegionCount); reader.Err() == nil {
+		if origin, batch := readBatch(reader, regionCount); reader.Err() == nil {
 			return l.History.ReceiveBackfill(origin, batch, l.ApplyRecord)
 		}
 	case commandPeerOffset:
-		l.History.RaisePeerOffset(int(reader.ReadUvarint(uint64(l.options.RegionCount-1))), reader.ReadUvarint(math.MaxUint64))
+		l.History.RaisePeerOffset(int(reader.ReadUvarint(uint64(regionCount-1))), reader.ReadUvarint(math.MaxUint64))
 	case commandSeal:
 		if number := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
 			return l.applySeal(number)
@@ -279,13 +301,11 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandEvidence:
 		return l.Index.ApplyEvidence(reader)
 	case commandCut:
-		next := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64), Clock: reader.ReadUint64(), NetChangeEpoch: reader.ReadUvarint(math.MaxUint64)}
-		for origin := range l.options.RegionCount {
-			next.Vector[origin] = reader.ReadUint64()
-		}
-		if reader.Err() == nil {
-			return l.ApplyCut(&next, l.version >= version.V5)
-		}
+		return l.applyCutFields(reader, l.History.GetLogTable().InitialRegionCount)
+	case commandSizedCut:
+		return l.applyCutFields(reader, int(reader.ReadUvarint(uint64(regionCount))))
+	case commandLayout:
+		return l.applyLayout(reader)
 	default:
 		return fmt.Errorf("command type %d is %w", command, version.ErrUnsupported)
 	}

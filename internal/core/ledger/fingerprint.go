@@ -43,7 +43,7 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 			account := l.Accounts.GetAccount(key)
 			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.Accounts.GetAccountID(key)...),
 				uint16(account.Currency))
-			for _, share := range account.Shares[:l.options.RegionCount] {
+			for _, share := range account.Shares[:l.History.CountRegions()] {
 				buffer = postings.AppendSum(buffer, share)
 			}
 			if buffer = postings.AppendSum(buffer, account.Held); account.Frozen {

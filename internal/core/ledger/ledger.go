@@ -24,10 +24,14 @@ import (
 
 // Options configures a Ledger.
 type Options struct {
+	// RegionCount and ShardCount are the limits on the layout.
 	Region, RegionCount int
 	Shard, ShardCount   int
-	FS                  storage.FS
-	Scheduler           storage.Scheduler
+	// The initial counts are those of config.Cluster. Zero stands for the limit.
+	InitialRegionCount, InitialShardCount int
+
+	FS        storage.FS
+	Scheduler storage.Scheduler
 	// Archive reads the deleted history. It is nil if the region has no archive.
 	Archive *archive.Cache
 	// ImageArrivals is the least number of postings between two account images.
@@ -63,6 +67,8 @@ type Ledger struct {
 
 	options Options
 	version version.Number
+	// layout is nil until RaiseLayout has set it.
+	layout  *wire.Layout
 	clock   cut.Timestamp
 	credits []creditStream
 	// observer is nil except on the leader.
@@ -84,7 +90,7 @@ func newLedger(options Options) *Ledger {
 	l := &Ledger{options: options, credits: make([]creditStream, options.ShardCount)}
 	l.Accounts = accounts.NewTable(options.Region, options.RegionCount)
 	l.Holds = holds.NewSchedule(options.Region)
-	l.History = history.NewStore(options.Region, options.RegionCount, options.Shard, options.Archive, &l.Accounts, l.Files.AbortImage)
+	l.History = history.NewStore(options.Region, options.Shard, options.GetLogTable(), options.Archive, &l.Accounts, l.Files.AbortImage)
 	l.NetChanges = netchange.NewSource(&l.History, &l.Accounts, options.RegionCount, options.FS, options.Scheduler, history.GetFileName(options.Shard, ""), l.GetVersion)
 	l.Audits = audit.NewAuditor(&l.Accounts, &l.History)
 	l.Restores = replaystate.NewState(options.Region, &l.History)

@@ -26,7 +26,7 @@ func OpenWithoutReplay(options Options, state, files []byte, damaged checkpoint.
 	if err := stored.UnmarshalVT(files); err != nil {
 		return nil, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
 	}
-	decoded, lengths, err := history.DecodeState(state, options.Shard, options.RegionCount)
+	decoded, lengths, err := history.DecodeState(state, options.Shard, options.GetLogTable())
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func FindLogState(options Options, files []byte, name string) (storage.LogState,
 		return storage.LogState{}, fmt.Errorf("decode files of shard %d: %w", options.Shard, err)
 	}
 	for index, log := range stored.Logs {
-		if name == history.GetLogFileName(options.Shard, options.RegionCount, index) {
+		if name == options.GetLogTable().GetFileName(options.Shard, index) {
 			return checkpoint.DecodeLogFile(log), nil
 		}
 	}

@@ -59,7 +59,7 @@ func (l *Ledger) ApplyCut(next *cut.Cut, postponesUnfreezes bool) error {
 // ApplyRemotePostings applies the postings and net changes of other origins that next covers and the applied cut does not.
 // It returns those that must wait for ApplyPostponed.
 func (l *Ledger) ApplyRemotePostings(next *cut.Cut, postponesUnfreezes bool) (PostponedRecords, error) {
-	l.clock = max(l.clock, slices.Max(next.Vector[:l.options.RegionCount]))
+	l.clock = max(l.clock, slices.Max(next.Vector[:l.History.CountRegions()]))
 	netChanges, err := l.History.CollectCut(next, l.version)
 	if err != nil {
 		return PostponedRecords{}, err

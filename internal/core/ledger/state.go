@@ -19,6 +19,7 @@ func (l *Ledger) EncodeState() []byte {
 func (l *Ledger) buildState() *wire.LedgerState {
 	state := l.History.EncodeState()
 	state.Clock, state.Version, state.ExpiryClock = l.clock, l.version, l.Holds.Clock.EncodeState()
+	state.Layout = l.layout
 	l.Restores.EncodeState(state)
 	l.Audits.Totals.EncodeState(state)
 	for shard, credits := range l.credits {
@@ -35,7 +36,7 @@ func (l *Ledger) buildState() *wire.LedgerState {
 // RestoreState advances to a later state, whose history the log files must already hold. Until RunBackgroundWork has
 // replayed that history, IsCurrent is false.
 func (l *Ledger) RestoreState(encoded []byte) error {
-	state, lengths, err := history.DecodeState(encoded, l.options.Shard, l.options.RegionCount)
+	state, lengths, err := history.DecodeState(encoded, l.options.Shard, l.options.GetLogTable())
 	if err != nil {
 		return err
 	}
@@ -43,6 +44,11 @@ func (l *Ledger) RestoreState(encoded []byte) error {
 }
 
 func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
+	if state.Layout != nil {
+		if err := l.RaiseLayout(state.Layout); err != nil {
+			return err
+		}
+	}
 	if err := l.History.RestoreState(state, lengths); err != nil {
 		return err
 	}

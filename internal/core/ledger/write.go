@@ -196,7 +196,7 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 	if l.Accounts.HasAccount(key) {
 		spare := max(0, l.Accounts.GetLocalShare(key, l.Accounts.GetRow(key)).AddAmount(-reserve).Clamp())
 		postings.VisitShareList(requested, func(region int, amount int64) {
-			if region != l.options.Region && region < l.options.RegionCount {
+			if region != l.options.Region && region < l.History.CountRegions() {
 				amount = min(amount, spare-grant.Amount)
 				amounts[region] += amount
 				grant.Amount += amount
@@ -209,7 +209,7 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 	}
 	l.clock++
 	var list [64]byte
-	grant.Timestamp, grant.Detail = l.clock, postings.AppendShareList(list[:0], amounts[:l.options.RegionCount])
+	grant.Timestamp, grant.Detail = l.clock, postings.AppendShareList(list[:0], amounts[:l.History.CountRegions()])
 	l.grants = append(l.grants, GrantResult{Amount: grant.Amount, Timestamp: grant.Timestamp})
 	return l.AppendPosting(&grant)
 }

@@ -108,6 +108,9 @@ func (p *Proposer) OpenCommand() *Proposal {
 		if number := p.turn.ClusterVersion; number >= version.V4 && number > p.ledger.GetVersion() {
 			entry = ledger.AppendVersion(entry, number)
 		}
+		if p.turn.ClusterVersion >= version.V6 {
+			entry = p.ledger.AppendMissingLayout(entry)
+		}
 		p.queued = append(p.queued, Proposal{Entry: entry, openTime: p.turn.Now})
 	}
 	open := &p.queued[len(p.queued)-1]

@@ -36,7 +36,7 @@ type Gap struct {
 func NewGap(origin, regionCount int, netChange *netchange.NetChange) (*Gap, error) {
 	g := &Gap{origin: origin, regionCount: regionCount, netChange: netChange, start: netChange.RangeStart, totals: netChange.Totals.Clone()}
 	var err error
-	g.sums, err = netChange.SumCells()
+	g.sums, err = netChange.SumCells(2 * regionCount)
 	return g, err
 }
 

@@ -79,7 +79,7 @@ func (r *Rebuilder) AppendProvisionalRecords(origin int) error {
 		}
 	}
 	marker.Number, marker.Vector[origin] = marker.Number+1, r.Coverage[origin]
-	records.Append(postings.AppendMarker(nil, &marker, origin, store.CountOrigins()))
+	records.Append(postings.AppendMarker(nil, &marker, origin, store.GetLogTable().InitialRegionCount))
 	return r.ReplayRecords(origin, records.Records)
 }
 

@@ -11,8 +11,8 @@ import (
 // It keeps the records before the first one that the cut does not cover, at their offsets. A shard's own timestamps
 // rise, so the only covered postings after that are credits, to which nothing refers by offset.
 type StreamTrimmer struct {
-	Origin, RegionCount int
-	Cut                 cut.Cut
+	Origin, RegionCount, InitialRegionCount int
+	Cut                                     cut.Cut
 	// End is that of the output, and initially that of the records before the first call, which Cut must cover.
 	End stream.Cursor
 
@@ -40,7 +40,7 @@ func (t *StreamTrimmer) Trim(output, records []byte) ([]byte, error) {
 
 // Finish returns the last record, which is the marker of the cut.
 func (t *StreamTrimmer) Finish() []byte {
-	return t.appendRecord(nil, postings.AppendMarker(nil, &t.Cut, t.Origin, t.RegionCount))
+	return t.appendRecord(nil, postings.AppendMarker(nil, &t.Cut, t.Origin, t.InitialRegionCount))
 }
 
 func (t *StreamTrimmer) appendRecord(output, payload []byte) []byte {

@@ -290,10 +290,10 @@ func (h *Host) openShard(shard int, stored *raftgroup.Stored) (*ledger.Ledger, e
 }
 
 func (h *Host) getLedgerOptions(shard int) ledger.Options {
-	return ledger.Options{
-		Region: h.Region, RegionCount: h.RegionCount, Shard: shard, ShardCount: h.ShardCount, FS: h.options.FS, Archive: h.archive,
-		IsPaced: true, ImageArrivals: h.Tuning.ImageArrivals, Index: storage.IndexOptions{MemtableEntries: h.Tuning.MemtableEntries},
-	}
+	options := ledger.NewOptions(h.Cluster, h.Region, shard)
+	options.FS, options.Archive, options.IsPaced = h.options.FS, h.archive, true
+	options.ImageArrivals, options.Index.MemtableEntries = h.Tuning.ImageArrivals, h.Tuning.MemtableEntries
+	return options
 }
 
 // cancelRepair is called for a replica whose files will be deleted.

@@ -52,8 +52,8 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 		shard.RestoreVersion, shard.HasNodeRecord = record.GetRestoreVersion(), record != nil
 		var err error
 		if slices.ContainsFunc(record.GetReplicas(), func(hosted *wire.HostedReplica) bool { return hosted.Group == group }) {
-			options := ledger.Options{Region: node.Region(), RegionCount: len(cluster.Regions), Shard: index, ShardCount: cluster.ShardCount, FS: fs}
-			options.Archive = openArchive(node.Region())
+			options := ledger.NewOptions(cluster, node.Region(), index)
+			options.FS, options.Archive = fs, openArchive(node.Region())
 			err = shard.applyRecords(options, records[group])
 		}
 		if shard.IsComplete = isWALIntact && err == nil; !shard.IsComplete {

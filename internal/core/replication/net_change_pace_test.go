@@ -63,12 +63,12 @@ func TestNetChangeIsSentEvenlyUntilItsDeadline(t *testing.T) {
 }
 
 func TestStagingAddsNoEntryBeforeItIsOverdue(t *testing.T) {
-	const origin, recordBlock = 1, 3
+	const origin, recordBlock, columnCount = 1, 3, 4
 	fixture := shardtest.NewFixture(t, 2, 1)
 	r := newReplicator(fixture)
 	netChange := newNetChangeHeader(r.ledger.History.GetStreamEnd(origin))
 	for range 2000 {
-		netChange.Append(append([]byte{recordBlock}, make([]byte, 1000)...))
+		netChange.Append(append([]byte{recordBlock, 0, columnCount}, make([]byte, 998)...))
 	}
 	require.NoError(t, r.receiveNetChangeBatch(origin, origin, &wire.StreamBatch{NetChangeId: 9}, netChange.Batch))
 	stageBatches := func() {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/bits"
 	"os"
-	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -39,6 +38,7 @@ type Point struct {
 	// origins has only the ends and the netted ranges.
 	origins []history.OriginLog
 	region  int
+	logs    history.LogTable
 }
 
 // pointFile is the range of a file that a body stores at bodyOffset.
@@ -94,7 +94,7 @@ func CanBuild(l *ledger.Ledger) bool {
 func NewBuilder(l *ledger.Ledger) *Builder {
 	b := &Builder{ledger: l, metadata: codec.AppendBytes(nil, l.EncodeState()), image: l.Files.GetImage(), fileIndex: -1}
 	last := l.History.Archive.GetEnd(l.History.Archive.CountUploaded())
-	for index := range l.History.CountLogs() {
+	for index := range l.History.CountReplicatedLogs() {
 		b.files = append(b.files, pointFile{start: history.GetLogEnd(last, index), end: l.History.GetLog(index).Length})
 		b.metadata = binary.AppendUvarint(b.metadata, b.files[index].start)
 	}
@@ -159,7 +159,7 @@ func Open(options ledger.Options, position int, restore *config.Restore) (*Point
 	} else if err != nil {
 		return nil, err
 	}
-	p := &Point{cache: options.Archive, region: options.Region, origins: make([]history.OriginLog, options.RegionCount)}
+	p := &Point{cache: options.Archive, region: options.Region, logs: options.GetLogTable(), origins: make([]history.OriginLog, options.RegionCount)}
 	_, p.location = GetLocations(options.Shard, position, header.UploadID)
 	metadata, err := p.readFile(pointFile{end: header.MetadataSize})
 	if err == nil {
@@ -178,7 +178,7 @@ func Open(options ledger.Options, position int, restore *config.Restore) (*Point
 
 func (p *Point) decodeMetadata(options ledger.Options, metadata []byte) error {
 	reader := codec.NewReader(metadata)
-	state, lengths, err := history.DecodeState(reader.ReadBytes(), options.Shard, options.RegionCount)
+	state, lengths, err := history.DecodeState(reader.ReadBytes(), options.Shard, p.logs)
 	if err != nil {
 		return err
 	}
@@ -199,7 +199,7 @@ func (p *Point) decodeMetadata(options ledger.Options, metadata []byte) error {
 			p.origins[index].AddRange(history.NettedRange{Start: stream.DecodeCursor(netted.Start), End: stream.DecodeCursor(netted.End)})
 		}
 	}
-	if p.state = state; len(state.Origins) != len(p.origins) {
+	if p.state = state; len(state.Origins) == 0 {
 		reader.Fail()
 	}
 	return reader.Err()
@@ -210,15 +210,11 @@ func trimToMarker(full *wire.Cut) *wire.Cut {
 	return &wire.Cut{Number: full.GetNumber(), Components: full.GetComponents()}
 }
 
-// loadCatalog reads the last log but one.
 func (p *Point) loadCatalog() error {
-	p.segments = history.SegmentTable{Cache: p.cache, RegionCount: len(p.origins)}
-	records, err := p.readFile(p.files[len(p.files)-3])
-	for encoded := range slices.Chunk(records, p.segments.GetRecordSize()) {
-		record, decodeErr := history.DecodeCatalogRecord(encoded)
-		p.segments.Recent, err = append(p.segments.Recent, record), cmp.Or(err, decodeErr)
+	catalog, err := p.readFile(p.files[p.logs.GetIndex(history.LogCatalog, 0)])
+	if err == nil {
+		p.segments, err = history.NewUploadedTable(p.cache, p.logs, p.state.Archive, catalog)
 	}
-	p.segments.DeletedCount = len(p.segments.Recent)
 	return err
 }
 
@@ -262,6 +258,9 @@ func (p *Point) GetArrivalCount() uint64 { return p.state.ArrivalCount }
 
 // GetStreamSummary describes the prefix of the stream of origin that the restore point has.
 func (p *Point) GetStreamSummary(origin int) history.StreamSummary {
+	if origin >= len(p.state.Origins) { // The region was added later.
+		return history.StreamSummary{}
+	}
 	state := p.state.Origins[origin]
 	return history.StreamSummary{End: stream.DecodeCursor(state.End), Latest: state.Latest, Marker: cut.Decode(state.Marker)}
 }
@@ -273,18 +272,18 @@ func (p *Point) ReadStream(origin int, offset uint64) ([]byte, error) {
 		return nil, nil
 	}
 	isNetted, fileOffset, partEnd := p.origins[origin].LocateOffset(offset, end)
-	log := origin
+	kind := history.LogStream
 	if isNetted {
-		log = len(p.origins) + 1 + 2*origin
+		kind = history.LogBackfill
 	}
-	data, err := p.readLog(log, fileOffset)
+	data, err := p.readLog(p.logs.GetIndex(kind, origin), fileOffset)
 	return data[:min(uint64(len(data)), partEnd-offset)], err
 }
 
 // FindOwnOffset returns an offset of the region's stream that precedes every record from the time timestamp on.
 func (p *Point) FindOwnOffset(timestamp cut.Timestamp) (uint64, error) {
 	count, err := p.segments.FindSegmentNumber(func(record *wire.Segment) bool { return record.Clock >= timestamp })
-	return history.GetLogEnd(p.segments.GetEnd(count), p.region), err
+	return history.GetLogEnd(p.segments.GetEnd(count), p.logs.GetIndex(history.LogStream, p.region)), err
 }
 
 // CopyTo gives an empty ledger the state, which it has to replay. scheduler is that of the ledger.

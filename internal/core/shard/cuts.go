@@ -54,8 +54,11 @@ type cutWaiter struct {
 func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
 	for _, encoded := range cuts {
 		if encoded.Number == t.proposedNumber+1 {
-			next, open := cut.Decode(encoded), t.proposer.OpenCommand()
-			open.Entry, t.proposedNumber = ledger.AppendCut(open.Entry, &next, t.topology.RegionCount), next.Number
+			next, open, appendCut := cut.Decode(encoded), t.proposer.OpenCommand(), ledger.AppendSizedCut
+			if t.topology.ClusterVersion < version.V6 {
+				appendCut = ledger.AppendCut
+			}
+			open.Entry, t.proposedNumber = appendCut(open.Entry, &next, t.topology.RegionCount), next.Number
 			t.credits.ProposeTrims()
 		}
 	}

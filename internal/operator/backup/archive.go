@@ -38,8 +38,9 @@ type Archive struct {
 	// LocalShards has the shards that a restore processes on this machine. Open lists all.
 	LocalShards []int
 	// WorkerCount is the number of shards that a restore processes at once. Up to 1, it starts no goroutine for them.
-	WorkerCount int
-	lock        *os.File
+	WorkerCount        int
+	lock               *os.File
+	initialRegionCount int
 	// key is nil unless the archive is encrypted.
 	key []byte
 	// readRemotely is nil unless the files are on another machine.
@@ -90,7 +91,7 @@ func Open(directory string, cluster *config.Cluster, create bool) (_ *Archive, e
 			return nil, err
 		}
 	}
-	a := &Archive{Directory: directory}
+	a := &Archive{Directory: directory, initialRegionCount: cluster.GetInitialRegionCount()}
 	for shard := range cluster.ShardCount {
 		a.LocalShards = append(a.LocalShards, shard)
 	}
@@ -137,7 +138,9 @@ func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
 		err = a.decodeManifest(content)
 	}
 	a.FormatVersion = max(a.FormatVersion, cluster.GetClusterVersion())
-	hasOtherOrigins := func(shard ShardManifest) bool { return len(shard.Streams) != len(cluster.Regions) }
+	hasOtherOrigins := func(shard ShardManifest) bool {
+		return len(shard.Streams) < a.initialRegionCount || len(shard.Streams) > len(cluster.Regions)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -145,6 +148,10 @@ func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
 		return fmt.Errorf("cluster_id is %q, expected %q", a.ClusterID, cluster.ID)
 	case len(a.Shards) != cluster.ShardCount || slices.ContainsFunc(a.Shards, hasOtherOrigins):
 		return fmt.Errorf("expected %d shards of %d streams", cluster.ShardCount, len(cluster.Regions))
+	}
+	// The streams of the regions that were added since are empty.
+	for shard, stored := range a.Shards {
+		a.Shards[shard].Streams = append(stored.Streams, make([]history.StreamSummary, len(cluster.Regions)-len(stored.Streams))...)
 	}
 	return nil
 }

@@ -129,7 +129,7 @@ func (b *LocalBuilder) ReplayShards(plan RegionPlan) (err error) {
 // replayShard opens a ledger at the shard's restore point, if it has one, and replays the later history.
 func (b *LocalBuilder) replayShard(shard int) error {
 	replay, point := &b.replays[shard], b.Archive.getRestorePoint(shard, b.plan.Region)
-	settings, options := b.Cluster.Regions[b.plan.Region], newLedgerOptions(b.Cluster, b.plan.Region, shard)
+	settings, options := b.Cluster.Regions[b.plan.Region], ledger.NewOptions(b.Cluster, b.plan.Region, shard)
 	if options.FS, options.Scheduler, options.ImageArrivals = b.scratch, &replay.scheduler, 1; point != nil {
 		options.Archive = point.GetArchive()
 	}
@@ -137,6 +137,9 @@ func (b *LocalBuilder) replayShard(shard int) error {
 	opened, err := ledger.Open(options, nil, nil)
 	if err == nil && point != nil {
 		err = point.CopyTo(opened, &replay.scheduler)
+	}
+	if err == nil && b.Cluster.GetClusterVersion() >= version.V6 {
+		err = opened.RaiseLayout(options.GetLayout())
 	}
 	if err != nil {
 		return err

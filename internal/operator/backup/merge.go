@@ -149,7 +149,9 @@ func (a *Archive) trimFrom(backup *Archive, shard int) error {
 		}
 	}
 	for origin, prefix := range a.Shards[shard].Streams {
-		trimmer := rebuild.StreamTrimmer{Origin: origin, RegionCount: len(a.Shards[shard].Streams), Cut: last, End: prefix.End}
+		trimmer := rebuild.StreamTrimmer{
+			Origin: origin, RegionCount: len(a.Shards[shard].Streams), InitialRegionCount: a.initialRegionCount, Cut: last, End: prefix.End,
+		}
 		var kept []byte
 		flush := func() error {
 			return a.Extend(shard, origin, func(uint64) (data []byte, _ error) {

@@ -65,10 +65,6 @@ func (r ObjectReader) NewCache(region int) *archive.Cache {
 	return archive.NewBlockingCache(&blockingStore{read: r, region: region, repaired: map[string][]byte{}})
 }
 
-func newLedgerOptions(cluster *config.Cluster, region, shard int) ledger.Options {
-	return ledger.Options{Region: region, RegionCount: len(cluster.Regions), Shard: shard, ShardCount: cluster.ShardCount}
-}
-
 // findRestorePoint returns the newest intact restore point of a shard that satisfies isUsable, or nil.
 func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard int, isUsable func(point *restorepoint.Point) bool,
 ) (*restorepoint.Point, error) {
@@ -79,7 +75,7 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 		}
 		return fmt.Errorf("read the restore points of shard %d in the object store of %s: %w", shard, cluster.Regions[region].Name, err)
 	}
-	options := newLedgerOptions(cluster, region, shard)
+	options := ledger.NewOptions(cluster, region, shard)
 	options.Archive = r.NewCache(region)
 	var points []*restorepoint.Point
 	for position := range restorepoint.PositionCount {

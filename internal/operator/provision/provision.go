@@ -30,6 +30,7 @@ func Write(directory string, cluster *config.Cluster) (adminToken string, err er
 	if err := CheckAbsent(configPath, credentialsDirectory); err != nil {
 		return "", err
 	}
+	cluster.InitialShardCount, cluster.InitialRegionCount = 0, 0
 	cluster.ID, cluster.ClusterVersion = config.FormatClusterID(time.Now(), strings.ToLower(rand.Text())), version.Latest
 	if err := ValidateNew(cluster); err != nil {
 		return "", err

@@ -11,6 +11,8 @@ const (
 	v4SeedInterval = 10
 	// v5SeedInterval selects those of the remaining seeds that start at version.V5.
 	v5SeedInterval = 4
+	// grownSeedInterval selects those of the rest whose cluster stores its data like one that has gained shards and regions.
+	grownSeedInterval = 7
 )
 
 // selectClusterVersion must precede startCluster.
@@ -23,6 +25,9 @@ func (s *simulation) selectClusterVersion() {
 		s.scenario.cluster.ClusterVersion = version.V4
 	case s.options.Seed%v5SeedInterval == 0:
 		s.scenario.cluster.ClusterVersion = version.V5
+	case s.options.Seed%grownSeedInterval == 0:
+		cluster := s.scenario.cluster
+		cluster.InitialShardCount, cluster.InitialRegionCount = max(cluster.ShardCount/2, 1), max(len(cluster.Regions)-1, 1)
 	}
 }
 

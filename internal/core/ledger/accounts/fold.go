@@ -65,20 +65,20 @@ func (t *Table) foldAccount(key postings.AccountKey) {
 // FoldAccounts makes count consecutive accounts of one owner current, far faster than reading each would. It writes no other
 // row, since each is a cache miss.
 func (t *Table) FoldAccounts(first postings.AccountKey, count int) {
-	start := netchange.GetFirstCell(first, t.countColumns())
-	end := start + netchange.Cell(count*t.countColumns())
 	for index := range t.folds {
 		pending := &t.folds[index]
 		if count == 1 && pending.foldedAccounts.hasAccount(first) {
 			continue
 		}
+		start := netchange.GetFirstCell(first, pending.netChange.ColumnCount)
+		end := start + netchange.Cell(count*pending.netChange.ColumnCount)
 		for _, run := range pending.runs {
 			// ContinueFold reports a malformed block.
 			for reader := run.FindCells(start, end); reader.ReadAddition() && reader.Target < end; {
 				if reader.Target < start {
 					continue
 				}
-				if key, column := netchange.SplitCell(reader.Target, t.countColumns()); !pending.foldedAccounts.hasAccount(key) {
+				if key, column, isValid := reader.SplitTarget(t.countColumns()); isValid && !pending.foldedAccounts.hasAccount(key) {
 					t.addToCell(key, column, reader.Addition)
 				}
 			}
@@ -118,8 +118,8 @@ func (t *Table) findShortestRun() (pending *fold, shortest *netchange.Run) {
 func (t *Table) foldBlock(reader netchange.RunReader, foldedAccounts *accountSet) {
 	keys, additions := make([]postings.AccountKey, 0, netchange.AdditionsPerBlock), make([]netchange.CellAddition, 0, netchange.AdditionsPerBlock)
 	for reader.ReadAddition() {
-		if key, column := netchange.SplitCell(reader.Target, t.countColumns()); !t.HasAccount(key) {
-			t.foldErr = fmt.Errorf("%w: a net change is for unknown account %d", postings.ErrInvariant, key)
+		if key, column, isValid := reader.SplitTarget(t.countColumns()); !isValid || !t.HasAccount(key) {
+			t.foldErr = fmt.Errorf("%w: a net change is for unknown account %d, or for an unknown region", postings.ErrInvariant, key)
 		} else if !foldedAccounts.hasAccount(key) {
 			keys, additions = append(keys, key), append(additions, netchange.CellAddition{Target: netchange.Cell(column), Addition: reader.Addition})
 		}

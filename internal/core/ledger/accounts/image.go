@@ -9,20 +9,20 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-// AppendImageAccount appends an account to a block of an image.
-func (t *Table) AppendImageAccount(block []byte, key postings.AccountKey) []byte {
+// AppendImageAccount appends an account to a block of an image that covers regionCount regions.
+func (t *Table) AppendImageAccount(block []byte, key postings.AccountKey, regionCount int) []byte {
 	account := t.GetRow(key)
 	block = codec.AppendBytes(append(block, byte(key.GetOwner())), t.getID(account))
 	block = binary.AppendUvarint(block, uint64(account.GetCurrency()))
 	block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(account.GetNewest())), account.GetPostingCount())
-	for region := range t.regionCount {
+	for region := range regionCount {
 		word := account[rowHeaderWords+region]
 		if block = binary.AppendUvarint(block, word); word == wideShare {
 			block = postings.AppendSum(block, t.GetStoredShare(key, account, region))
 		}
 	}
 	block = binary.AppendUvarint(block, account[2]/rowAnnotated)
-	for region := range t.regionCount {
+	for region := range regionCount {
 		if account.getHeldMask()&(1<<region) != 0 {
 			block = postings.AppendSum(block, t.getHeld(key, account, region))
 		}
@@ -31,8 +31,8 @@ func (t *Table) AppendImageAccount(block []byte, key postings.AccountKey) []byte
 }
 
 // LoadImageAccount adds the account of owner that AppendImageAccount has encoded, after its first byte. It is not findable until RebuildKeys.
-func (t *Table) LoadImageAccount(reader *codec.Reader, owner int, arrivalCount uint64) error {
-	if owner >= t.regionCount {
+func (t *Table) LoadImageAccount(reader *codec.Reader, owner, regionCount int, arrivalCount uint64) error {
+	if owner >= regionCount || regionCount > t.regionCount {
 		return codec.ErrMalformed
 	}
 	key, accountID := t.GetNextKey(owner), reader.ReadBytes()
@@ -42,13 +42,13 @@ func (t *Table) LoadImageAccount(reader *codec.Reader, owner int, arrivalCount u
 	t.addRow(owner, accountID, money.Currency(reader.ReadUvarint(math.MaxUint16)))
 	account := t.GetRow(key)
 	account.SetNewest(postings.Link(reader.ReadUvarint(arrivalCount)), reader.ReadUvarint(arrivalCount))
-	for region := range t.regionCount {
+	for region := range regionCount {
 		if account[rowHeaderWords+region] = reader.ReadUvarint(wideShare); account[rowHeaderWords+region] == wideShare {
 			t.SetStoredShare(key, account, region, postings.ReadSum(reader))
 		}
 	}
 	account[2] |= reader.ReadUvarint(math.MaxUint64/rowAnnotated) * rowAnnotated
-	for region := range t.regionCount {
+	for region := range regionCount {
 		if account.getHeldMask()&(1<<region) != 0 {
 			t.SetHeld(key, account, region, postings.ReadSum(reader))
 		}

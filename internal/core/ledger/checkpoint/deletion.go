@@ -1,6 +1,10 @@
 package checkpoint
 
-import "sort"
+import (
+	"sort"
+
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+)
 
 // countImagedArrivals returns the number of arrivals that an image includes which can be sent to a new replica.
 func (f *Files) countImagedArrivals() uint64 {
@@ -18,7 +22,7 @@ func (f *Files) isImaged(segmentCount int) bool {
 	for origin := range f.history.CountOrigins() {
 		var imagedCount uint64
 		if f.countImagedArrivals() > 0 {
-			imagedCount = f.images.current.NetChangeCounts[origin]
+			imagedCount = history.GetElement(f.images.current.NetChangeCounts, origin)
 		}
 		if f.history.HasArchivedNetChange(origin, imagedCount, segmentCount) {
 			return false

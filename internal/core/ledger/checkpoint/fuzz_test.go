@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzLoadImageBlock(f *testing.F) {
-	f.Add(OpenFuzzLedger(f).Accounts.AppendImageAccount(nil, 0))
+	f.Add(OpenFuzzLedger(f).Accounts.AppendImageAccount(nil, 0, FuzzRegionCount))
 	f.Fuzz(func(t *testing.T, block []byte) {
 		loaded := OpenFuzzLedger(t)
 		if loaded.Files.LoadImageBlock(block) == nil {

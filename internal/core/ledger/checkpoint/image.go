@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -41,7 +42,7 @@ type imageState struct {
 	file   *storage.Log
 	start  uint64
 	digest xxhash.Digest
-	// netChangeCounts is, by origin, the number of net changes that it includes.
+	// netChangeCounts is, by region of the layout, the number of net changes that it includes.
 	netChangeCounts []uint64
 	iterator        accounts.Iterator
 	// nextHold is the first open hold to copy once all accounts are copied.
@@ -99,7 +100,7 @@ func (f *Files) continueImage() error {
 			block, images.syncing = f.appendImageHolds(block)
 			break
 		}
-		block = f.accounts.AppendImageAccount(block, key)
+		block = f.accounts.AppendImageAccount(block, key, len(images.netChangeCounts))
 	}
 	binary.LittleEndian.PutUint32(block, uint32(len(block)-imageBlockHeaderSize))
 	images.file.Append(block)
@@ -134,6 +135,7 @@ func (s *imageState) finishImage(state storage.LogState) {
 	} else {
 		s.replaceImage(&wire.AccountImage{
 			Start: s.start, File: encodeLogFile(state), NetChangeCounts: s.netChangeCounts, Checksum: s.digest.Sum64() | 1,
+			RegionCount: uint32(len(s.netChangeCounts)),
 		}, s.file)
 	}
 	s.file, s.syncing = nil, false
@@ -164,7 +166,7 @@ func (f *Files) appendImageHolds(block []byte) ([]byte, bool) {
 }
 
 func (f *Files) loadImageBlock(block []byte) error {
-	reader := codec.NewReader(block)
+	reader, regionCount := codec.NewReader(block), cmp.Or(int(f.images.current.GetRegionCount()), f.history.GetLogTable().InitialRegionCount)
 	for reader.HasMore() {
 		owner := int(reader.ReadUint8())
 		if owner == imageHoldTag || owner == imageRetainedTag {
@@ -173,7 +175,7 @@ func (f *Files) loadImageBlock(block []byte) error {
 			}
 			continue
 		}
-		if err := f.accounts.LoadImageAccount(&reader, owner, f.history.GetArrivalCount()); err != nil {
+		if err := f.accounts.LoadImageAccount(&reader, owner, regionCount, f.history.GetArrivalCount()); err != nil {
 			return err
 		}
 	}

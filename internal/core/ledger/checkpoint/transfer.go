@@ -24,7 +24,7 @@ func (f *Files) GetLocalBase() *wire.LocalBase {
 		return nil
 	}
 	base := &wire.LocalBase{DeletedSegmentCount: uint64(f.history.Archive.DeletedCount)}
-	for index := range f.history.CountLogs() {
+	for index := range f.history.CountReplicatedLogs() {
 		base.LogStarts = append(base.LogStarts, f.history.GetLog(index).File.GetStart())
 	}
 	if f.countImagedArrivals() > 0 {
@@ -68,8 +68,8 @@ func (f *Files) prepareTransfer(base *wire.LocalBase) (err error) {
 	}
 	f.CancelTransfer()
 	transfer := &baseTransfer{base: base}
-	for index, start := range base.GetLogStarts() {
-		file := f.history.GetLog(index).File
+	for index := range f.history.CountLogs() {
+		file, start := f.history.GetLog(index).File, history.GetElement(base.GetLogStarts(), index)
 		if file.GetLength() < start {
 			file, f.transfer = file.OpenSuffix(start), transfer
 		}
@@ -90,7 +90,7 @@ func (f *Files) getTransferLog(index int) *storage.Log {
 
 // FindMissingHistory returns where a file ends that is too short for the encoded state, or nil if none is.
 func (f *Files) FindMissingHistory(encoded []byte) (*wire.LogChunk, error) {
-	state, lengths, err := history.DecodeState(encoded, f.options.Shard, f.history.CountOrigins())
+	state, lengths, err := history.DecodeState(encoded, f.options.Shard, f.history.GetLogTable())
 	if err == nil {
 		err = f.prepareTransfer(state.Base)
 	}

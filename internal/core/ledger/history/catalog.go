@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
@@ -21,10 +22,12 @@ import (
 // deletes it at its own pace.
 type SegmentTable struct {
 	// Cache is nil without an archive.
-	Cache       *archive.Cache
-	RegionCount int
-	// catalog stores one record of getRecordSize per segment.
+	Cache *archive.Cache
+	Logs  LogTable
+	// catalog stores one record per segment. Its size depends on the number of regions that it covers.
 	catalog Log
+	// regionStarts has, for each region after the initial ones, the number of the first segment whose record covers it.
+	regionStarts []uint64
 	// Recent has the records from the segment recentStart on. older caches some of the others.
 	Recent      []*wire.Segment
 	recentStart int
@@ -35,39 +38,70 @@ type SegmentTable struct {
 
 const maxCachedRecords = 4096
 
-// GetRecordSize exceeds the size of any encoded wire.Segment and its length.
-func (t *SegmentTable) GetRecordSize() int { return 96 + 10*countLogs(t.RegionCount) + 8*t.RegionCount }
+// The size of a record exceeds that of any encoded wire.Segment and its length.
+const (
+	recordBaseSize      = 96 + sharedLogCount*binary.MaxVarintLen64
+	recordSizePerRegion = logsPerOrigin*binary.MaxVarintLen64 + 8
+)
+
+// getRecordOffset returns where the catalog has the record of a segment.
+func (t *SegmentTable) getRecordOffset(number int) uint64 {
+	offset := uint64(number * (recordBaseSize + t.Logs.InitialRegionCount*recordSizePerRegion))
+	for _, start := range t.regionStarts {
+		offset += uint64(max(number-int(start), 0) * recordSizePerRegion)
+	}
+	return offset
+}
+
+func (t *SegmentTable) getRecordSize(number int) int {
+	return int(t.getRecordOffset(number+1) - t.getRecordOffset(number))
+}
+
+// NewUploadedTable returns the table of a shard that has deleted all segments in catalog, the content of that log in state.
+func NewUploadedTable(cache *archive.Cache, logs LogTable, state *wire.ArchiveState, catalog []byte) (SegmentTable, error) {
+	t := SegmentTable{Cache: cache, Logs: logs, regionStarts: state.GetRegionStartSegments()}
+	for ; t.getRecordOffset(t.DeletedCount) < uint64(len(catalog)); t.DeletedCount++ {
+		record, err := decodeCatalogRecord(catalog[t.getRecordOffset(t.DeletedCount):])
+		if err != nil {
+			return t, err
+		}
+		t.Recent = append(t.Recent, record)
+	}
+	return t, nil
+}
 
 // CountUploaded returns the number of segments in the catalog.
 func (t *SegmentTable) CountUploaded() int { return t.recentStart + len(t.Recent) }
 
 func (t *SegmentTable) appendRecord(record *wire.Segment) error {
-	encoded := codec.AppendBytes(nil, wire.Marshal(record))
-	if len(encoded) > t.GetRecordSize() {
-		return fmt.Errorf("%w: a catalog record has %d bytes, the limit is %d", postings.ErrInvariant, len(encoded), t.GetRecordSize())
+	for t.Logs.InitialRegionCount+len(t.regionStarts) < len(record.Floors) {
+		t.regionStarts = append(t.regionStarts, uint64(t.CountUploaded()))
 	}
-	t.catalog.append(append(encoded, make([]byte, t.GetRecordSize()-len(encoded))...))
+	encoded, size := codec.AppendBytes(nil, wire.Marshal(record)), t.getRecordSize(t.CountUploaded())
+	if len(encoded) > size {
+		return fmt.Errorf("%w: a catalog record has %d bytes, the limit is %d", postings.ErrInvariant, len(encoded), size)
+	}
+	t.catalog.append(append(encoded, make([]byte, size-len(encoded))...))
 	t.Recent = append(t.Recent, record)
 	return nil
 }
 
 func (t *SegmentTable) loadRecord(number int) (*wire.Segment, error) {
-	encoded, err := t.catalog.File.Read(uint64(number*t.GetRecordSize()), t.GetRecordSize())
+	encoded, err := t.catalog.File.Read(t.getRecordOffset(number), t.getRecordSize(number))
 	if err != nil {
 		return nil, err
 	}
-	return DecodeCatalogRecord(encoded)
+	return decodeCatalogRecord(encoded)
 }
 
-// DecodeCatalogRecord decodes one record of the catalog.
-func DecodeCatalogRecord(encoded []byte) (*wire.Segment, error) {
+func decodeCatalogRecord(encoded []byte) (*wire.Segment, error) {
 	reader, record := codec.NewReader(encoded), new(wire.Segment)
 	return record, cmp.Or(record.UnmarshalVT(reader.ReadBytes()), reader.Err())
 }
 
 // loadRecentRecords is called after the length of catalog has changed.
 func (t *SegmentTable) loadRecentRecords() error {
-	for number := t.CountUploaded(); number < int(t.catalog.Length)/t.GetRecordSize(); number++ {
+	for number := t.CountUploaded(); t.getRecordOffset(number) < t.catalog.Length; number++ {
 		record, err := t.loadRecord(number)
 		if err != nil {
 			return err
@@ -121,13 +155,16 @@ func (t *SegmentTable) FindSegmentNumber(isReached func(record *wire.Segment) bo
 	return number, err
 }
 
-// GetLogEnd returns the length of a log up to the end of a segment, which may be nil.
-func GetLogEnd(record *wire.Segment, log int) uint64 {
-	if record == nil {
+// GetElement returns an element of a stored vector by region or by log. It is 0 for a region that was added later.
+func GetElement(vector []uint64, index int) uint64 {
+	if index >= len(vector) {
 		return 0
 	}
-	return record.LogEnds[log]
+	return vector[index]
 }
+
+// GetLogEnd returns the length of a log up to the end of a segment, which may be nil.
+func GetLogEnd(record *wire.Segment, log int) uint64 { return GetElement(record.GetLogEnds(), log) }
 
 // GetTimeOrder returns the order of a time-ordered ID that was minted at timestamp.
 func GetTimeOrder(timestamp cut.Timestamp) uint64 { return timestamp/uint64(time.Millisecond) + 1 }
@@ -147,7 +184,7 @@ func (t *SegmentTable) ReadSegment(number int) (Segment, error) {
 
 // GetSection returns the section that stores a log.
 func (t *SegmentTable) GetSection(log int) archive.Section {
-	if extra := log - t.RegionCount - 1; log < t.RegionCount || (extra >= 0 && extra < 2*t.RegionCount && extra%2 == 0) {
+	if kind, _ := t.Logs.DescribeIndex(log); kind == LogStream || kind == LogBackfill {
 		return archive.SectionStreams
 	}
 	return archive.SectionLocal
@@ -189,7 +226,7 @@ func (s *Segment) ReadSection(section archive.Section, offset uint64, length int
 
 // ReadLog returns the part of a range of a deleted log that lies in the segment of its first byte.
 func (t *SegmentTable) ReadLog(log int, offset uint64, length int) ([]byte, error) {
-	number, err := t.FindSegmentNumber(func(record *wire.Segment) bool { return record.LogEnds[log] > offset })
+	number, err := t.FindSegmentNumber(func(record *wire.Segment) bool { return GetLogEnd(record, log) > offset })
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +234,7 @@ func (t *SegmentTable) ReadLog(log int, offset uint64, length int) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	data, err := found.ReadSection(t.GetSection(log), found.getSectionOffset(log, offset), int(min(uint64(length), found.End.LogEnds[log]-offset)))
+	data, err := found.ReadSection(t.GetSection(log), found.getSectionOffset(log, offset), int(min(uint64(length), GetLogEnd(found.End, log)-offset)))
 	if length > typicalRecordSize && archive.FindMiss(err) != nil {
 		size := min(uint64(length)*scanPrefetchFactor, t.Cache.GetPrefetchLimit())
 		if offset == GetLogEnd(found.Start, log) { // A scan has crossed into the segment, and length is only the rest of its read.
@@ -225,7 +262,7 @@ func (t *SegmentTable) prefetchLog(first, log int, offset, length uint64) error 
 		if err != nil {
 			return err
 		}
-		size := min(end, next.End.LogEnds[log]) - offset
+		size := min(end, GetLogEnd(next.End, log)) - offset
 		t.Cache.Prefetch(next.GetLocation().SelectSection(t.GetSection(log)), next.getSectionOffset(log, offset), size)
 		offset += size
 	}
@@ -284,19 +321,19 @@ func (s *Store) LocateInStreams(number int, offset uint64) (StreamRange, error) 
 
 // locateLogOffset is the inverse of the mapping in Span.Read, for a stream log or a backfill log.
 func (s *Store) locateLogOffset(log int, offset uint64) StreamRange {
-	if log > len(s.origins) {
-		origin := (log - len(s.origins) - 1) / 2
+	kind, origin := s.GetLogTable().DescribeIndex(log)
+	if kind == LogBackfill {
 		ranges := s.origins[origin].ranges
 		netted := &ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].getBackfillEnd() > offset })]
 		return StreamRange{origin, netted.Start.Offset + offset - netted.backfillOffset, netted.getBackfillEnd() - offset}
 	}
-	source := &s.origins[log]
+	source := &s.origins[origin]
 	ranges, end := source.ranges, source.end.Offset
 	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].Start.Offset-ranges[index].backfillOffset > offset })
 	if offset += source.getNettedSize(index); index < len(ranges) {
 		end = ranges[index].Start.Offset
 	}
-	return StreamRange{log, offset, end - offset}
+	return StreamRange{origin, offset, end - offset}
 }
 
 const (

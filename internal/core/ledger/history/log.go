@@ -50,61 +50,42 @@ func (h *Log) append(data []byte) {
 	h.Length += uint64(len(data))
 }
 
-// CountLogs returns the number of history logs.
+// GetLogTable returns the numbering of the history logs.
+func (s *Store) GetLogTable() LogTable { return s.Archive.Logs }
+
+// CountLogs returns the number of history logs that the replica has open.
 func (s *Store) CountLogs() int { return countLogs(len(s.origins)) }
 
-func countLogs(regionCount int) int { return 3*regionCount + 3 }
+// CountReplicatedLogs returns the number of those that belong to the shard's layout. The others are empty.
+func (s *Store) CountReplicatedLogs() int { return countLogs(s.regionCount) }
 
-// GetLog returns a history log. The order is one stream log per origin, the arrival log, a backfill log and a net change log
-// per origin, the catalog and the subtotals.
+// GetLog returns the history log with an index of the LogTable.
 func (s *Store) GetLog(index int) *Log {
-	switch extra := index - len(s.origins) - 1; {
-	case index < len(s.origins):
-		return &s.origins[index].Log
-	case extra < 0:
+	switch kind, origin := s.GetLogTable().DescribeIndex(index); kind {
+	case LogStream:
+		return &s.origins[origin].Log
+	case LogBackfill:
+		return &s.origins[origin].backfill
+	case LogNetChanges:
+		return &s.origins[origin].netChanges.Log
+	case LogArrivals:
 		return &s.arrivals
-	case index == s.CountLogs()-2:
+	case LogCatalog:
 		return &s.Archive.catalog
-	case index == s.CountLogs()-1:
+	default:
 		return &s.Archive.Subtotals
-	case extra%2 == 0:
-		return &s.origins[extra/2].backfill
-	default:
-		return &s.origins[extra/2].netChanges.Log
-	}
-}
-
-// GetLogFileName returns the name of the file of a history log; see GetLog.
-func GetLogFileName(shard, regionCount, index int) string {
-	return GetFileName(shard, getLogName(regionCount, index))
-}
-
-func getLogName(regionCount, index int) string {
-	switch extra := index - regionCount - 1; {
-	case index < regionCount:
-		return fmt.Sprintf("stream-%d", index)
-	case extra < 0:
-		return "arrivals"
-	case index == countLogs(regionCount)-2:
-		return "catalog"
-	case index == countLogs(regionCount)-1:
-		return "subtotals"
-	default:
-		return fmt.Sprintf("%s-%d", [...]string{"backfill", "nets"}[extra%2], extra/2)
 	}
 }
 
 // GetStreamFileName returns the name of the file with the stream of origin, less its netted ranges.
-func GetStreamFileName(shard, origin int) string {
-	return GetLogFileName(shard, origin+1, origin)
-}
+func GetStreamFileName(shard, origin int) string { return getLogFileName(shard, LogStream, origin) }
 
 // OpenLogs sets the file of each history log to the result of open.
 func (s *Store) OpenLogs(open func(index int, name string) (*storage.Log, error)) (err error) {
 	for index := 0; index < s.CountLogs() && err == nil; index++ {
 		log := s.GetLog(index)
 		log.segments, log.index = &s.Archive.SegmentTable, index
-		log.File, err = open(index, GetLogFileName(s.shard, len(s.origins), index))
+		log.File, err = open(index, s.GetLogTable().GetFileName(s.shard, index))
 	}
 	return err
 }
@@ -119,7 +100,7 @@ func (s *Store) FindHistoryLog(name string) *storage.Log {
 
 func (s *Store) findLog(name string) *Log {
 	for index := range s.CountLogs() {
-		if name == GetLogFileName(s.shard, len(s.origins), index) {
+		if name == s.GetLogTable().GetFileName(s.shard, index) {
 			return s.GetLog(index)
 		}
 	}

@@ -126,8 +126,8 @@ func (s *Store) queueFold(log *OriginLog, netChange *netchange.NetChange) {
 
 // ListFoldCounts returns, by origin, the number of net changes that the account table includes, or will by folding.
 func (s *Store) ListFoldCounts() []uint64 {
-	counts := make([]uint64, len(s.origins))
-	for origin := range s.origins {
+	counts := make([]uint64, s.regionCount)
+	for origin := range counts {
 		counts[origin] = uint64(s.origins[origin].queuedCount)
 	}
 	return counts
@@ -136,8 +136,8 @@ func (s *Store) ListFoldCounts() []uint64 {
 // ResetFolds is called when an image with the ListFoldCounts counts replaces the account table.
 func (s *Store) ResetFolds(counts []uint64) {
 	s.ArchivedNetChanges = nil
-	for origin, count := range counts {
-		s.origins[origin].queuedCount = int(count)
+	for origin := range s.origins {
+		s.origins[origin].queuedCount = int(GetElement(counts, origin))
 	}
 }
 

@@ -241,5 +241,5 @@ func (s *Store) CopyOwnRecord(encoded []byte, record *postings.Record) (isPostin
 	return true, err
 }
 
-// CountOrigins returns the number of regions.
+// CountOrigins returns the number of regions in the replica's configuration. It is at least CountRegions.
 func (s *Store) CountOrigins() int { return len(s.origins) }

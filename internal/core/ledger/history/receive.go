@@ -32,7 +32,7 @@ func (s *Store) ReceivePostings(origin int, batch stream.Batch) error {
 		case len(payload) < postings.HeaderSize:
 			err = codec.ErrMalformed
 		case postings.IsMarker(payload):
-			tail.marker, err = postings.DecodeMarker(payload, len(s.origins))
+			tail.marker, err = postings.DecodeMarker(payload, s.regionCount)
 		default:
 			if tail.latest = max(tail.latest, postings.GetTimestamp(payload)); postings.IsEncodedSummary(payload) {
 				log.summaries.addSummary(tail.marker.Vector[origin], postings.GetTimestamp(payload))
@@ -52,7 +52,7 @@ func (s *Store) RecordCut(next *cut.Cut, clock cut.Timestamp) {
 	s.advanceOffsetBounds()
 	s.cut, s.origins[s.region].marker = *next, *next
 	s.timeMarks.addMark(timeMark{s.GetArrivalCount(), clock})
-	s.markerBuffer = postings.AppendMarker(s.markerBuffer[:0], next, s.region, len(s.origins))
+	s.markerBuffer = postings.AppendMarker(s.markerBuffer[:0], next, s.region, s.GetLogTable().InitialRegionCount)
 	s.appendOwnRecord(s.markerBuffer)
 }
 

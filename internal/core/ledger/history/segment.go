@@ -28,26 +28,33 @@ func (a *archiveState) CountSegments() int { return a.CountUploaded() + len(a.Se
 
 // CountArchivedArrivals returns the number of arrivals in the first segmentCount segments. See SegmentTable.GetEnd.
 func (s *Store) CountArchivedArrivals(segmentCount int) uint64 {
-	return GetLogEnd(s.Archive.GetEnd(segmentCount), len(s.origins)) / postings.ArrivalSize
+	return s.CountArrivalsUntil(s.Archive.GetEnd(segmentCount))
+}
+
+// CountArrivalsUntil returns the number of arrivals up to the end of a segment, which may be nil.
+func (s *Store) CountArrivalsUntil(end *wire.Segment) uint64 {
+	return GetLogEnd(end, s.GetLogTable().GetIndex(LogArrivals, 0)) / postings.ArrivalSize
+}
+
+// CountSubtotalsUntil is like CountArrivalsUntil.
+func (s *Store) CountSubtotalsUntil(end *wire.Segment) uint64 {
+	return GetLogEnd(end, s.GetLogTable().GetIndex(LogSubtotals, 0)) / SubtotalSize
 }
 
 // getSealableEnd returns the length of a log that the state machine will not read again, or 0 for the catalog.
 func (s *Store) getSealableEnd(index int) uint64 {
-	log := s.GetLog(index)
-	switch extra := index - len(s.origins) - 1; {
-	case index < len(s.origins) && index != s.region:
-		source := &s.origins[index]
+	kind, origin := s.GetLogTable().DescribeIndex(index)
+	switch source := &s.origins[origin]; {
+	case kind == LogStream && origin != s.region:
 		return source.stagedOffset - source.getNettedSize(len(source.ranges))
-	case log == &s.Archive.catalog:
+	case kind == LogCatalog:
 		return 0
-	case extra < 0 || extra%2 == 0 || log == &s.Archive.Subtotals:
-		return log.Length
-	case s.origins[extra/2].filledCount < len(s.origins[extra/2].ranges):
-		return s.origins[extra/2].ranges[s.origins[extra/2].filledCount].netChangeOffset
-	case s.origins[extra/2].staged != nil:
-		return s.origins[extra/2].staged.netChangeOffset
+	case kind == LogNetChanges && source.filledCount < len(source.ranges):
+		return source.ranges[source.filledCount].netChangeOffset
+	case kind == LogNetChanges && source.staged != nil:
+		return source.staged.netChangeOffset
 	default:
-		return log.Length
+		return s.GetLog(index).Length
 	}
 }
 
@@ -78,16 +85,16 @@ func (s *Store) GetArchiveProgress() ArchiveProgress {
 
 // GetOwnStreamEnd returns the offset of this region's stream at which the first segmentCount uploaded segments end.
 func (s *Store) GetOwnStreamEnd(segmentCount int) uint64 {
-	return GetLogEnd(s.Archive.GetEnd(segmentCount), s.region)
+	return GetLogEnd(s.Archive.GetEnd(segmentCount), s.GetLogTable().GetIndex(LogStream, s.region))
 }
 
 // SealSegment ends the next segment at the shard's clock.
 func (s *Store) SealSegment(clock cut.Timestamp) {
 	sealed := &wire.Segment{Clock: clock}
-	for index := range s.CountLogs() {
+	for index := range s.CountReplicatedLogs() {
 		sealed.LogEnds = append(sealed.LogEnds, s.getSealableEnd(index))
 	}
-	for origin := range s.origins {
+	for origin := range s.regionCount {
 		sealed.Floors = append(sealed.Floors, s.GetHistoryFloor(origin))
 	}
 	s.Archive.Sealed = append(s.Archive.Sealed, sealed)
@@ -119,6 +126,7 @@ func (a *archiveState) encodeState() *wire.ArchiveState {
 	}
 	state := &wire.ArchiveState{
 		Sealed: a.Sealed, CatalogLength: a.catalog.Length, Horizon: uint64(a.Horizon), SubtotalsLength: a.Subtotals.Length, FirstOrder: a.FirstOrder,
+		RegionStartSegments: a.regionStarts,
 	}
 	for _, key := range slices.Sorted(maps.Keys(a.FreezeChanges)) {
 		state.FreezeChanges = append(state.FreezeChanges, a.FreezeChanges[key]...)
@@ -132,14 +140,14 @@ func (a *archiveState) restoreState(state *wire.ArchiveState) error {
 	for _, change := range state.GetFreezeChanges() {
 		a.FreezeChanges[postings.AccountKey(change.Account)] = append(a.FreezeChanges[postings.AccountKey(change.Account)], change)
 	}
-	a.FirstOrder = state.GetFirstOrder()
+	a.FirstOrder, a.regionStarts = state.GetFirstOrder(), state.GetRegionStartSegments()
 	return a.loadRecentRecords()
 }
 
 // HasArchivedNetChange reports whether the net change of origin with the given index starts in the first segmentCount segments.
 func (s *Store) HasArchivedNetChange(origin int, index uint64, segmentCount int) bool {
 	ranges := s.origins[origin].ranges
-	return index < uint64(len(ranges)) && ranges[index].netChangeOffset < GetLogEnd(s.Archive.GetEnd(segmentCount), len(s.origins)+2+2*origin)
+	return index < uint64(len(ranges)) && ranges[index].netChangeOffset < GetLogEnd(s.Archive.GetEnd(segmentCount), s.GetLogTable().GetIndex(LogNetChanges, origin))
 }
 
 // RaiseHorizon makes the state machine stop reading the first segmentCount segments, which must be uploaded.

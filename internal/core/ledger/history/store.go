@@ -2,6 +2,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,6 +23,8 @@ type Store struct {
 	// onFold is called when a net change is queued in accounts.
 	onFold func()
 
+	// regionCount is that of the shard's layout. The origins from it on are empty.
+	regionCount        int
 	cut                cut.Cut
 	origins            []OriginLog
 	arrivals           Log
@@ -44,12 +47,18 @@ type Store struct {
 }
 
 // NewStore returns a store that needs OpenLogs. cache is nil without an archive.
-func NewStore(region, regionCount, shard int, cache *archive.Cache, table *accounts.Table, onFold func()) Store {
+func NewStore(region, shard int, logs LogTable, cache *archive.Cache, table *accounts.Table, onFold func()) Store {
 	return Store{
-		region: region, shard: shard, accounts: table, onFold: onFold, origins: make([]OriginLog, regionCount),
-		Archive: archiveState{SegmentTable: SegmentTable{Cache: cache, RegionCount: regionCount}},
+		region: region, shard: shard, accounts: table, onFold: onFold, regionCount: logs.InitialRegionCount,
+		origins: make([]OriginLog, logs.MaxRegionCount), Archive: archiveState{SegmentTable: SegmentTable{Cache: cache, Logs: logs}},
 	}
 }
+
+// CountRegions returns the number of regions in the shard's layout, which is the length of the vectors that it stores.
+func (s *Store) CountRegions() int { return s.regionCount }
+
+// SetRegionCount raises CountRegions to regionCount, which is at most CountOrigins.
+func (s *Store) SetRegionCount(regionCount int) { s.regionCount = regionCount }
 
 // GetCut returns the last applied cut, which the caller must not modify.
 func (s *Store) GetCut() *cut.Cut { return &s.cut }
@@ -66,7 +75,7 @@ func (s *Store) GetLatest(origin int) cut.Timestamp { return s.origins[origin].l
 func (s *Store) GetMarker(origin int) cut.Cut { return s.origins[origin].marker }
 
 // GetCutFloor returns the lowest component of the applied cut.
-func (s *Store) GetCutFloor() cut.Timestamp { return slices.Min(s.cut.Vector[:len(s.origins)]) }
+func (s *Store) GetCutFloor() cut.Timestamp { return slices.Min(s.cut.Vector[:s.regionCount]) }
 
 // GetHistoryFloor returns a timestamp below those of all postings of origin that the history lacks.
 func (s *Store) GetHistoryFloor(origin int) cut.Timestamp {
@@ -91,32 +100,34 @@ func (s *Store) appendOwnRecord(payload []byte) {
 	own.appendRecords(s.recordBuffer)
 }
 
-// DecodeState also returns the length that each history log has in the state, in the order of GetLog.
-func DecodeState(encoded []byte, shard, regionCount int) (*wire.LedgerState, []uint64, error) {
+// DecodeState also returns the length that each history log has in the state, in the order of logs.
+func DecodeState(encoded []byte, shard int, logs LogTable) (*wire.LedgerState, []uint64, error) {
 	state := new(wire.LedgerState)
 	if err := state.UnmarshalVT(encoded); err != nil {
 		return nil, nil, fmt.Errorf("decode state of shard %d: %w", shard, err)
 	}
-	if len(state.Origins) > regionCount {
-		return nil, nil, fmt.Errorf("state has %d origins, the cluster has %d regions", len(state.Origins), regionCount)
+	regionCount := cmp.Or(int(state.Layout.GetRegionCount()), logs.InitialRegionCount)
+	if regionCount < logs.InitialRegionCount || regionCount > logs.MaxRegionCount || (len(state.Origins) > 0 && len(state.Origins) != regionCount) {
+		return nil, nil, fmt.Errorf("state has %d origins, the configuration has %d initial regions and %d in all",
+			len(state.Origins), logs.InitialRegionCount, logs.MaxRegionCount)
 	}
 	lengths := make([]uint64, countLogs(regionCount))
-	for index, origin := range state.Origins {
-		lengths[index] = getStreamLogLength(origin)
-		lengths[regionCount+1+2*index], lengths[regionCount+2+2*index] = origin.BackfillLength, origin.NetChangeLogLength
+	for origin, stored := range state.Origins {
+		lengths[logs.GetIndex(LogStream, origin)] = getStreamLogLength(stored)
+		lengths[logs.GetIndex(LogBackfill, origin)], lengths[logs.GetIndex(LogNetChanges, origin)] = stored.BackfillLength, stored.NetChangeLogLength
 	}
-	lengths[regionCount] = state.ArrivalCount * postings.ArrivalSize
-	lengths[len(lengths)-2], lengths[len(lengths)-1] = state.Archive.GetCatalogLength(), state.Archive.GetSubtotalsLength()
+	lengths[logs.GetIndex(LogArrivals, 0)] = state.ArrivalCount * postings.ArrivalSize
+	lengths[logs.GetIndex(LogCatalog, 0)], lengths[logs.GetIndex(LogSubtotals, 0)] = state.Archive.GetCatalogLength(), state.Archive.GetSubtotalsLength()
 	return state, lengths, nil
 }
 
 // EncodeState returns a state in which only the fields of the history are set.
 func (s *Store) EncodeState() *wire.LedgerState {
-	regionCount := len(s.origins)
+	regionCount := s.regionCount
 	state := &wire.LedgerState{
 		Cut: s.cut.Encode(regionCount), ArrivalCount: s.GetArrivalCount(), Archive: s.Archive.encodeState(), TimeMarks: s.timeMarks.encodeState(),
 	}
-	for index := range s.origins {
+	for index := range regionCount {
 		state.Origins = append(state.Origins, s.origins[index].encodeState(regionCount))
 	}
 	return state

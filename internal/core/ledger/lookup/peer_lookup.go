@@ -3,6 +3,7 @@ package lookup
 import (
 	"errors"
 
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -75,7 +76,7 @@ func (x *Index) loadItemsOrAskPeer(number int, key Key) ([]evidenceItem, error) 
 	}
 	query := &wire.KeyQuery{Origin: uint32(key.origin), Hash: key.Hash, Order: key.Order, Start: searched.Start.GetClock(), End: searched.End.Clock}
 	if !isOwn && searched.Start != nil {
-		query.Start = searched.Start.Floors[key.origin]
+		query.Start = history.GetElement(searched.Start.Floors, key.origin)
 	}
 	switch {
 	case x.history.GetSummaryTimestamp(key.origin) > query.Start || (!isOwn && !x.CanFindPostings(query)):
@@ -133,7 +134,9 @@ func (x *Index) CanFindPostings(query *wire.KeyQuery) bool {
 // FindPostings answers another region's query, which CanFindPostings must accept. The error may be an archive.Miss.
 func (x *Index) FindPostings(query *wire.KeyQuery) (postingList []*wire.FoundPosting, err error) {
 	first, firstErr := x.history.Archive.FindSegmentNumber(func(record *wire.Segment) bool { return record.Clock > query.Start })
-	last, lastErr := x.history.Archive.FindSegmentNumber(func(record *wire.Segment) bool { return record.Floors[query.Origin] >= query.End })
+	last, lastErr := x.history.Archive.FindSegmentNumber(func(record *wire.Segment) bool {
+		return history.GetElement(record.Floors, int(query.Origin)) >= query.End
+	})
 	if x.candidates, err = x.Keys.Find(storage.IndexKey{Hash: query.Hash, Order: query.Order}, x.candidates[:0]); err != nil {
 		return nil, err
 	}

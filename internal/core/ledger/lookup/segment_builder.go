@@ -91,10 +91,10 @@ func (x *Index) newSegmentBuilder(number int, end *wire.Segment, uploadID uint64
 		Objects: &wire.SegmentObjects{Shard: uint32(x.shard), Number: uint64(number), UploadId: uploadID},
 		index:   x, Segment: history.Segment{Table: table, Start: table.GetEnd(number), End: end},
 		minOrder:    max(x.history.Archive.FirstOrder, history.GetTimeOrder(table.GetEnd(number-1).GetClock())),
-		nextArrival: x.history.CountArchivedArrivals(number), nextSubtotal: history.GetLogEnd(table.GetEnd(number), x.history.CountLogs()-1) / history.SubtotalSize,
+		nextArrival: x.history.CountArchivedArrivals(number), nextSubtotal: x.history.CountSubtotalsUntil(table.GetEnd(number)),
 	}
 	if number == 0 {
-		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: b.End.LogEnds[x.history.CountOrigins()] / postings.ArrivalSize}, map[uint64]bool{}
+		b.anchorScan, b.anchorLinks = &storage.IndexScan{MinValue: 1, MaxValue: x.history.CountArrivalsUntil(b.End)}, map[uint64]bool{}
 		b.anchors = make([][]segmentEntry, len(b.buckets))
 	}
 	return b
@@ -106,8 +106,8 @@ func (b *SegmentBuilder) IsFinished() bool { return b.writtenBucketCount == len(
 // RunStep returns the next bytes of a section, if any. They are valid until the next call.
 func (b *SegmentBuilder) RunStep() (section archive.Section, data []byte, err error) {
 	b.output, section = b.output[:0], archive.SectionFilterKeys
-	arrivalCount := b.End.LogEnds[b.index.history.CountOrigins()]/postings.ArrivalSize - b.nextArrival
-	subtotalCount := b.End.LogEnds[len(b.End.LogEnds)-1]/history.SubtotalSize - b.nextSubtotal
+	arrivalCount := b.index.history.CountArrivalsUntil(b.End) - b.nextArrival
+	subtotalCount := b.index.history.CountSubtotalsUntil(b.End) - b.nextSubtotal
 	for b.log < len(b.End.LogEnds) && max(b.offset, history.GetLogEnd(b.Start, b.log)) == b.End.LogEnds[b.log] {
 		b.log, b.offset = b.log+1, 0
 	}

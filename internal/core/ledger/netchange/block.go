@@ -2,11 +2,13 @@ package netchange
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/bits"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
@@ -134,3 +136,26 @@ func (r *RunReader) ReadAddition() bool {
 
 // Err returns the error of a malformed block.
 func (r *RunReader) Err() error { return r.bits.Err() }
+
+// SplitTarget returns the account of the current addition, and its column in a row of columnCount columns. It returns false if such a
+// row lacks the region.
+func (r *RunReader) SplitTarget(columnCount int) (_ postings.AccountKey, column int, isValid bool) {
+	key, column := SplitCell(r.Target, int(r.columnCount))
+	if storedRegionCount := int(r.columnCount / 2); column >= storedRegionCount {
+		column += columnCount/2 - storedRegionCount
+		return key, column, column < columnCount
+	}
+	return key, column, column < columnCount/2
+}
+
+// visitAdditions calls visit with each remaining addition, and its cell among rows of columnCount columns.
+func (r *RunReader) visitAdditions(columnCount int, visit func(target Cell, addition money.Sum)) error {
+	for r.ReadAddition() {
+		key, column, isValid := r.SplitTarget(columnCount)
+		if !isValid {
+			return fmt.Errorf("%w: a net change has more than %d regions", codec.ErrMalformed, columnCount/2)
+		}
+		visit(GetFirstCell(key, columnCount)+Cell(column), r.Addition)
+	}
+	return r.Err()
+}

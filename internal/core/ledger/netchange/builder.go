@@ -59,7 +59,11 @@ func (s *Source) NewBuilderFrom(origin int, netChange *NetChange, bufferLength i
 	if err == nil && builder.start != netChange.RangeStart {
 		err = stream.ErrFork
 	}
-	builder.end, builder.totals = netChange.RangeEnd, netChange.Totals.Clone()
+	if builder.end = netChange.RangeEnd; netChange.ColumnCount != 0 && netChange.ColumnCount != 2*s.regionCount {
+		builder.scans = []Scan{{Source: netChange, End: netChange.GetEnd().Offset, IsNetChange: true, Sign: 1, Extends: true}}
+		return builder, err
+	}
+	builder.totals = netChange.Totals.Clone()
 	for _, blocks := range netChange.runs {
 		builder.sums.runs = append(builder.sums.runs, netChange.getBlockRecords(blocks))
 	}
@@ -230,15 +234,12 @@ func (b *Builder) addNetChangeRecord(current *Scan, payload, record []byte) erro
 			b.sums.runs, b.copiedRun = append(b.sums.runs, b.copiedRun), nil
 		}
 	case recordBlock:
-		if current.Sign > 0 {
+		if _, size := binary.Uvarint(payload[1:]); current.Sign > 0 && uint64(payload[1+size]) == b.sums.columnCount {
 			b.copiedRun = append(b.copiedRun, record...)
 			return nil
 		}
 		reader := RunReader{unread: record}
-		for reader.ReadAddition() {
-			b.sums.addToCell(reader.Target, applySign(reader.Addition))
-		}
-		return reader.Err()
+		return reader.visitAdditions(int(b.sums.columnCount), func(target Cell, addition money.Sum) { b.sums.addToCell(target, applySign(addition)) })
 	case recordTrailer:
 		reader := codec.NewReader(payload[1:])
 		totals := readTotals(&reader)

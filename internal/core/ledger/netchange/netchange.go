@@ -2,6 +2,7 @@
 package netchange
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"sort"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -26,7 +28,8 @@ const (
 )
 
 // Cell numbers one share or held amount of a shard: by owner, then by the account's counter, then by column. Column
-// r is the share of region r, and column regionCount+r its held amount.
+// r is the share of region r, and column regionCount+r its held amount. Each block states its number of columns, which is that of its
+// sender's configuration.
 type Cell = uint64
 
 // GetFirstCell returns the cell in column 0 of an account.
@@ -104,6 +107,8 @@ type NetChange struct {
 	ID, EstimatedSize uint64
 	// IsComplete means that the last record has been added.
 	IsComplete bool
+	// ColumnCount is that of all blocks, or 0 while there is none.
+	ColumnCount int
 
 	Totals Totals
 	// Postings holds the positions in Records of the stream records that are carried verbatim.
@@ -173,6 +178,10 @@ func (n *NetChange) indexRecord(payload []byte, start, size int) bool {
 		n.Postings = append(n.Postings, start+size-stream.HashSize-len(record))
 	case recordBlock:
 		n.blocks = append(n.blocks, blockPosition{reader.ReadUvarint(math.MaxUint64), start})
+		columnCount := int(reader.ReadUvarint(2 * config.MaxRegions))
+		if n.ColumnCount = cmp.Or(n.ColumnCount, columnCount); columnCount == 0 || columnCount%2 != 0 || columnCount != n.ColumnCount {
+			return false
+		}
 	case recordRunEnd:
 		if n.countRunBlocks() == len(n.blocks) {
 			return false
@@ -227,15 +236,12 @@ func (r *Run) FindCells(start, end Cell) RunReader {
 	return RunReader{unread: r.netChange.getBlockRecords(blockRange{r.blocks.start + first, r.blocks.start + last})}
 }
 
-// SumCells returns the sum of all runs by cell.
-func (n *NetChange) SumCells() (map[Cell]money.Sum, error) {
+// SumCells returns the sum of all runs by cell, for rows of columnCount columns.
+func (n *NetChange) SumCells(columnCount int) (map[Cell]money.Sum, error) {
 	sums := map[Cell]money.Sum{}
 	for _, blocks := range n.runs {
 		reader := RunReader{unread: n.getBlockRecords(blocks)}
-		for reader.ReadAddition() {
-			sums[reader.Target] = sums[reader.Target].Add(reader.Addition)
-		}
-		if err := reader.Err(); err != nil {
+		if err := reader.visitAdditions(columnCount, func(target Cell, addition money.Sum) { sums[target] = sums[target].Add(addition) }); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package postings
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
@@ -12,22 +13,30 @@ import (
 // IsMarker reports whether payload, which must not be empty, is that of a marker.
 func IsMarker(payload []byte) bool { return Kind(payload[0]) == KindMarker }
 
-// AppendMarker appends the stream record of a cut of origin.
-func AppendMarker(buffer []byte, marker *cut.Cut, origin, regionCount int) []byte {
+// AppendMarker appends the stream record of a cut of origin. The vector ends with the record. It omits the trailing zeros after the
+// cluster's initial regions, so its bytes do not depend on when a shard has learned of a later region.
+func AppendMarker(buffer []byte, marker *cut.Cut, origin, initialRegionCount int) []byte {
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(KindMarker)), marker.Vector[origin])
 	buffer = binary.AppendUvarint(buffer, marker.Number)
-	for _, component := range marker.Vector[:regionCount] {
+	components := marker.Vector[:]
+	for len(components) > initialRegionCount && components[len(components)-1] == 0 {
+		components = components[:len(components)-1]
+	}
+	for _, component := range components {
 		buffer = binary.AppendVarint(buffer, int64(component-marker.Vector[origin]))
 	}
 	return buffer
 }
 
-// DecodeMarker is the inverse of AppendMarker.
+// DecodeMarker is the inverse of AppendMarker. More than regionCount components are an error, since each is a dependency.
 func DecodeMarker(payload []byte, regionCount int) (cut.Cut, error) {
 	reader := codec.NewReader(payload[1:])
 	base := reader.ReadUint64()
 	marker := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64)}
-	for origin := range regionCount {
+	for origin := 0; origin == 0 || reader.HasMore(); origin++ {
+		if origin == regionCount {
+			return marker, fmt.Errorf("%w: marker %d has more than %d regions", codec.ErrMalformed, marker.Number, regionCount)
+		}
 		marker.Vector[origin] = base + uint64(reader.ReadVarint())
 	}
 	return marker, reader.Err()

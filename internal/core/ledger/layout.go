@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// The layout is the shards and regions that the replicated state covers. It starts with the cluster's initial counts, and only
+// a command raises it. The counts of Options merely size a replica's memory, so replicas with different ones store the same bytes.
+
+// NewOptions returns the options that follow from a configuration.
+func NewOptions(cluster *config.Cluster, region, shard int) Options {
+	return Options{
+		Region: region, RegionCount: len(cluster.Regions), InitialRegionCount: cluster.GetInitialRegionCount(),
+		Shard: shard, ShardCount: cluster.ShardCount, InitialShardCount: cluster.GetInitialShardCount(),
+	}
+}
+
+// GetLogTable returns the numbering of the shard's history logs.
+func (o *Options) GetLogTable() history.LogTable {
+	return history.LogTable{InitialRegionCount: cmp.Or(o.InitialRegionCount, o.RegionCount), MaxRegionCount: o.RegionCount}
+}
+
+// GetLayout returns the largest layout that a replica with these options can apply.
+func (o *Options) GetLayout() *wire.Layout {
+	return &wire.Layout{
+		ShardCount: uint32(o.ShardCount), InitialShardCount: uint32(cmp.Or(o.InitialShardCount, o.ShardCount)),
+		RegionCount: uint32(o.RegionCount), InitialRegionCount: uint32(o.GetLogTable().InitialRegionCount),
+	}
+}
+
+// AppendLayout appends the command that calls RaiseLayout. It needs version.V6.
+func AppendLayout(entry []byte, layout *wire.Layout) []byte {
+	return codec.AppendBytes(append(entry, commandLayout), wire.Marshal(layout))
+}
+
+// AppendMissingLayout appends the layout of the replica's options, unless the shard has committed it.
+func (l *Ledger) AppendMissingLayout(entry []byte) []byte {
+	if int(l.layout.GetShardCount()) == l.options.ShardCount && int(l.layout.GetRegionCount()) == l.options.RegionCount {
+		return entry
+	}
+	return AppendLayout(entry, l.options.GetLayout())
+}
+
+// countShards returns the number of shards in the layout.
+func (l *Ledger) countShards() int {
+	return cmp.Or(int(l.layout.GetShardCount()), l.options.InitialShardCount, l.options.ShardCount)
+}
+
+func (l *Ledger) applyLayout(reader *codec.Reader) error {
+	layout := new(wire.Layout)
+	if err := cmp.Or(layout.UnmarshalVT(reader.ReadBytes()), reader.Err()); err != nil {
+		return err
+	}
+	return l.RaiseLayout(layout)
+}
+
+// RaiseLayout adds the shards and regions of next that the layout lacks. Only Apply and a rebuild may call it.
+func (l *Ledger) RaiseLayout(next *wire.Layout) error {
+	limit := l.options.GetLayout()
+	if next.InitialShardCount != limit.InitialShardCount || next.InitialRegionCount != limit.InitialRegionCount {
+		return fmt.Errorf("%w: the shard was created with %d shards and %d regions, but the configuration has the initial counts %d and %d",
+			postings.ErrInvariant, next.InitialShardCount, next.InitialRegionCount, limit.InitialShardCount, limit.InitialRegionCount)
+	}
+	if next.ShardCount > limit.ShardCount || next.RegionCount > limit.RegionCount {
+		return fmt.Errorf("the shard has %d shards and %d regions, but the configuration only %d and %d; start the node with the current one",
+			next.ShardCount, next.RegionCount, limit.ShardCount, limit.RegionCount)
+	}
+	if int(next.RegionCount) > l.History.CountRegions() {
+		l.Files.AbortImage() // All accounts of an image have the same number of shares.
+		l.History.SetRegionCount(int(next.RegionCount))
+	}
+	limit.ShardCount, limit.RegionCount = max(next.ShardCount, uint32(l.countShards())), uint32(l.History.CountRegions())
+	l.layout = limit
+	return nil
+}
