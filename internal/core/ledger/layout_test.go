@@ -136,7 +136,8 @@ func TestNetChangeCrossesConfigurations(t *testing.T) {
 	// The origin and the last receiver have the initial configuration, and the relay a larger one.
 	origin, relay, receiver := NewOrigin(t, 1), NewShard(t, 1), NewShard(t, 2)
 	resizeShard(relay)
-	timestamp, source := origin.PostRandomly(300), origin.Shard
+	origin.PostRandomly(300)
+	source := origin.Shard
 	for _, target := range []*Shard{relay, receiver} {
 		netChange := decodeNetChange(source.BuildNetChange(0))
 		require.Equal(t, 2*source.Options.RegionCount, netChange.ColumnCount)
@@ -152,6 +153,7 @@ func TestNetChangeCrossesConfigurations(t *testing.T) {
 		}
 
 		target.StageNetChange(netChange, 1000)
+		timestamp := origin.PostRandomly(20)
 		target.ReceiveRecords(origin.Shard)
 		target.ApplyNextCut(timestamp, 0)
 		target.RequireSameAccounts(origin)
