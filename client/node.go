@@ -139,6 +139,7 @@ func (n *node) takeUnsent(buffer []attempt, now time.Time) (attempts []attempt, 
 	buffer = n.unsent.takeAttempts(buffer, size-n.unansweredCount, backlogSize-n.unansweredCount)
 	buffer = n.limitReadsLocked(buffer, size-n.unansweredCount)
 	n.unansweredCount += len(buffer)
+	recordSendDelays(buffer, now)
 	needsProbe, n.isProbeUnsent = n.isProbeUnsent, false
 	return buffer, needsProbe
 }

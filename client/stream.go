@@ -70,6 +70,7 @@ func (n *node) runStream() error {
 func (n *node) deliverResults(answered []*operation, batch *pb.ResultBatch) {
 	for index, pending := range answered {
 		if pending != nil {
+			pending.addClientTiming(batch.GetResults()[index])
 			n.client.handleResult(pending, n, batch.GetResults()[index])
 		}
 	}

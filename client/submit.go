@@ -79,6 +79,8 @@ type operation struct {
 	isSentRead bool
 	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
+	// sendDelay runs from the start of the call until the last attempt was sent.
+	sendDelay time.Duration
 }
 
 // Submit starts operations and returns without waiting. It is the core of the blocking methods, for bulk use.

@@ -47,6 +47,8 @@ type submission struct {
 	startTime, deadline time.Time
 	timeout             time.Duration
 	unansweredCount     atomic.Int32
+	// queueTime runs from the requests' receipt until the event loop passed them to the host.
+	queueTime time.Duration
 }
 
 // GetLeaderVersion implements server.LeaderTracker.
@@ -89,6 +91,9 @@ func (s *submission) answerRequest(index int, response *wire.Response) {
 		return
 	}
 	s.unansweredCount.Add(-1)
+	if response.Timing != nil {
+		response.Timing.GatewayUs += wire.ToMicroseconds(s.queueTime)
+	}
 	if response.Status == nil {
 		s.done(index, response)
 		return

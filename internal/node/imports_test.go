@@ -51,7 +51,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"ledger/netchange",
 		"ledger/postings",
 		"cut pace stream storage walltime",
-		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan rawio timing token version wire",
+		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan servertiming rawio timing token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			layers[name] = layer

@@ -12,6 +12,7 @@ func addMachineCounters(counters map[string]uint64, procPath string) {
 		cpu := statistics.CPUTotal
 		counters["machine_cpu_microseconds"] = uint64((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ) * 1e6)
 		counters["machine_stolen_microseconds"] = uint64(cpu.Steal * 1e6)
+		counters["machine_disk_wait_microseconds"] = uint64(cpu.Iowait * 1e6)
 		counters["machine_cpus"] = uint64(len(statistics.CPU))
 		counters["machine_context_switches"] = statistics.ContextSwitches
 	}

@@ -23,7 +23,7 @@ func TestMachineCounters(t *testing.T) {
 	addMachineCounters(counters, directory)
 	require.Equal(t, map[string]uint64{
 		"machine_cpu_microseconds": 15_000_000, "machine_stolen_microseconds": 500_000, "machine_context_switches": 77,
-		"machine_cpus": 1, "machine_packets_sent": 21, "machine_packets_received": 31,
+		"machine_cpus": 1, "machine_disk_wait_microseconds": 80_000_000, "machine_packets_sent": 21, "machine_packets_received": 31,
 	}, counters)
 }
 

@@ -10,11 +10,12 @@ import (
 // rusageBlockSize is the unit of Rusage.Oublock on Linux.
 const rusageBlockSize = 512
 
-// addProcessCounters sets cpu_microseconds, disk_bytes_written, heap_bytes and, on Linux, resident_bytes.
+// addProcessCounters sets cpu_microseconds, its part cpu_system_microseconds, disk_bytes_written, heap_bytes and, on Linux, resident_bytes.
 func addProcessCounters(counters map[string]uint64, ballast []byte) {
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		counters["cpu_microseconds"] = uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
+		counters["cpu_system_microseconds"] = uint64(usage.Stime.Nano()) / 1000
 		counters["disk_bytes_written"] = uint64(usage.Oublock) * rusageBlockSize
 	}
 	if statistics, err := os.ReadFile("/proc/self/statm"); err == nil {

@@ -1319,6 +1319,8 @@ type Response struct {
 	// As in escrowdb.v1.ReplayResult. Cluster version 5.
 	AccountKey *uint32      `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
 	Listing    *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	// Set by the router for its own node, for a sample of the clients' requests. The driver and the server complete it.
+	Timing *v1.Timing `protobuf:"bytes,111,opt,name=timing,proto3" json:"timing,omitempty"`
 	// The token name that a write has recorded.
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
@@ -1586,6 +1588,13 @@ func (x *Response) GetAccountKey() uint32 {
 func (x *Response) GetListing() *ListingPage {
 	if x != nil {
 		return x.Listing
+	}
+	return nil
+}
+
+func (x *Response) GetTiming() *v1.Timing {
+	if x != nil {
+		return x.Timing
 	}
 	return nil
 }
@@ -2273,7 +2282,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xe5\r\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x92\x0e\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2310,7 +2319,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x12$\n" +
 	"\vaccount_key\x18d \x01(\rH\x03R\n" +
 	"accountKey\x88\x01\x01\x124\n" +
-	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12\x1d\n" +
+	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12+\n" +
+	"\x06timing\x18o \x01(\v2\x13.escrowdb.v1.TimingR\x06timing\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
 	"\n" +
@@ -2479,8 +2489,9 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(v1.ReplayOutcome)(0),         // 35: escrowdb.v1.ReplayOutcome
 	(*v1.PeriodDigestList)(nil),   // 36: escrowdb.v1.PeriodDigestList
 	(*v1.UnpaidAdvanceList)(nil),  // 37: escrowdb.v1.UnpaidAdvanceList
-	(*v1.Freeze)(nil),             // 38: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 39: escrowdb.v1.PlacementHint
+	(*v1.Timing)(nil),             // 38: escrowdb.v1.Timing
+	(*v1.Freeze)(nil),             // 39: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 40: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -2527,14 +2538,15 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	36, // 41: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
 	37, // 42: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
 	10, // 43: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	38, // 44: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	39, // 45: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	16, // 46: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	38, // 44: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	39, // 45: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	40, // 46: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	16, // 47: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -6143,7 +6143,9 @@ type Result struct {
 	//	*Result_Account
 	//	*Result_Payment
 	//	*Result_Error
-	Response      isResult_Response `protobuf_oneof:"response"`
+	Response isResult_Response `protobuf_oneof:"response"`
+	// Set for a sample of the operations. A unary call has the same in its header Server-Timing.
+	Timing        *Timing `protobuf:"bytes,12,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6228,6 +6230,13 @@ func (x *Result) GetError() *OperationError {
 	return nil
 }
 
+func (x *Result) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 type isResult_Response interface {
 	isResult_Response()
 }
@@ -6256,6 +6265,116 @@ func (*Result_Payment) isResult_Response() {}
 
 func (*Result_Error) isResult_Response() {}
 
+// Timing splits the time of one request into stages, in microseconds. The stages except client_us add up to the time from the
+// request's arrival at `node` until its response.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that the client called.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// From the arrival until the request leaves for the shard's leader.
+	GatewayUs uint32 `protobuf:"varint,2,opt,name=gateway_us,json=gatewayUs,proto3" json:"gateway_us,omitempty"`
+	// The way to the leader and back, with the queues at both ends. 0 if `node` is the leader.
+	ForwardUs uint32 `protobuf:"varint,3,opt,name=forward_us,json=forwardUs,proto3" json:"forward_us,omitempty"`
+	// From the arrival at the leader until the round that replicates the write starts. It includes a borrow.
+	RoundUs uint32 `protobuf:"varint,4,opt,name=round_us,json=roundUs,proto3" json:"round_us,omitempty"`
+	// From the round's start until a quorum has synced the write and the leader has applied it.
+	ReplicationUs uint32 `protobuf:"varint,5,opt,name=replication_us,json=replicationUs,proto3" json:"replication_us,omitempty"`
+	// A read's wait for a quorum, for credits from other shards and for its token, or a write's wait for a credit to a payee.
+	BarrierUs uint32 `protobuf:"varint,6,opt,name=barrier_us,json=barrierUs,proto3" json:"barrier_us,omitempty"`
+	// The answer's wait for a batch, at the leader and at `node`.
+	ReplyUs uint32 `protobuf:"varint,7,opt,name=reply_us,json=replyUs,proto3" json:"reply_us,omitempty"`
+	// Set by the Go SDK, not by nodes: the time from the call until it sent the attempt that was answered.
+	ClientUs      uint32 `protobuf:"varint,8,opt,name=client_us,json=clientUs,proto3" json:"client_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *Timing) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Timing) GetGatewayUs() uint32 {
+	if x != nil {
+		return x.GatewayUs
+	}
+	return 0
+}
+
+func (x *Timing) GetForwardUs() uint32 {
+	if x != nil {
+		return x.ForwardUs
+	}
+	return 0
+}
+
+func (x *Timing) GetRoundUs() uint32 {
+	if x != nil {
+		return x.RoundUs
+	}
+	return 0
+}
+
+func (x *Timing) GetReplicationUs() uint32 {
+	if x != nil {
+		return x.ReplicationUs
+	}
+	return 0
+}
+
+func (x *Timing) GetBarrierUs() uint32 {
+	if x != nil {
+		return x.BarrierUs
+	}
+	return 0
+}
+
+func (x *Timing) GetReplyUs() uint32 {
+	if x != nil {
+		return x.ReplyUs
+	}
+	return 0
+}
+
+func (x *Timing) GetClientUs() uint32 {
+	if x != nil {
+		return x.ClientUs
+	}
+	return 0
+}
+
 type ResultBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -6271,7 +6390,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6283,7 +6402,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6296,7 +6415,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -6933,15 +7052,28 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rH\x00R\fretryAfterMs\x88\x01\x01B\x11\n" +
-	"\x0f_retry_after_ms\"\xf3\x01\n" +
+	"\x0f_retry_after_ms\"\xa0\x02\n" +
 	"\x06Result\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x122\n" +
 	"\x05write\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x05write\x120\n" +
 	"\aaccount\x18\x03 \x01(\v2\x14.escrowdb.v1.AccountH\x00R\aaccount\x120\n" +
 	"\apayment\x18\x04 \x01(\v2\x14.escrowdb.v1.PaymentH\x00R\apayment\x123\n" +
-	"\x05error\x18\x05 \x01(\v2\x1b.escrowdb.v1.OperationErrorH\x00R\x05errorB\n" +
+	"\x05error\x18\x05 \x01(\v2\x1b.escrowdb.v1.OperationErrorH\x00R\x05error\x12+\n" +
+	"\x06timing\x18\f \x01(\v2\x13.escrowdb.v1.TimingR\x06timingB\n" +
 	"\n" +
-	"\bresponse\"\xab\x01\n" +
+	"\bresponse\"\xf3\x01\n" +
+	"\x06Timing\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
+	"\n" +
+	"gateway_us\x18\x02 \x01(\rR\tgatewayUs\x12\x1d\n" +
+	"\n" +
+	"forward_us\x18\x03 \x01(\rR\tforwardUs\x12\x19\n" +
+	"\bround_us\x18\x04 \x01(\rR\aroundUs\x12%\n" +
+	"\x0ereplication_us\x18\x05 \x01(\rR\rreplicationUs\x12\x1d\n" +
+	"\n" +
+	"barrier_us\x18\x06 \x01(\rR\tbarrierUs\x12\x19\n" +
+	"\breply_us\x18\a \x01(\rR\areplyUs\x12\x1b\n" +
+	"\tclient_us\x18\b \x01(\rR\bclientUs\"\xab\x01\n" +
 	"\vResultBatch\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.escrowdb.v1.ResultR\aresults\x12*\n" +
 	"\x11batch_interval_us\x18\x02 \x01(\rR\x0fbatchIntervalUs\x12\x1a\n" +
@@ -7062,7 +7194,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -7140,86 +7272,87 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*OperationBatch)(nil),                   // 73: escrowdb.v1.OperationBatch
 	(*OperationError)(nil),                   // 74: escrowdb.v1.OperationError
 	(*Result)(nil),                           // 75: escrowdb.v1.Result
-	(*ResultBatch)(nil),                      // 76: escrowdb.v1.ResultBatch
-	nil,                                      // 77: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 78: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 79: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 80: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 81: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 82: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 84: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 85: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 86: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 87: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 88: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 89: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 90: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 91: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 92: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 93: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 94: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 95: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 96: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 97: google.protobuf.Timestamp
+	(*Timing)(nil),                           // 76: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 77: escrowdb.v1.ResultBatch
+	nil,                                      // 78: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 79: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 80: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 81: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 82: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 84: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 85: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 86: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 87: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 89: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 90: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 91: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 92: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 93: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 94: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 95: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 96: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 97: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 98: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	77,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	78,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	79,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	78,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	79,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	80,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	80,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	96,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	81,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	96,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	82,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	83,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	81,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	97,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	82,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	97,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	83,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	84,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	8,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	84,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	85,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	86,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	87,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	88,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	85,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	86,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	87,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	88,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	89,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	18,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	89,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	90,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	90,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	91,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	22,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	42,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	97,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	98,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	21,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 25: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 26: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 27: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	97,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	91,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	97,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	98,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	92,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	98,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	26,  // 32: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	32,  // 33: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	3,   // 34: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	97,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	97,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	92,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	97,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	97,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	97,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	97,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	98,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	98,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	93,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	98,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	98,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	98,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	98,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	40,  // 42: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	97,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	97,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	97,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	98,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	98,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	98,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	26,  // 46: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	97,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	98,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 48: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	8,   // 49: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	93,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	94,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	40,  // 51: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	97,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	98,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	44,  // 53: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	97,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	97,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	98,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	98,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
 	54,  // 56: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
 	72,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
 	19,  // 58: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
@@ -7227,7 +7360,7 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	58,  // 60: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
 	57,  // 61: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
 	3,   // 62: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	96,  // 63: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	97,  // 63: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
 	56,  // 64: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
 	4,   // 65: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
 	19,  // 66: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
@@ -7236,10 +7369,10 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	63,  // 69: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
 	65,  // 70: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
 	61,  // 71: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	94,  // 72: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	95,  // 72: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
 	48,  // 73: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
 	49,  // 74: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	95,  // 75: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	96,  // 75: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
 	69,  // 76: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
 	47,  // 77: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
 	70,  // 78: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
@@ -7262,74 +7395,75 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	21,  // 95: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
 	26,  // 96: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
 	74,  // 97: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	75,  // 98: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,   // 99: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	20,  // 100: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	23,  // 101: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,   // 102: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,   // 103: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,   // 104: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10,  // 105: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11,  // 106: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	12,  // 107: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	13,  // 108: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	31,  // 109: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	29,  // 110: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	14,  // 111: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	15,  // 112: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	16,  // 113: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	33,  // 114: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	35,  // 115: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	37,  // 116: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	25,  // 117: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	27,  // 118: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	39,  // 119: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	17,  // 120: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	42,  // 121: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	43,  // 122: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	46,  // 123: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	50,  // 124: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	51,  // 125: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	53,  // 126: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	60,  // 127: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	67,  // 128: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	73,  // 129: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	19,  // 130: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	21,  // 131: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	24,  // 132: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	19,  // 133: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	19,  // 134: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	19,  // 135: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	19,  // 136: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 137: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 138: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 139: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	32,  // 140: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	30,  // 141: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	19,  // 142: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	19,  // 143: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	19,  // 144: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	34,  // 145: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	36,  // 146: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	38,  // 147: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	26,  // 148: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	28,  // 149: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	41,  // 150: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	19,  // 151: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	42,  // 152: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	45,  // 153: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	71,  // 154: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	51,  // 155: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	52,  // 156: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	55,  // 157: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	66,  // 158: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	68,  // 159: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	76,  // 160: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	130, // [130:161] is the sub-list for method output_type
-	99,  // [99:130] is the sub-list for method input_type
-	99,  // [99:99] is the sub-list for extension type_name
-	99,  // [99:99] is the sub-list for extension extendee
-	0,   // [0:99] is the sub-list for field type_name
+	76,  // 98: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	75,  // 99: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	5,   // 100: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	20,  // 101: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	23,  // 102: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	6,   // 103: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	7,   // 104: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	9,   // 105: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	10,  // 106: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	11,  // 107: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	12,  // 108: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	13,  // 109: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	31,  // 110: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	29,  // 111: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	14,  // 112: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	15,  // 113: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	16,  // 114: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	33,  // 115: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	35,  // 116: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	37,  // 117: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	25,  // 118: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	27,  // 119: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	39,  // 120: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	17,  // 121: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	42,  // 122: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	43,  // 123: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	46,  // 124: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	50,  // 125: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	51,  // 126: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	53,  // 127: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	60,  // 128: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	67,  // 129: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	73,  // 130: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	19,  // 131: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	21,  // 132: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	24,  // 133: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	19,  // 134: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	19,  // 135: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	19,  // 136: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	19,  // 137: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 138: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 139: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	19,  // 140: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	32,  // 141: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	30,  // 142: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	19,  // 143: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	19,  // 144: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	19,  // 145: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	34,  // 146: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	36,  // 147: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	38,  // 148: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	26,  // 149: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	28,  // 150: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	41,  // 151: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	19,  // 152: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	42,  // 153: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	45,  // 154: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	71,  // 155: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	51,  // 156: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	52,  // 157: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	55,  // 158: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	66,  // 159: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	68,  // 160: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	77,  // 161: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	131, // [131:162] is the sub-list for method output_type
+	100, // [100:131] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -7376,7 +7510,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   91,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -186,9 +186,10 @@ func (o *Outbox) openLeaderEnvelope(group int, content contentKind) *wire.Envelo
 }
 
 // SendReply answers the call with the given ID.
-func (o *Outbox) SendReply(to config.NodeID, id uint64, response *wire.Response) {
+func (o *Outbox) SendReply(to config.NodeID, id uint64, response *wire.Response) *wire.Reply {
 	envelope := o.GetEnvelope(to, false)
 	envelope.Replies = append(envelope.Replies, o.NewReply(id, response))
+	return envelope.Replies[len(envelope.Replies)-1]
 }
 
 // Flush sends the envelopes that are due. fillHeader sets the fields that describe the sender.
@@ -288,6 +289,7 @@ func (o *Outbox) sendLane(lane *outboxLane) {
 func (o *Outbox) describeSender(lane *outboxLane, envelope *wire.Envelope) {
 	o.fillHeader(lane.peer.node, lane.isBulk, envelope)
 	envelope.ClusterVersion = o.turn.ClusterVersion
+	envelope.StampDepartures(o.turn.Now)
 }
 
 // sealEnvelope completes the envelope of lane for encoding.

@@ -41,6 +41,7 @@ type Proposal struct {
 	NetChangeSize    int
 	writeCount       int
 	openTime         time.Duration
+	proposeTime      time.Duration
 	hasRemoteBatches bool
 	// requiredVersion is the cluster version that the commands in entry[:checkedSize] need.
 	requiredVersion version.Number
@@ -179,6 +180,7 @@ func (p *Proposer) Flush(spacing time.Duration) {
 		}
 		p.clock.ObserveProposed(reading, p.turn.Now)
 		p.turn.Counters["entries_proposed"]++
+		next.proposeTime = p.turn.Now
 		p.inFlight, p.lastEntrySize = append(p.inFlight, *next), min(len(next.Entry), maxEntrySize)
 		p.queued[0], p.queued = Proposal{}, p.queued[1:]
 	}
@@ -205,6 +207,9 @@ func (p *Proposer) beginRound(spacing time.Duration) bool {
 	p.rounds.recordStart(p.turn.Now, max(min(spacing, maxRoundInterval), p.turn.GetRoundInterval()))
 	return true
 }
+
+// GetProposeTime returns when the oldest entry in flight was proposed.
+func (p *Proposer) GetProposeTime() time.Duration { return p.inFlight[0].proposeTime }
 
 // FinishEntry is called once the oldest entry in flight is applied. It returns the time since its first command.
 func (p *Proposer) FinishEntry() time.Duration {

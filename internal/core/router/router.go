@@ -38,6 +38,7 @@ type pendingCall struct {
 	isBlocked            bool
 	// isFromClient means that the timestamp of the response becomes a consistency token.
 	isFromClient bool
+	isTimed      bool
 	// restoreCount is that of the configuration under which the request's token, if any, was valid.
 	restoreCount uint32
 	index        int
@@ -57,7 +58,8 @@ type Router struct {
 	sweepTime time.Duration
 	admission admission
 	// resendIDs lists the calls that are still to be sent to a new leader.
-	resendIDs []uint64
+	resendIDs     []uint64
+	timingSampler timingSampler
 }
 
 // New returns a Router without calls.
@@ -120,7 +122,7 @@ func (r *Router) sendCall(call *pendingCall) {
 	}
 	message := r.outbox.NewCall()
 	message.Id, message.Shard, message.Request = call.id, uint32(call.shard), call.request
-	message.TimeoutMs = r.turn.GetRemainingMilliseconds(call.deadline)
+	message.TimeoutMs, message.Times = r.turn.GetRemainingMilliseconds(call.deadline), call.newCallTimes()
 	envelope.Calls = append(envelope.Calls, message)
 }
 
@@ -154,6 +156,9 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 		}
 		if r.slots[slot].isFromClient {
 			encodeToken(r.turn.Cluster, r.slots[slot].request, reply.Response)
+		}
+		if reply.Times != nil && reply.Response.Code == wire.Code_OK {
+			reply.Response.Timing = reply.Times.ComputeTiming(r.slots[slot].startTime, r.turn.Now)
 		}
 		r.finishCall(slot, reply.Response)
 	}

@@ -127,6 +127,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 
 // observeApplied reacts to the entry that the ledger has just applied, which is the oldest proposal in flight.
 func (l *Leader) observeApplied() {
+	proposeTime := l.proposer.GetProposeTime()
 	commitLatency := l.proposer.FinishEntry()
 	l.turn.Counters["stage_commit_microseconds"] += uint64(commitLatency.Microseconds())
 	l.turn.Counters["stage_commit_count"]++
@@ -136,6 +137,7 @@ func (l *Leader) observeApplied() {
 		if index%accounts.PrefetchBatchSize == 0 {
 			prefetchOperations(l.proposed[index:len(writeResults)])
 		}
+		l.proposed[index].Times.StampCommit(proposeTime, l.turn.Now)
 		l.finishWrite(l.proposed[index], &writeResults[index])
 	}
 	l.proposed = slices.Delete(l.proposed, 0, len(writeResults))

@@ -17,7 +17,7 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 		l.proposer.ObserveClientRequest()
 	}
 	l.serveOperation(&call.Operation{
-		Request: received.Request, Caller: from, CallID: received.Id,
+		Request: received.Request, Caller: from, CallID: received.Id, Times: received.Times.StampArrival(l.turn.Now),
 		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond,
 	})
 }
@@ -108,8 +108,9 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 		message.Replies = append(message.Replies, &wire.Reply{Id: operation.CallID, Response: response})
 	case operation.IsWrite() && !response.CrossRegion:
 		envelope := l.outbox.GetWriteEnvelope(operation.Caller.Node)
-		envelope.Replies = append(envelope.Replies, l.outbox.NewReply(operation.CallID, response))
+		reply := l.outbox.NewReply(operation.CallID, response)
+		reply.Times, envelope.Replies = operation.Times.StampAnswer(l.turn.Now), append(envelope.Replies, reply)
 	default:
-		l.outbox.SendReply(operation.Caller.Node, operation.CallID, response)
+		l.outbox.SendReply(operation.Caller.Node, operation.CallID, response).Times = operation.Times.StampAnswer(l.turn.Now)
 	}
 }

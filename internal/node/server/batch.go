@@ -159,7 +159,7 @@ func (r *resultRenderer) renderResults(completions []completion) *pb.ResultBatch
 }
 
 func (r *resultRenderer) renderResult(c *completion, slot *resultSlot) {
-	slot.result.Tag = c.tag
+	slot.result.Tag, slot.result.Timing = c.tag, c.response.GetTiming()
 	err := c.err
 	if err == nil {
 		err = convertRequestError(c.request, c.response)

@@ -44,6 +44,7 @@ func newHTTPServer(service *service, tlsConfig *tls.Config, logger *slog.Logger)
 		runtime.WithRoutingErrorHandler(handleRoutingError),
 		// parseHeaders reads the headers, so the gateway need not copy them into gRPC metadata.
 		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithOutgoingHeaderMatcher(matchOutgoingHeader),
 		// The fallback would execute a POST with curl's default content type as a GET.
 		runtime.WithDisablePathLengthFallback(),
 	)

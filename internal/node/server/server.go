@@ -83,6 +83,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		metrics:      newRequestMetrics(),
 		pacer:        o.Pacer,
 	}
+	service.slowRequests.logger = o.Logger
 	service.cluster.Store(o.Cluster)
 	service.converter.running = &service.cluster
 	service.reportClient.Store(newReportClient(o.NodeTLS))

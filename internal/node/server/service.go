@@ -37,6 +37,7 @@ type service struct {
 
 	queue                 callQueue
 	delayedRejectionCount atomic.Int64
+	slowRequests          slowRequestLog
 }
 
 func (s *service) getUptime() time.Duration { return time.Since(s.startTime) }
@@ -133,6 +134,7 @@ func executeUnary[Message, Result any](
 	if err != nil {
 		return nil, err
 	}
+	s.setTimingHeader(ctx, request, response, startTime)
 	return render(request, response), nil
 }
 

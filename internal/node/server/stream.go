@@ -233,6 +233,7 @@ func (e *executeStream) sendResults() error {
 			return err
 		}
 		e.service.metrics.observeCompletions(completions, e.service.getUptime())
+		e.service.finishStreamTimings(completions)
 		renderer.retryDelay = e.service.queue.getRetryDelay()
 		var advice pace.Advice
 		// A redirect is sent once, so that a late result does not renew it.

@@ -27,6 +27,8 @@ type Operation struct {
 	Caller   Caller
 	CallID   uint64
 	Deadline time.Duration
+	// Times is nil unless the caller has sampled the call.
+	Times *wire.CallTimes
 	// WorkingSet is nil until an attempt has needed one.
 	WorkingSet *archive.WorkingSet
 	// CrossRegion means that the operation has waited for another region.
