@@ -25,6 +25,9 @@ type ShardReport struct {
 	Leader string `json:"leader"`
 	// NodeRates is that of the whole leader, which may lead other shards too.
 	NodeRates
+	// Followers is keyed by the names of the shard's other replicas.
+	Followers map[string]MachineUse[float64] `json:"followers"`
+	Lateness  Lateness                       `json:"lateness"`
 
 	payments *accumulator
 }
@@ -56,7 +59,7 @@ func (r *run) buildShardReports(byShard *shardAccumulators, timelines []timeline
 		if payments != nil {
 			reports = append(reports, ShardReport{
 				Region: r.regions[index/r.shardCount], Shard: index % r.shardCount, Summary: payments.buildSummary(r.Duration), payments: payments,
-				ShardTimeline: timelines[index].buildTimeline(r.Duration),
+				ShardTimeline: timelines[index].buildTimeline(r.Duration), Followers: map[string]MachineUse[float64]{},
 			})
 		}
 	}
@@ -136,7 +139,7 @@ func (r *Report) formatWorstNodes() string {
 	for index := range r.PerNode {
 		if node := &r.PerNode[index]; len(node.LedShards) > 0 {
 			leaders = append(leaders, node)
-		} else {
+		} else if !node.isGateway {
 			followers = append(followers, node)
 		}
 	}

@@ -147,7 +147,7 @@ func (d *dispatcher) startRequest(item *request) {
 		original := d.originals[item.schedule.Sequence]
 		delete(d.originals, item.schedule.Sequence)
 		item.write, item.writeIndex, item.record = original.write, original.writeIndex, original.record
-		item.schedule.At = original.schedule.At
+		item.schedule.At, item.shard = original.schedule.At, original.shard
 	case item.schedule.Kind.IsFollowUp() && !d.completeFollowUp(item):
 		return
 	default:
@@ -321,7 +321,7 @@ func (d *dispatcher) handleAnswer(item *request) {
 		default:
 			d.checker.RecordRead(item.write.Account, item.attempt, state)
 		}
-		d.metrics.addRead(item.schedule.At, item.attempt.AnsweredAt, state != nil)
+		d.metrics.addRead(item)
 		return
 	}
 

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/servertiming"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 	// receiveWindowSize is large, so that few packets carry a WINDOW_UPDATE.
 	receiveWindowSize = 16 * maxResponseSize
 	maxHeaderListSize = 32 << 10
+	// handshakeTimeout is the node's.
+	handshakeTimeout = 10 * time.Second
 )
 
 // http2Codec converts between operations and the messages of one Interface.
@@ -70,6 +73,9 @@ type http2Call struct {
 	done             func(*pb.Result)
 	timer            *time.Timer
 	isFinished       atomic.Bool
+	startTime        time.Time
+	// sendDelay runs from startTime until the request is encoded.
+	sendDelay time.Duration
 	// Only the reader uses the response's fields and body.
 	fields []hpack.HeaderField
 	body   []byte
@@ -118,7 +124,7 @@ func newHTTP2Connection(address string, tlsConfig *tls.Config, codec http2Codec,
 }
 
 func (c *http2Connection) startOperation(operation *pb.Operation, consistencyToken string, done func(*pb.Result)) {
-	call := &http2Call{operation: operation, consistencyToken: consistencyToken, done: done}
+	call := &http2Call{operation: operation, consistencyToken: consistencyToken, done: done, startTime: time.Now()}
 	// The node ends the stream at its own timeout, so the client need not reset it.
 	call.timer = time.AfterFunc(attemptTimeout+responseGrace, func() {
 		if !call.isFinished.Swap(true) {
@@ -190,7 +196,13 @@ func (s *http2Session) runWriter() {
 	}
 	defer socket.Close()
 	if s.socket = socket; s.tlsConfig != nil {
-		s.socket = tls.Client(socket, s.tlsConfig) // The first write does the handshake.
+		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+		encrypted := tls.Client(socket, s.tlsConfig)
+		s.socket, err = encrypted, encrypted.HandshakeContext(ctx)
+		if cancel(); err != nil {
+			s.closeSession(err)
+			return
+		}
 	}
 	s.framer, s.encoder = http2.NewFramer(&s.output, nil), hpack.NewEncoder(&s.headerBlock)
 	s.output.WriteString(http2.ClientPreface)
@@ -251,7 +263,7 @@ func (s *http2Session) writeRequestLocked(call *http2Call) {
 	if body != nil {
 		_ = s.framer.WriteData(s.nextStreamID, true, body)
 	}
-	s.streams[s.nextStreamID], s.sendWindow = call, s.sendWindow-len(body)
+	s.streams[s.nextStreamID], s.sendWindow, call.sendDelay = call, s.sendWindow-len(body), time.Since(call.startTime)
 	if s.nextStreamID += 2; s.nextStreamID > math.MaxInt32 {
 		s.drainLocked()
 	}
@@ -346,7 +358,8 @@ func (s *http2Session) receiveResponsePart(streamID uint32, fields []hpack.Heade
 	if len(call.body) > maxResponseSize {
 		call.finishCall(newErrorResult(codes.Internal, fmt.Errorf("response exceeds %d bytes", maxResponseSize)))
 	} else if hasEnded {
-		call.finishCall(s.codec.decodeResponse(call.fields, call.body, call.operation.GetGetAccount() != nil))
+		result := s.codec.decodeResponse(call.fields, call.body, call.operation.GetGetAccount() != nil)
+		call.finishCall(addTiming(result, findHeaderValue(call.fields, servertiming.Header), call.sendDelay))
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/flatjson"
+	"woodhaven.example/escrowdb/internal/base/servertiming"
 )
 
 const (
@@ -52,9 +53,11 @@ var httpErrorCodes = map[int]codes.Code{
 type jsonConnection struct {
 	client                     *fasthttp.HostClient
 	accountsURL, authorization string
-	tasks                      chan func()
-	closed                     chan struct{}
-	workerCount                atomic.Int64
+	// slots has one element per request of a bounded pool that has a connection. It is nil for an unbounded pool.
+	slots       chan struct{}
+	tasks       chan func()
+	closed      chan struct{}
+	workerCount atomic.Int64
 }
 
 type paymentBody struct {
@@ -86,11 +89,12 @@ func (o *ClientOptions) dialJSON(node client.NodeEndpoint, bearerToken string, t
 		MaxConns: maxConnectionsPerNode, MaxIdleConnDuration: idleConnectionTimeout, ConnPoolStrategy: fasthttp.LIFO,
 		MaxResponseBodySize: maxResponseSize, MaxIdemponentCallAttempts: 1, DialTimeout: new(pacedDialer).dialNode,
 	}
+	var slots chan struct{}
 	if o.PoolSize > 0 {
-		pool.MaxConns, pool.MaxConnWaitTimeout = o.PoolSize, attemptTimeout
+		slots = make(chan struct{}, o.PoolSize)
 	}
 	return &jsonConnection{
-		client: pool, tasks: make(chan func()), closed: make(chan struct{}),
+		client: pool, slots: slots, tasks: make(chan func()), closed: make(chan struct{}),
 		accountsURL: strings.TrimSuffix(node.HTTP, "/") + accountsPath, authorization: "Bearer " + bearerToken,
 	}, nil
 }
@@ -165,8 +169,8 @@ func (jsonCodec) decodeResponse(fields []hpack.HeaderField, body []byte, isRead 
 
 // startOperation reuses an idle goroutine, whose stack has already grown.
 func (c *jsonConnection) startOperation(operation *pb.Operation, consistencyToken string, done func(*pb.Result)) {
-	deadline := time.Now().Add(attemptTimeout + responseGrace)
-	task := func() { done(c.executeOperation(deadline, operation, consistencyToken)) }
+	startTime := time.Now()
+	task := func() { done(c.executeOperation(startTime, operation, consistencyToken)) }
 	select {
 	case c.tasks <- task:
 	default:
@@ -191,7 +195,17 @@ func (c *jsonConnection) runTasks(first func()) {
 	}
 }
 
-func (c *jsonConnection) executeOperation(deadline time.Time, operation *pb.Operation, consistencyToken string) *pb.Result {
+func (c *jsonConnection) executeOperation(startTime time.Time, operation *pb.Operation, consistencyToken string) *pb.Result {
+	deadline := startTime.Add(attemptTimeout + responseGrace)
+	if c.slots != nil {
+		select {
+		case c.slots <- struct{}{}:
+			defer func() { <-c.slots }()
+		case <-time.After(time.Until(deadline)):
+			return unsentResult
+		}
+	}
+	sendDelay := time.Since(startTime)
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
@@ -220,7 +234,8 @@ func (c *jsonConnection) executeOperation(deadline time.Time, operation *pb.Oper
 	case err != nil:
 		return newErrorResult(codes.Unavailable, err)
 	default:
-		return parseJSONResponse(response.StatusCode(), response.Body(), request.Header.IsGet())
+		result := parseJSONResponse(response.StatusCode(), response.Body(), request.Header.IsGet())
+		return addTiming(result, string(response.Header.Peek(servertiming.Header)), sendDelay)
 	}
 }
 

@@ -217,6 +217,7 @@ func (r *run) waitForAccountCount(ctx context.Context, minimum uint64) (highest 
 func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error {
 	r.progress.StartPhase("running "+r.Spec.Name, int64(r.Duration))
 	cpuTimeBefore := getProcessCPUTime()
+	dispatch.metrics.partIndex, dispatch.metrics.region = r.Part.Index, r.Part.Region
 	if r.CheckDeadlines {
 		monitorCtx, stopMonitor := context.WithCancel(ctx)
 		defer stopMonitor()

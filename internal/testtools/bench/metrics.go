@@ -52,7 +52,11 @@ type loadMetrics struct {
 	unsentAttemptCount                       int
 	generatorLag, readLatency                latencyHistogram
 	// cpuTime is what the generator's process used.
-	cpuTime time.Duration
+	cpuTime      time.Duration
+	stageSamples []stageSample
+	// partIndex and region are those of the generator's PartOptions.
+	partIndex int
+	region    string
 }
 
 func newLoadMetrics(start, duration time.Duration) *loadMetrics {
@@ -99,6 +103,9 @@ func (m *loadMetrics) addAnswer(item *request, outcome checker.Outcome) {
 		m.refusedCount++
 		return
 	}
+	if record.flags&flagLocal != 0 {
+		m.addStageSample(item, false)
+	}
 	if elapsed-item.schedule.At <= onTimeLimit {
 		m.onTimeCount++
 	}
@@ -108,9 +115,10 @@ func (m *loadMetrics) addAnswer(item *request, outcome checker.Outcome) {
 	}
 }
 
-func (m *loadMetrics) addRead(scheduledAt, answeredAt time.Duration, succeeded bool) {
-	if succeeded {
-		m.readLatency.recordLatency(answeredAt - m.start - scheduledAt)
+func (m *loadMetrics) addRead(item *request) {
+	if item.result.GetAccount() != nil {
+		m.readLatency.recordLatency(item.attempt.AnsweredAt - m.start - item.schedule.At)
+		m.addStageSample(item, true)
 	} else {
 		m.readErrorCount++
 	}

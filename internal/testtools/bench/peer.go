@@ -21,7 +21,7 @@ import (
 const (
 	maxPartCount = 1000
 	// protocolVersion changes with the messages below and with the checker's export format.
-	protocolVersion  = 6
+	protocolVersion  = 7
 	clockSampleCount = 8
 )
 
@@ -99,6 +99,7 @@ type measurements struct {
 	UnsentAttemptCount                  int
 	GeneratorLag, ReadLatency           *hdrhistogram.Snapshot
 	CPUTime                             time.Duration
+	StageSamples                        []stageSample
 }
 
 // encodedSecond is a secondMetrics. A payment is packed as its latency, class and flags, from the high bits down.
@@ -179,7 +180,7 @@ func (p *peerConnection) sendMetrics(metrics *loadMetrics) error {
 	err := p.sendMessage(measurements{
 		UnknownAttemptCount: metrics.unknownAttemptCount, ReadErrorCount: metrics.readErrorCount,
 		GeneratorLag: metrics.generatorLag.Export(), ReadLatency: metrics.readLatency.Export(), CPUTime: metrics.cpuTime,
-		UnsentAttemptCount: metrics.unsentAttemptCount,
+		UnsentAttemptCount: metrics.unsentAttemptCount, StageSamples: metrics.stageSamples,
 	})
 	var packed []uint64
 	var shards []uint32
@@ -200,7 +201,7 @@ func (p *peerConnection) receiveMetrics(duration time.Duration, importer *checke
 		return nil, err
 	}
 	metrics := newLoadMetrics(0, duration)
-	metrics.cpuTime = received.CPUTime
+	metrics.cpuTime, metrics.stageSamples, metrics.partIndex, metrics.region = received.CPUTime, received.StageSamples, p.Index, p.Region
 	metrics.unknownAttemptCount, metrics.readErrorCount = received.UnknownAttemptCount, received.ReadErrorCount
 	metrics.unsentAttemptCount = received.UnsentAttemptCount
 	metrics.generatorLag.Merge(hdrhistogram.Import(received.GeneratorLag))
@@ -218,6 +219,7 @@ func (p *peerConnection) receiveMetrics(duration time.Duration, importer *checke
 			shard := second.Shards[offset]
 			payments[offset] = paymentRecord{uint32(packed >> 24), uint16(packed >> 8), shardIndex(shard), uint16(shard >> 16), uint8(packed)}
 		}
+		metrics.paymentCount += len(payments)
 		metrics.seconds[index] = secondMetrics{payments, importer.TranslateIndex(second.FirstWrite), second.ConfirmedCount}
 	}
 	return metrics, nil

@@ -28,8 +28,10 @@ type Summary struct {
 	UnknownCount          int     `json:"unknown_count"`
 	ConfirmedPerSecond    float64 `json:"confirmed_per_second"`
 	OnTimeShare           float64 `json:"on_time_share"`
-	FalseRefusalShare     float64 `json:"false_refusal_share"`
-	LocalShare            float64 `json:"local_share"`
+	// LocalOnTimeShare is OnTimeShare without the payments whose answer waited for another region.
+	LocalOnTimeShare  float64 `json:"local_on_time_share"`
+	FalseRefusalShare float64 `json:"false_refusal_share"`
+	LocalShare        float64 `json:"local_share"`
 	// Percentiles come from HDR histograms with three significant digits. In a closed loop, latency runs from sending.
 	LocalP50Ms  float64 `json:"local_p50_ms"`
 	LocalP99Ms  float64 `json:"local_p99_ms"`
@@ -112,9 +114,17 @@ type Report struct {
 	PerClass map[string]Summary `json:"per_class"`
 	// StageMeanMs has each counter stage_NAME_microseconds over stage_NAME_count.
 	StageMeanMs map[string]float64 `json:"stage_mean_ms"`
-	PerShard    []ShardReport      `json:"per_shard"`
-	PerNode     []NodeUsage        `json:"per_node"`
-	PerSecond   []SecondReport     `json:"per_second"`
+	TimeSplit   TimeSplit          `json:"time_split"`
+	// PerRole is keyed by leader, follower, gateway and other.
+	PerRole map[string]RoleUsage `json:"per_role"`
+	// ShardLateShare describes 1 - LocalOnTimeShare of the shards, and GatewayLateShare the ClientLateness of the gateways.
+	ShardLateShare   Spread                  `json:"shard_late_share"`
+	GatewayLateShare Spread                  `json:"gateway_late_share"`
+	Generators       []GeneratorReport       `json:"generators"`
+	PerRegion        map[string]RegionReport `json:"per_region"`
+	PerShard         []ShardReport           `json:"per_shard"`
+	PerNode          []NodeUsage             `json:"per_node"`
+	PerSecond        []SecondReport          `json:"per_second"`
 
 	classNames []string
 }
@@ -123,7 +133,9 @@ type Report struct {
 type accumulator struct {
 	counts                                [checker.ClassFalseRefusal + 1]int
 	onTimeCount, confirmedDuringLoadCount int
-	latency, localLatency                 latencyHistogram
+	// localCount is the denominator of LocalOnTimeShare.
+	localCount, localOnTimeCount int
+	latency, localLatency        latencyHistogram
 }
 
 func newAccumulator() *accumulator {
@@ -132,6 +144,10 @@ func newAccumulator() *accumulator {
 
 func (a *accumulator) addPayment(class checker.Class, flags uint8, latency time.Duration) {
 	a.counts[class]++
+	isLocal := flags&flagLocal != 0 || flags&flagAnswered == 0
+	if isLocal && class != checker.ClassJustifiedRefusal {
+		a.localCount++
+	}
 	if class == checker.ClassUnknown {
 		return
 	}
@@ -143,7 +159,9 @@ func (a *accumulator) addPayment(class checker.Class, flags uint8, latency time.
 		a.confirmedDuringLoadCount++
 	}
 	if class == checker.ClassConfirmed && latency <= onTimeLimit {
-		a.onTimeCount++
+		if a.onTimeCount++; isLocal {
+			a.localOnTimeCount++
+		}
 	}
 }
 
@@ -152,6 +170,8 @@ func (a *accumulator) merge(other *accumulator) {
 		a.counts[class] += count
 	}
 	a.onTimeCount += other.onTimeCount
+	a.localCount += other.localCount
+	a.localOnTimeCount += other.localOnTimeCount
 	a.confirmedDuringLoadCount += other.confirmedDuringLoadCount
 	a.latency.Merge(other.latency.Histogram)
 	a.localLatency.Merge(other.localLatency.Histogram)
@@ -165,6 +185,7 @@ func (a *accumulator) buildSummary(duration time.Duration) Summary {
 		FalseRefusalCount: a.counts[checker.ClassFalseRefusal], UnknownCount: a.counts[checker.ClassUnknown],
 		ConfirmedPerSecond: float64(a.confirmedDuringLoadCount) / duration.Seconds(),
 		OnTimeShare:        computeRatio(float64(a.onTimeCount), float64(fundedCount)),
+		LocalOnTimeShare:   computeRatio(float64(a.localOnTimeCount), float64(a.localCount)),
 		FalseRefusalShare:  computeRatio(float64(a.counts[checker.ClassFalseRefusal]), float64(fundedCount)),
 		LocalShare:         computeRatio(float64(a.localLatency.TotalCount()), float64(a.latency.TotalCount())),
 		LocalP50Ms:         a.localLatency.getMilliseconds(50), LocalP99Ms: a.localLatency.getMilliseconds(99),
@@ -197,13 +218,12 @@ func (r *run) buildReport(parts []*loadMetrics, findings *checker.Report) *Repor
 		report.UnsentAttemptCount += part.unsentAttemptCount
 		report.ReadErrorCount += part.readErrorCount
 		report.GeneratorCPUMicrosecondsPerPayment += computeRatio(float64(part.cpuTime.Microseconds()), float64(report.PaymentCount))
-		if !r.Spec.ClosedLoop {
-			report.Rate = options.Rate
-			report.GeneratorLagP99Ms = max(report.GeneratorLagP99Ms, part.generatorLag.getMilliseconds(99))
-			report.GeneratorLagMaxMs = max(report.GeneratorLagMaxMs, part.generatorLag.getMilliseconds(100))
-		}
 	}
-	report.Valid = report.Checked && report.GeneratorLagP99Ms <= maxGeneratorLagMilliseconds
+	if !r.Spec.ClosedLoop {
+		report.Rate = options.Rate
+	}
+	r.addValidity(report, parts)
+	r.addTimeSplit(report, parts)
 	report.ReadCount = int(readLatency.TotalCount()) + report.ReadErrorCount
 	report.ReadP50Ms, report.ReadP99Ms = readLatency.getMilliseconds(50), readLatency.getMilliseconds(99)
 	return report
@@ -236,11 +256,12 @@ func (r *Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	text := fmt.Sprintf("workload %s, %d accounts, %v s, interface %s, %d clients per region, seed %d\n\n", r.Workload, r.AccountCount, r.DurationSeconds,
 		r.Interface, r.ClientCount, r.Seed)
-	text += "CLASS\tCONFIRMED/S\tON TIME\tLOCAL\tLOCAL P50\tLOCAL P99\tP99\tP99.9\tREFUSED\tFALSELY\tUNKNOWN\n"
+	text += "CLASS\tCONFIRMED/S\tON TIME\tLOCAL\tLOCAL ON TIME\tLOCAL P50\tLOCAL P99\tP99\tP99.9\tREFUSED\tFALSELY\tUNKNOWN\n"
 	for _, name := range r.classNames {
 		text += formatRow(name, r.PerClass[name])
 	}
-	text += formatRow("total", r.Summary) + r.formatWorstShards() + r.formatWorstNodes()
+	text += r.formatRegions() + formatRow("total", r.Summary) + r.TimeSplit.formatTable() + r.formatRoles() + r.formatLateShards()
+	text += r.formatWorstShards() + r.formatWorstNodes()
 	text += fmt.Sprintf("\nserver CPU\t%.1f µs per payment\nbetween regions\t%.1f bytes per payment, %.1f rights messages/s\n",
 		r.CPUMicrosecondsPerPayment, r.WANBytesPerPayment, r.RightsMessagesPerSecond)
 	if r.ConvergenceSeconds != nil {
@@ -249,7 +270,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	if r.CatchUpSeconds != nil && r.HistoryCatchUpSeconds != nil {
 		text += fmt.Sprintf("catch-up\t%.2f s for the balances, %.2f s for the history\n", *r.CatchUpSeconds, *r.HistoryCatchUpSeconds)
 	}
-	text += fmt.Sprintf("valid\t%t (generator lag p99 %.2f ms)\n", r.Valid, r.GeneratorLagP99Ms)
+	text += r.formatValidity()
 	if r.Checked {
 		text += fmt.Sprintf("violations\t%d\n", r.ViolationCount)
 	} else {
@@ -268,7 +289,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 }
 
 func formatRow(name string, s Summary) string {
-	return fmt.Sprintf("%s\t%.0f\t%.3f%%\t%.3f%%\t%.1f ms\t%.1f ms\t%.1f ms\t%.1f ms\t%d\t%d\t%d\n",
-		name, s.ConfirmedPerSecond, 100*s.OnTimeShare, 100*s.LocalShare, s.LocalP50Ms, s.LocalP99Ms, s.P99Ms, s.P999Ms,
+	return fmt.Sprintf("%s\t%.0f\t%.3f%%\t%.3f%%\t%.3f%%\t%.1f ms\t%.1f ms\t%.1f ms\t%.1f ms\t%d\t%d\t%d\n",
+		name, s.ConfirmedPerSecond, 100*s.OnTimeShare, 100*s.LocalShare, 100*s.LocalOnTimeShare, s.LocalP50Ms, s.LocalP99Ms, s.P99Ms, s.P999Ms,
 		s.JustifiedRefusalCount+s.FalseRefusalCount, s.FalseRefusalCount, s.UnknownCount)
 }

@@ -33,6 +33,10 @@ func isGauge(counterName string) bool {
 type NodeUsage struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
+	// Role is a key of Report.PerRole.
+	Role string `json:"role"`
+	// ClientLateness describes the payments that clients sent to this node.
+	ClientLateness Lateness `json:"client_lateness"`
 	// LedShards lists the shards whose ShardReport names this node, and Summary describes their payments.
 	LedShards []int `json:"led_shards"`
 	Summary
@@ -44,7 +48,9 @@ type NodeUsage struct {
 	FirstDiskUsedBytes uint64 `json:"first_disk_used_bytes"`
 	LastDiskUsedBytes  uint64 `json:"last_disk_used_bytes"`
 
-	firstSampleAt time.Duration
+	isGateway        bool
+	replicatedShards []int
+	firstSampleAt    time.Duration
 	// increases holds the increase of each counter.
 	increases map[string]uint64
 	// leaderSampleCounts counts, by shard, the samples in which the node was its leader.
@@ -53,7 +59,8 @@ type NodeUsage struct {
 
 // NodeRates is derived from one node's counters. A share is 1 for one core.
 type NodeRates struct {
-	CPUShare float64 `json:"cpu_share"`
+	CPUShare   float64             `json:"cpu_share"`
+	MachineUse MachineUse[float64] `json:"machine_use"`
 	// The next five describe the node's whole Linux machine. Packets are those of its busiest interface except loopback.
 	MachineCPUShare          float64 `json:"machine_cpu_share"`
 	StolenCPUShare           float64 `json:"stolen_cpu_share"`
@@ -86,8 +93,10 @@ func (u *NodeUsage) addSample(status *pb.NodeStatus, now time.Duration) {
 	getRate := func(name string) float64 {
 		return computeRatio(float64(u.increases[name]), (now - u.firstSampleAt).Seconds())
 	}
+	u.isGateway, u.replicatedShards = status.GetGateway(), listReplicatedShards(status)
 	u.NodeRates = NodeRates{
-		CPUShare: getRate(cpuCounter) / 1e6, MachineCPUShare: getRate("machine_cpu_microseconds") / 1e6,
+		MachineUse: computeMachineUse(getRate, status.GetCounters()["machine_cpus"]),
+		CPUShare:   getRate(cpuCounter) / 1e6, MachineCPUShare: getRate("machine_cpu_microseconds") / 1e6,
 		StolenCPUShare: getRate("machine_stolen_microseconds") / 1e6, ContextSwitchesPerSecond: getRate("machine_context_switches"),
 		PacketsSentPerSecond: getRate("machine_packets_sent"), PacketsReceivedPerSecond: getRate("machine_packets_received"),
 		SyncsPerSecond: getRate("syncs"), RoundsPerSecond: getRate("entries_proposed"), StageMeanMs: computeStageMeans(u.increases),
@@ -131,6 +140,7 @@ func (r *Report) addNodeUsage(monitor *statusMonitor, duration time.Duration) {
 	}
 	slices.SortFunc(r.PerNode, func(a, b NodeUsage) int { return cmp.Compare(b.CPUShare, a.CPUShare) })
 	r.assignLeaders(duration)
+	r.addRoles()
 	for _, usage := range r.PerNode {
 		r.MeanNodeCPUShare += usage.CPUShare / float64(len(r.PerNode))
 		r.MaxNodeCPUShare = max(r.MaxNodeCPUShare, usage.CPUShare)

@@ -13,6 +13,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/servertiming"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
@@ -130,6 +131,14 @@ func (c *unaryClient) sendOperations(operations []*pb.Operation, consistencyToke
 			done(index, result)
 		})
 	}
+}
+
+// addTiming sets the timing of result from the Server-Timing header, if there is one. sendDelay is the request's time in the client.
+func addTiming(result *pb.Result, header string, sendDelay time.Duration) *pb.Result {
+	if result.Timing = servertiming.Parse(header); result.Timing != nil {
+		result.Timing.ClientUs = convertToMicroseconds(sendDelay)
+	}
+	return result
 }
 
 type responseMessage interface {
