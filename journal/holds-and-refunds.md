@@ -15,7 +15,7 @@ millions, and any old payment can be refunded. Ordinary payments must not get sl
 | Each follow-up stores the state that it leaves, and is indexed under its payment and a sequence number | Chosen. Doubling and bisecting finds the last one: one missed lookup for the usual first capture, and a logarithmic number after many. |
 | Index credits, so that a refund finds its original on its own shard | Not built: a second index insert for every transfer on 15 replicas. The refund asks the payer's shard instead. The answer is immutable, so it can travel in the write command. |
 
-Expiry needs the deadlines in memory. They are a B-tree of (deadline, stream offset), 16 bytes per hold in pointer-free
+Expiry needs the deadlines in memory, and has [since](open-holds.md) got all that it posts there. They are a B-tree of (deadline, stream offset), 16 bytes per hold in pointer-free
 leaves, on the owner region's replicas only. A heap cannot delete a captured hold, and a Go map cannot be copied into an
 image in steps and deterministically. Insertion and deletion are idempotent, so replay over a fuzzy image is right
 without knowing which postings the image includes. The same holds for the freeze register.

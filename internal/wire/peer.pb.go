@@ -2985,14 +2985,8 @@ type LinkStatus struct {
 	OutgoingNetChangeIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_change_ids,json=outgoingNetChangeIds,proto3" json:"outgoing_net_change_ids,omitempty"`
 	// Regions in which a node other than the shard's leader has recently answered the sender. Cluster version 5.
 	AnsweringMask uint32 `protobuf:"varint,13,opt,name=answering_mask,json=answeringMask,proto3" json:"answering_mask,omitempty"`
-	// A hold of the sender is due, but its expiry needs archived history that cannot be read. Cluster version 5.
-	IsExpiryFailing bool `protobuf:"varint,14,opt,name=is_expiry_failing,json=isExpiryFailing,proto3" json:"is_expiry_failing,omitempty"`
-	// Regions whose recent status to the sender has is_expiry_failing. Cluster version 5.
-	ExpiryFailingMask uint32 `protobuf:"varint,15,opt,name=expiry_failing_mask,json=expiryFailingMask,proto3" json:"expiry_failing_mask,omitempty"`
-	// Regions with a due hold whose expiry waits for the archive: the sender, and those whose recent status to it says so. Cluster version 5.
-	ExpiryDelayedMask uint32 `protobuf:"varint,16,opt,name=expiry_delayed_mask,json=expiryDelayedMask,proto3" json:"expiry_delayed_mask,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -3126,27 +3120,6 @@ func (x *LinkStatus) GetOutgoingNetChangeIds() []uint64 {
 func (x *LinkStatus) GetAnsweringMask() uint32 {
 	if x != nil {
 		return x.AnsweringMask
-	}
-	return 0
-}
-
-func (x *LinkStatus) GetIsExpiryFailing() bool {
-	if x != nil {
-		return x.IsExpiryFailing
-	}
-	return false
-}
-
-func (x *LinkStatus) GetExpiryFailingMask() uint32 {
-	if x != nil {
-		return x.ExpiryFailingMask
-	}
-	return 0
-}
-
-func (x *LinkStatus) GetExpiryDelayedMask() uint32 {
-	if x != nil {
-		return x.ExpiryDelayedMask
 	}
 	return 0
 }
@@ -3451,11 +3424,9 @@ type BarrierAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The highest timestamp of the answering region's own postings on the shard.
-	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// A hold of the answering region is due, but its expiry waits for the archive. Cluster version 5.
-	IsExpiryDelayed bool `protobuf:"varint,3,opt,name=is_expiry_delayed,json=isExpiryDelayed,proto3" json:"is_expiry_delayed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BarrierAnswer) Reset() {
@@ -3500,13 +3471,6 @@ func (x *BarrierAnswer) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
-}
-
-func (x *BarrierAnswer) GetIsExpiryDelayed() bool {
-	if x != nil {
-		return x.IsExpiryDelayed
-	}
-	return false
 }
 
 type BorrowRequest struct {
@@ -4055,7 +4019,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x92\x06\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x8c\x05\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -4075,11 +4039,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"sendTimeMs\x12)\n" +
 	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x125\n" +
 	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIds\x12%\n" +
-	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMask\x12*\n" +
-	"\x11is_expiry_failing\x18\x0e \x01(\bR\x0fisExpiryFailing\x12.\n" +
-	"\x13expiry_failing_mask\x18\x0f \x01(\rR\x11expiryFailingMask\x12.\n" +
-	"\x13expiry_delayed_mask\x18\x10 \x01(\rR\x11expiryDelayedMaskB\x11\n" +
-	"\x0f_queue_delay_ms\"\xb7\x03\n" +
+	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMaskB\x11\n" +
+	"\x0f_queue_delay_msJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
@@ -4108,11 +4069,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rnet_change_id\x18\x05 \x01(\x06R\vnetChangeId\x12\x12\n" +
 	"\x04pass\x18\x06 \x01(\rR\x04pass\x12 \n" +
 	"\fsend_time_ms\x18\a \x01(\x04R\n" +
-	"sendTimeMs\"o\n" +
+	"sendTimeMs\"I\n" +
 	"\rBarrierAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12*\n" +
-	"\x11is_expiry_delayed\x18\x03 \x01(\bR\x0fisExpiryDelayed\"\x7f\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestampJ\x04\b\x03\x10\x04\"\x7f\n" +
 	"\rBorrowRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1a\n" +

@@ -2778,28 +2778,6 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.ExpiryDelayedMask != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryDelayedMask))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.ExpiryFailingMask != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryFailingMask))
-		i--
-		dAtA[i] = 0x78
-	}
-	if m.IsExpiryFailing {
-		i--
-		if m.IsExpiryFailing {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.AnsweringMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweringMask))
 		i--
@@ -3181,16 +3159,6 @@ func (m *BarrierAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsExpiryDelayed {
-		i--
-		if m.IsExpiryDelayed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
 	}
 	if m.Timestamp != 0 {
 		i -= 8
@@ -4586,15 +4554,6 @@ func (m *LinkStatus) SizeVT() (n int) {
 	if m.AnsweringMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweringMask))
 	}
-	if m.IsExpiryFailing {
-		n += 2
-	}
-	if m.ExpiryFailingMask != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryFailingMask))
-	}
-	if m.ExpiryDelayedMask != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryDelayedMask))
-	}
 	if m.UnreadableMask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadableMask))
 	}
@@ -4719,9 +4678,6 @@ func (m *BarrierAnswer) SizeVT() (n int) {
 	}
 	if m.Timestamp != 0 {
 		n += 9
-	}
-	if m.IsExpiryDelayed {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12010,64 +11966,6 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryFailing", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExpiryFailing = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryFailingMask", wireType)
-			}
-			m.ExpiryFailingMask = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiryFailingMask |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryDelayedMask", wireType)
-			}
-			m.ExpiryDelayedMask = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiryDelayedMask |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableMask", wireType)
@@ -12841,26 +12739,6 @@ func (m *BarrierAnswer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryDelayed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExpiryDelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20529,64 +20407,6 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryFailing", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExpiryFailing = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryFailingMask", wireType)
-			}
-			m.ExpiryFailingMask = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiryFailingMask |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryDelayedMask", wireType)
-			}
-			m.ExpiryDelayedMask = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiryDelayedMask |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableMask", wireType)
@@ -21357,26 +21177,6 @@ func (m *BarrierAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryDelayed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExpiryDelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

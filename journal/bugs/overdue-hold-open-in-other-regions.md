@@ -1,4 +1,6 @@
-# Other regions show a hold as open that its region cannot expire (open below version 5)
+# Other regions show a hold as open that its region cannot expire
+
+**Superseded.** From cluster version 6, [open holds are in memory](../open-holds.md), and the waits, the status fields and their tests that this file describes are gone.
 
 **Found by** a model that did not write the fix of [store-outage-stops-expiry](store-outage-stops-expiry.md), reading it. While the expiry waited for the store, the other regions' `held` and `available` included the hold.
 

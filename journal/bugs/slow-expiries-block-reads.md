@@ -1,5 +1,7 @@
 # A stream of archived expiries blocked reads and refusals
 
+**Superseded.** From cluster version 6, [open holds are in memory](../open-holds.md), and the waits, the status fields and their tests that this file describes are gone.
+
 **Found by** a model that did not write the code, testing the fix of [store-outage-stops-expiry](store-outage-stops-expiry.md), which caused it. After an upgrade from d572b19, 100 archived holds
 came due per second, with a healthy store of 50 ms. Of 20 reads of another account with a hold, 6 timed out, and so did 15 or 16 of 20 excess debits in each region.
 

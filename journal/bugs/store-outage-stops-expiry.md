@@ -1,5 +1,7 @@
 # A store outage stopped the expiry of holds
 
+**Superseded.** From cluster version 6, [open holds are in memory](../open-holds.md), and the waits, the status fields and their tests that this file describes are gone.
+
 **Found by** a model that did not write the code, testing holds with an archive. A cluster with 300 open holds got an archive, and its store failed before they were due. They stayed open, and so did
 a new hold of 1 s on another account, whose funds a debit then lacked. d572b19 has the bug too.
 

@@ -44,6 +44,7 @@ const (
 	commandWatchList   = 35
 	commandRefusal     = 36
 	commandWatchedKeys = 37
+	commandExpireHolds = 46
 	commandLayout      = 60
 	commandSizedCut    = 61
 )
@@ -185,6 +186,12 @@ func (l *Ledger) Apply(entry []byte) error {
 	if err := l.History.CheckCapacity(); err != nil {
 		return fmt.Errorf("shard %d: %w", l.options.Shard, err)
 	}
+	// A node has loaded them before, in steps. An offline tool has not.
+	for l.version >= version.V6 && !l.Holds.OpenHolds.HasAllStates() {
+		if err := l.LoadHoldStates(); err != nil {
+			return fmt.Errorf("shard %d: %w", l.options.Shard, err)
+		}
+	}
 	l.Index.StartApply()
 	defer l.Index.FinishApply()
 	for reader := codec.NewReader(entry); reader.HasMore(); {
@@ -238,7 +245,7 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
 	case commandAgreedTime:
-		l.Holds.Clock.ApplyAgreedTime(reader.ReadUint64())
+		l.Holds.Clock.ApplyAgreedTime(reader.ReadUint64(), l.version)
 	case commandElapsedTime, commandLaggingTime:
 		l.Holds.Clock.ApplyElapsedTime(reader.ReadUint64(), command == commandLaggingTime, l.clock)
 	case commandVersion:
@@ -260,6 +267,8 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		if offset := reader.ReadUvarint(math.MaxUint64); reader.Err() == nil {
 			return l.applyExpire(offset)
 		}
+	case commandExpireHolds:
+		return l.applyExpireHolds(reader)
 	case commandGrant:
 		account, reserve := postings.AccountKey(reader.ReadUvarint(math.MaxUint32)), int64(reader.ReadUvarint(math.MaxInt64))
 		if list := reader.ReadBytes(); reader.Err() == nil {

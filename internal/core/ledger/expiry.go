@@ -3,8 +3,13 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 
+	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/ledger/holds"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/walltime"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
@@ -25,47 +30,104 @@ func (l *Ledger) PredictExpiryTime(reading walltime.Reading) cut.Timestamp {
 	return cmp.Or(reading.Agreed, l.Holds.Clock.GetTime(l.clock)+uint64(reading.Elapsed))
 }
 
-// maxExpiryBytes is the size from which an entry takes no further expiry. Each carries the archived postings of its hold.
+// AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at most limit of them,
+// and returns their number. Applying one has no result, and no effect if the hold has been closed or extended meanwhile. It can fail only
+// below version.V6, where horizon is that of CollectEvidence. After an archive.Miss, the result has the expiries of the other holds.
+func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horizon int) (_ []byte, count int, err error) {
+	if l.version < version.V6 {
+		return l.appendExpiriesOfV5(entry, now, limit, horizon)
+	}
+	var list []byte
+	var previous postings.OpenHold
+	l.Holds.VisitDueHolds(now, l.clock, limit, func(hold postings.OpenHold) bool {
+		list = binary.AppendVarint(binary.AppendVarint(list, int64(hold.Deadline-previous.Deadline)), int64(hold.Offset-previous.Offset))
+		previous, count = hold, count+1
+		return true
+	})
+	if count > 0 {
+		entry = append(binary.AppendUvarint(append(entry, commandExpireHolds), uint64(count)), list...)
+	}
+	return entry, count, nil
+}
+
+// applyExpireHolds reads nothing but memory.
+func (l *Ledger) applyExpireHolds(reader *codec.Reader) error {
+	var hold postings.OpenHold
+	var buffer [256]byte
+	for count := reader.ReadUvarint(math.MaxUint32); count > 0; count-- {
+		hold.Deadline += uint64(reader.ReadVarint())
+		if hold.Offset += uint64(reader.ReadVarint()); reader.Err() != nil {
+			break
+		}
+		item, isOpen := l.Holds.OpenHolds.Items.Get(holds.Item{OpenHold: hold})
+		if !isOpen || !l.isHoldDue(hold) {
+			continue
+		}
+		l.clock++
+		expiry, progress := item.DecodeExpiry(buffer[:])
+		expiry.Timestamp = l.clock
+		l.setProgress(&expiry, &progress)
+		if err := l.AppendPosting(&expiry); err != nil {
+			return err
+		}
+	}
+	return reader.Err()
+}
+
+func (l *Ledger) isHoldDue(hold postings.OpenHold) bool {
+	return l.Holds.Clock.GetTime(l.clock) >= l.Holds.Clock.GetDeadline(hold)
+}
+
+// maxExpiryBytes is the size from which an entry takes no further commandExpire.
 const maxExpiryBytes = 64 << 10
 
-// AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at
-// most limit of them and about maxExpiryBytes. Applying one has no result, and no effect if the hold has been closed meanwhile. horizon is
-// that of CollectEvidence. After an archive.Miss, the result has the expiries of the other holds.
-func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horizon int) (_ []byte, err error) {
-	appended := map[uint64]bool{}
-	appendExpiry := func(offset uint64) bool {
+// appendExpiriesOfV5 appends one commandExpire per hold, which every replica looks up, and the archived postings that this needs.
+func (l *Ledger) appendExpiriesOfV5(entry []byte, now cut.Timestamp, limit, horizon int) (_ []byte, count int, err error) {
+	l.Holds.VisitDueHolds(now, l.clock, limit, func(hold postings.OpenHold) bool {
 		if len(entry) >= maxExpiryBytes {
 			return false
 		}
 		extended, lookupErr := l.Index.AppendEvidence(entry, commandEvidence, horizon, func() error {
-			_, err := l.Index.ReadOwnHold(offset)
+			_, err := l.Index.ReadOwnHold(hold.Offset)
 			return err
 		})
 		if lookupErr == nil {
-			entry, appended[offset] = binary.AppendUvarint(append(extended, commandExpire), offset), true
+			entry, count = binary.AppendUvarint(append(extended, commandExpire), hold.Offset), count+1
 		}
 		err = cmp.Or(archive.IgnoreMiss(lookupErr), err, lookupErr)
 		return lookupErr == nil
-	}
-	if l.Holds.VisitDueHolds(now, l.clock, limit, appendExpiry); err == nil {
-		return entry, nil
-	}
-	// The holds that wait for the store must not delay the retained ones.
-	l.Holds.VisitNextDueHolds(now, func(offset uint64) bool {
-		hasRoom := len(appended) < limit && len(entry) < maxExpiryBytes
-		if hasRoom && !appended[offset] && l.Index.RetainedHolds.FindByOffset(offset) != nil {
-			appendExpiry(offset)
-		}
-		return hasRoom
 	})
-	return entry, err
+	return entry, count, err
 }
 
 // HasDueHold reports whether AppendDueExpiries has a hold to expire.
 func (l *Ledger) HasDueHold(now cut.Timestamp) (isDue bool) {
-	l.Holds.VisitDueHolds(now, l.clock, 1, func(uint64) bool {
+	l.Holds.VisitDueHolds(now, l.clock, 1, func(postings.OpenHold) bool {
 		isDue = true
 		return true
 	})
 	return isDue
+}
+
+// holdStatesPerStep is the number of holds that LoadHoldStates reads, in about half a millisecond.
+const holdStatesPerStep = 128
+
+// LoadHoldStates reads from the history the states of some open holds whose image, of cluster version 5 or earlier, had only their
+// deadlines. The ledger must be current. It must be repeated after an archive.Miss.
+func (l *Ledger) LoadHoldStates() error {
+	return l.History.GetArchive().RunAttempt(&l.holdWorkingSet, func() (err error) {
+		for _, open := range l.Holds.OpenHolds.ListStatelessHolds(holdStatesPerStep) {
+			state, readErr := l.ReadHoldState(open)
+			if err = archive.SelectError(err, readErr); readErr == nil {
+				l.Holds.OpenHolds.Put(open, state)
+			}
+		}
+		return err
+	})
+}
+
+// ReadHoldState returns the state of an open hold of this region according to the history.
+func (l *Ledger) ReadHoldState(open postings.OpenHold) (holds.State, error) {
+	hold, err := l.Index.ReadOwnHold(open.Offset)
+	return holds.EncodeState(hold.Account, []byte(hold.PaymentName.String()), new(hold.Last.GetProgress())), err
 }

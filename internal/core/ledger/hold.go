@@ -86,7 +86,7 @@ func (l *Ledger) applyExpire(offset uint64) error {
 // expireIfDue releases a hold of this region that is open at or after its deadline, and reports whether it did.
 func (l *Ledger) expireIfDue(hold *lookup.Hold) (bool, error) {
 	progress := hold.Last.GetProgress()
-	if progress.Remaining == 0 || l.Holds.Clock.GetTime(l.clock) < l.Holds.Clock.GetDeadline(progress.Hold) {
+	if progress.Remaining == 0 || !l.isHoldDue(progress.Hold) {
 		return false, nil
 	}
 	return true, l.expireHold(hold)

@@ -73,6 +73,8 @@ type Ledger struct {
 	credits []creditStream
 	// observer is nil except on the leader.
 	observer Observer
+	// holdWorkingSet is that of LoadHoldStates.
+	holdWorkingSet archive.WorkingSet
 
 	results []Result
 	grants  []GrantResult
@@ -99,7 +101,7 @@ func newLedger(options Options) *Ledger {
 	l.Listings = listing.NewReader(&l.Accounts, &l.History, &l.Index)
 	l.Files = checkpoint.NewFiles(checkpoint.Options{
 		Shard: options.Shard, FS: options.FS, Scheduler: options.Scheduler,
-		ImageArrivals: options.ImageArrivals, MemtableEntries: options.Index.MemtableEntries, IsPaced: options.IsPaced,
+		ImageArrivals: options.ImageArrivals, MemtableEntries: options.Index.MemtableEntries, IsPaced: options.IsPaced, GetVersion: l.GetVersion,
 	}, &l.Accounts, &l.Holds, &l.History, &l.Index, l.deriveState)
 	return l
 }

@@ -322,6 +322,6 @@ func restartLaggingHolds(l *ledger.Ledger) (err error) {
 		}
 		return err == nil
 	})
-	l.Holds.Clock.Restart(oldest, lagging)
+	l.Holds.RestartClock(oldest, lagging)
 	return err
 }

@@ -313,7 +313,7 @@ func (h *Host) canLead() bool {
 	return h.startup.running && !h.groupNode.isStopping && h.Now >= h.disk.leaderIneligibleUntil &&
 		!slices.ContainsFunc(h.replicas, func(replica groupReplica) bool {
 			hosted, isShard := replica.(*shard.Replica)
-			return isShard && (!hosted.Files.IsCurrent() || hosted.IsBacklogged() || !hosted.Index.HasCompleteFilter())
+			return isShard && (!hosted.IsReadyToLead() || hosted.IsBacklogged())
 		})
 }
 

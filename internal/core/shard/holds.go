@@ -4,65 +4,11 @@ import (
 	"fmt"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/core/cut"
-	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
-	"woodhaven.example/escrowdb/internal/core/proposal"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
-	"woodhaven.example/escrowdb/internal/core/turn"
-	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
-
-// maxExpiriesPerEntry bounds how long the expiries of one entry delay the payments in it.
-const maxExpiriesPerEntry = 512
-
-// holdExpiry proposes the expiry of this region's holds, one bounded batch at a time.
-type holdExpiry struct {
-	diagnostics *turn.Diagnostics
-	ledger      *ledger.Ledger
-	proposer    *proposal.Proposer
-	// pendingEntries is the number of entries still to be applied, up to the one with the last batch.
-	pendingEntries int
-	// isBlocked means that a due hold waits for the archive. The leader's next sweep clears it.
-	isBlocked bool
-	// missTime is the expiry time of the last batch that lacked archived history, until the holds that were due then have expired. Otherwise
-	// it is 0. isFailing means that the store has failed that batch.
-	missTime  cut.Timestamp
-	isFailing bool
-	// checkpoint is the expiry time at the last Barrier.AdvanceExpiryCheckpoint.
-	checkpoint cut.Timestamp
-}
-
-func (e *holdExpiry) handleTick(horizon int) {
-	if e.pendingEntries > 0 || e.isBlocked {
-		return
-	}
-	if e.ledger.Holds.CountOpenHolds() == 0 {
-		e.missTime = 0
-		return
-	}
-	now := e.ledger.PredictExpiryTime(e.proposer.ReadClock(false))
-	if e.missTime != 0 && !e.ledger.HasDueHold(min(e.missTime, now)) {
-		e.missTime = 0
-	}
-	if e.missTime = min(e.missTime, now); !e.ledger.HasDueHold(now) {
-		return
-	}
-	commands, err := e.ledger.AppendDueExpiries(nil, now, maxExpiriesPerEntry, horizon)
-	e.diagnostics.RecordFailure(archive.IgnoreMiss(err))
-	miss := archive.FindMiss(err)
-	if e.isBlocked, e.isFailing = err != nil, miss != nil && miss.IsFailing; e.isBlocked {
-		e.missTime = now
-	}
-	if len(commands) > 0 {
-		open := e.proposer.OpenCommand()
-		open.Entry, e.pendingEntries = append(open.Entry, commands...), e.proposer.CountEntries()
-	}
-}
-
-func (e *holdExpiry) observeApplied() { e.pendingEntries = max(0, e.pendingEntries-1) }
 
 func (l *Leader) findHold(operation *call.Operation, hold *lookup.Hold) (bool, error) {
 	origin := l.turn.GetOwner(operation.Terms.GetRelatedId())

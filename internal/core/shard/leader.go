@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -70,14 +69,10 @@ type Leader struct {
 	hintFences    hintFences
 
 	// proposed lists the writes that are not applied yet.
-	proposed []*call.Operation
-	// expiryWaiters lists the operations of deferUntilExpiry.
-	expiryWaiters []*call.Operation
-	// peerExpiryWaiters lists those of deferUntilPeerExpiry.
-	peerExpiryWaiters []peerExpiryWaiter
-	noticeTime        time.Duration
-	sweepTimer        timing.Timer
-	hasEnded          bool
+	proposed   []*call.Operation
+	noticeTime time.Duration
+	sweepTimer timing.Timer
+	hasEnded   bool
 	// isHistoryFull is set by checkHistoryCapacity.
 	isHistoryFull bool
 	// isDisputed is Replica.isDisputed.
@@ -112,10 +107,6 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.reader = query.NewReader(query.NewEnvironment(context), state, l.replyToRead)
 	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
 	l.expiry = holdExpiry{diagnostics: &context.Diagnostics, ledger: state, proposer: l.proposer}
-	if state.History.GetArchiveProgress().DeletedCount > 0 && state.Holds.CountOpenHolds() > 0 {
-		// The previous leader's expiry may have been delayed, which the first tick shows.
-		l.expiry.missTime, l.barrier.IsExpiryDelayed = math.MaxUint64, true
-	}
 	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
@@ -168,7 +159,7 @@ func (l *Leader) handleTick() {
 	if l.sweepTimer.TryFire(l.turn.Now, router.SweepInterval) {
 		l.sweepWaiters()
 	}
-	l.links.Tick(l.fillStatus)
+	l.links.Tick(l.replication.FillStatus)
 	replicated := l.replication.Tick()
 	if l.cuts.isDirty = l.cuts.isDirty || replicated.NeedsReport; replicated.IsTransferring {
 		l.group.PostponeHandback()
@@ -181,8 +172,6 @@ func (l *Leader) handleTick() {
 	l.updateClockLag()
 	l.checkHistoryCapacity()
 	l.expiry.handleTick(l.archiving.GetHorizon())
-	l.updateExpiryDelay()
-	l.pollPeerExpiryWaiters()
 	l.freezes.handleTick()
 	l.reader.Tick()
 }

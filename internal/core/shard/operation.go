@@ -32,11 +32,6 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "the leader of shard %d differs from another replica, and no third replica has confirmed it", l.shard)
 		return
 	}
-	// A snapshot's position must follow the expiry, or its cut would undo that.
-	needsExpiry := showsHeldAmounts(operation.Operation) || operation.Operation == wire.Operation_GET_POSITION
-	if needsExpiry && l.deferUntilExpiry(operation) || l.rejectIfPeerExpiryFails(operation) || needsExpiry && l.deferUntilPeerExpiry(operation) {
-		return
-	}
 	switch operation.Operation {
 	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER,
 		wire.Operation_HOLD, wire.Operation_ADJUST_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND,

@@ -94,7 +94,7 @@ func (s *Replica) EndTerm() {
 
 // CanApply implements raftgroup.StateMachine.
 func (s *Replica) CanApply() bool {
-	return s.turn.Err == nil && s.Files.IsCurrent() && !s.Files.IsBacklogged()
+	return s.turn.Err == nil && s.Files.IsCurrent() && !s.Files.IsBacklogged() && !s.awaitsHoldStates()
 }
 
 // Apply implements raftgroup.StateMachine.
@@ -144,6 +144,7 @@ func (s *Replica) Tick() {
 	s.RunUrgentReplay()
 	s.offerCopyStep()
 	s.runLedgerWork()
+	s.loadHoldStates()
 	if s.Files.IsCurrent() {
 		s.turn.RecordFailure(archive.IgnoreMiss(s.History.IndexStagedRecords(s.turn.Tuning.CutSize)))
 	}
@@ -186,7 +187,9 @@ func (s *Replica) RestoreState(state []byte) error {
 }
 
 // IsReadyToLead implements raftgroup.StateMachine.
-func (s *Replica) IsReadyToLead() bool { return s.Files.IsCurrent() && s.Index.HasCompleteFilter() }
+func (s *Replica) IsReadyToLead() bool {
+	return s.Files.IsCurrent() && s.Index.HasCompleteFilter() && !s.awaitsHoldStates()
+}
 
 // IsBacklogged implements raftgroup.StateMachine.
 func (s *Replica) IsBacklogged() bool { return s.Files.IsBacklogged() }

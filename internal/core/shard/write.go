@@ -166,9 +166,6 @@ func releaseWatch(operation *call.Operation) {
 func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	releaseWatch(operation)
 	if result.Outcome == ledger.ShareTooSmall && operation.LocalOnly && operation.Replay == nil {
-		if l.deferUntilExpiry(operation) {
-			return
-		}
 		l.creditBarrier.WatchAccount(result.Account, operation.Deadline, func(release func()) {
 			operation.ReleaseWatch = release
 			l.proposeWrite(operation, pb.Reason_rights_unavailable, l.borrower.GetReserve(operation))

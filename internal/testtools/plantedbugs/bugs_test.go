@@ -258,6 +258,9 @@ var plantedBugs = []plantedBug{
 	{"ignore_round_trip", "link_delay", []substitution{
 		{"core/walltime/exchange.go", "time.Duration(a.origin+uint64(now)-exchange.EchoTime).Abs()", "time.Duration(0)"},
 	}},
+	{"expire_with_stale_hold_state", "", []substitution{
+		{"core/ledger/holds/schedule.go", "isMoved || progress.Sequence > 0 && s.OpenHolds.Has(progress.Hold)", "isMoved"},
+	}},
 	{"expire_without_postponement", "clock_partition", []substitution{
 		{"core/ledger/hold.go", "		l.Holds.Clock.ObserveHold(open)\n", ""},
 	}},

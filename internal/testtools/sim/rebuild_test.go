@@ -184,7 +184,7 @@ func TestHoldWithDamagedDeadlineInTheScheduleExpires(t *testing.T) {
 	r.runFor(100 * time.Millisecond)
 	// The tree is changed directly, as bad memory would. Each replica gets the same damage, since any may lead.
 	for _, target := range r.us[:3] {
-		tree := target.process.host.GetLedger(0).Holds.OpenHolds.BTreeG
+		tree := target.process.host.GetLedger(0).Holds.OpenHolds.Items
 		hold, _ := tree.DeleteMin()
 		hold.Deadline ^= 1 << 62
 		tree.ReplaceOrInsert(hold)

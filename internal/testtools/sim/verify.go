@@ -107,6 +107,7 @@ func (s *simulation) requireTimelyConvergence() {
 
 // verifyCluster runs after the heal.
 func (s *simulation) verifyCluster() {
+	s.verifyHoldStates()
 	s.requireTimelyConvergence()
 	expected := s.resolveOutcomes()
 	s.operator.waitUntilIdle()

@@ -67,7 +67,7 @@ func (f *Files) CountUnpacedSteps(minSize uint64) int {
 }
 
 // FindDeletionLimit returns the number of the first segment that is not below the horizon, or that the image or the filter does not cover.
-// No segment is deleted before the image has the open holds, whose expiry would otherwise need the store.
+// No segment is deleted before the image has the open holds, whose captures would otherwise need the store.
 func (f *Files) FindDeletionLimit() int {
 	count := f.history.Archive.DeletedCount
 	if !f.index.RetainedHolds.IsScanned() || !f.index.RetainedHolds.IsImaged() {

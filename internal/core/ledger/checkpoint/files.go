@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/ledger/holds"
@@ -267,6 +268,8 @@ type Options struct {
 	ImageArrivals   uint64
 	MemtableEntries int
 	IsPaced         bool
+	// GetVersion returns the version of the ledger, which selects the format of an image.
+	GetVersion func() version.Number
 }
 
 // Files opens, syncs, transfers and deletes the files of one replica, and replays the history that its image and index lack. None of

@@ -10,8 +10,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/core/ledger/holds"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -37,6 +39,8 @@ type imageState struct {
 	// isLoading means that the account table lacks the blocks of currentFile from loadOffset on, or some keys.
 	isLoading  bool
 	loadOffset uint64
+	// lacksHoldStates means that current has a hold without its state.
+	lacksHoldStates bool
 
 	// The image that is being written, if file is not nil.
 	file   *storage.Log
@@ -46,9 +50,11 @@ type imageState struct {
 	netChangeCounts []uint64
 	iterator        accounts.Iterator
 	// nextHold is the first open hold to copy once all accounts are copied.
-	nextHold    postings.OpenHold
-	syncing     bool
-	blockBuffer []byte
+	nextHold postings.OpenHold
+	syncing  bool
+	// hasStatelessHold is the next value of lacksHoldStates.
+	hasStatelessHold bool
+	blockBuffer      []byte
 }
 
 const (
@@ -57,6 +63,8 @@ const (
 	imageHoldTag = math.MaxUint8
 	// imageRetainedTag starts an open hold that its retained postings follow.
 	imageRetainedTag = imageHoldTag - 1
+	// imageHoldStateTag starts, from version.V6, an open hold that its holds.State and its retained postings follow.
+	imageHoldStateTag = imageHoldTag - 2
 	// maxUnwrittenImageBytes paces an image to the disk.
 	maxUnwrittenImageBytes = 4 << 20
 )
@@ -75,7 +83,14 @@ func (f *Files) canContinueImage() bool {
 		return !images.syncing && images.file.CountUnwrittenBytes() <= maxUnwrittenImageBytes
 	}
 	interval := max(f.options.ImageArrivals, uint64(f.accounts.CountAccounts()+f.holds.OpenHolds.Len()))
-	return (f.replayed-images.current.GetStart() >= interval || f.isImageNeededForDeletion()) && f.replayed >= images.minStart
+	return (f.replayed-images.current.GetStart() >= interval || f.isImageNeededForDeletion() || f.isImageNeededForHoldStates()) &&
+		f.replayed >= images.minStart
+}
+
+// isImageNeededForHoldStates reports whether a new image would spare the next start the reads of the holds, which may need the archive.
+func (f *Files) isImageNeededForHoldStates() bool {
+	return f.images.lacksHoldStates && f.options.GetVersion() >= version.V6 && f.holds.OpenHolds.HasAllStates() &&
+		f.replayed > f.images.current.GetStart()
 }
 
 // continueImage writes the next block of an image, which it starts if necessary.
@@ -88,6 +103,7 @@ func (f *Files) continueImage() error {
 		}
 		images.file, images.start, images.iterator, images.nextHold = file, f.replayed, accounts.Iterator{}, postings.OpenHold{}
 		images.digest.Reset()
+		images.hasStatelessHold = false
 		f.index.RetainedHolds.ObserveImageStart()
 		images.netChangeCounts = f.history.ListFoldCounts()
 	}
@@ -137,6 +153,7 @@ func (s *imageState) finishImage(state storage.LogState) {
 			Start: s.start, File: encodeLogFile(state), NetChangeCounts: s.netChangeCounts, Checksum: s.digest.Sum64() | 1,
 			RegionCount: uint32(len(s.netChangeCounts)),
 		}, s.file)
+		s.lacksHoldStates = s.hasStatelessHold
 	}
 	s.file, s.syncing = nil, false
 }
@@ -145,34 +162,50 @@ func (s *imageState) replaceImage(image *wire.AccountImage, file *storage.Log) {
 	if s.currentFile != nil {
 		s.obsolete = append(s.obsolete, s.currentFile)
 	}
-	s.current, s.currentFile = image, file
+	s.current, s.currentFile, s.lacksHoldStates = image, file, false
 }
 
 // appendImageHolds appends the next open holds, and reports whether they were the last.
 func (f *Files) appendImageHolds(block []byte) ([]byte, bool) {
 	count := 0
-	f.holds.OpenHolds.AscendGreaterOrEqual(f.images.nextHold, func(hold postings.OpenHold) bool {
-		f.images.nextHold = hold
+	f.holds.OpenHolds.Items.AscendGreaterOrEqual(holds.Item{OpenHold: f.images.nextHold}, func(hold holds.Item) bool {
+		f.images.nextHold = hold.OpenHold
 		if count++; count <= AccountsPerStep {
-			if retained := f.index.RetainedHolds.FindByOffset(hold.Offset); retained != nil {
-				block = codec.AppendBytes(hold.AppendTo(append(block, imageRetainedTag)), retained)
-			} else {
-				block = hold.AppendTo(append(block, imageHoldTag))
-			}
+			block = f.appendImageHold(block, hold)
 		}
 		return count <= AccountsPerStep
 	})
 	return block, count <= AccountsPerStep
 }
 
+func (f *Files) appendImageHold(block []byte, hold holds.Item) []byte {
+	retained := f.index.RetainedHolds.FindByOffset(hold.Offset)
+	if hold.State != "" && f.options.GetVersion() >= version.V6 {
+		return codec.AppendBytes(codec.AppendBytes(hold.AppendTo(append(block, imageHoldStateTag)), string(hold.State)), retained)
+	}
+	if f.images.hasStatelessHold = true; retained != nil {
+		return codec.AppendBytes(hold.AppendTo(append(block, imageRetainedTag)), retained)
+	}
+	return hold.AppendTo(append(block, imageHoldTag))
+}
+
+func (f *Files) loadImageHold(reader *codec.Reader, tag int) {
+	hold, state := postings.ReadOpenHold(reader), holds.State("")
+	if tag == imageHoldStateTag {
+		state = holds.State(reader.ReadBytes())
+	}
+	if f.holds.OpenHolds.Put(hold, state); tag != imageHoldTag {
+		f.index.RetainedHolds.AddHold(reader.ReadBytes())
+	}
+	f.images.lacksHoldStates = f.images.lacksHoldStates || state == ""
+}
+
 func (f *Files) loadImageBlock(block []byte) error {
 	reader, regionCount := codec.NewReader(block), cmp.Or(int(f.images.current.GetRegionCount()), f.history.GetLogTable().InitialRegionCount)
 	for reader.HasMore() {
 		owner := int(reader.ReadUint8())
-		if owner == imageHoldTag || owner == imageRetainedTag {
-			if f.holds.OpenHolds.ReplaceOrInsert(postings.ReadOpenHold(&reader)); owner == imageRetainedTag {
-				f.index.RetainedHolds.AddHold(reader.ReadBytes())
-			}
+		if owner >= imageHoldStateTag {
+			f.loadImageHold(&reader, owner)
 			continue
 		}
 		if err := f.accounts.LoadImageAccount(&reader, owner, regionCount, f.history.GetArrivalCount()); err != nil {
@@ -210,7 +243,7 @@ func (f *Files) openImage(image *wire.AccountImage) error {
 // startImageLoad empties the account table, for continueImageLoad to fill from the current image. It must precede restoreState.
 func (f *Files) startImageLoad() {
 	f.accounts.RemoveAll()
-	f.holds.OpenHolds.Clear(false)
+	f.holds.OpenHolds.Clear()
 	f.index.RetainedHolds = lookup.RetainedHolds{}
 	f.history.ResetFolds(f.images.current.NetChangeCounts)
 	f.replayed, f.images.isLoading, f.images.loadOffset = f.images.current.Start, true, 0

@@ -74,7 +74,7 @@ func TestHoldsNeverExpireEarlyWhenTheExpiryClockJumps(t *testing.T) {
 		c.RequireConfirmed(US, NewHold(Alice, fmt.Sprint(step), Shop, 1))
 		deadlines[fmt.Sprint(step)] = trueTime + uint64(HoldTimeout)
 	}
-	require.Equal(t, holds.MaxPostponements, mostPostponements)
+	require.Greater(t, mostPostponements, holds.MaxPostponementsOfV5)
 }
 
 func TestManyPostponedHoldsDoNotBlockALaterOne(t *testing.T) {
@@ -119,6 +119,25 @@ func TestRestoreKeepsHoldsFromExpiringEarly(t *testing.T) {
 			require.Zero(t, c.GetReplica(US, Alice).Holds.CountOpenHolds())
 		})
 	}
+}
+
+func TestRestorePostponesNoHoldBetweenTwoLaggingOnes(t *testing.T) {
+	const laggingCount = 2 * holds.MaxPostponementsOfV5
+	c := NewFundedCluster(t)
+	for index := range laggingCount {
+		applyReading(c, walltime.Reading{Elapsed: time.Millisecond, MayLag: true}, 0)
+		c.RequireConfirmed(US, NewHold(Alice, fmt.Sprint("lagging", index), Shop, 1))
+		applyReading(c, walltime.Reading{Elapsed: time.Millisecond}, 0)
+		c.RequireConfirmed(US, NewHold(Alice, fmt.Sprint("ordinary", index), Shop, 1))
+	}
+	c.Replicate()
+	c.RestoreRegion(StreamLengths{WholeStream, WholeStream})
+	c.ReplaceReplica(US, ids.GetShard(Alice, ShardCount))
+	applyReading(c, walltime.Reading{Agreed: c.Now + uint64(2*HoldTimeout)}, 100)
+	applyReading(c, walltime.Reading{Agreed: c.Now + 1}, 100)
+	require.Equal(t, laggingCount, c.GetReplica(US, Alice).Holds.CountOpenHolds())
+	c.RequireOutcome(US, NewCapture(Alice, "late", "ordinary3", 1, true), pb.Reason_hold_expired)
+	c.RequireConfirmed(US, NewCapture(Alice, "in-time", "lagging3", 1, true))
 }
 
 func TestRestoreKeepsPostponedHoldOfVersion3FromExpiringEarly(t *testing.T) {

@@ -3,6 +3,6 @@ package holds
 func (s *Schedule) CountPostponements() int { return len(s.Clock.postponements) }
 
 const (
-	MaxPostponements = maxPostponements
-	MaxSkippedHolds  = maxSkippedHolds
+	MaxPostponementsOfV5 = maxPostponementsOfV5
+	MaxSkippedHolds      = maxSkippedHolds
 )

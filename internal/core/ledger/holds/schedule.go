@@ -1,35 +1,23 @@
-// Package holds orders a region's open holds by deadline, and keeps the clock by which they expire.
+// Package holds keeps a region's open holds in the order of their deadlines, and the clock by which they expire.
 package holds
 
 import (
 	"github.com/google/btree"
 
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-// Schedule orders this region's open holds by deadline.
+// Schedule has this region's open holds, with all that their expiry needs.
 type Schedule struct {
 	region int
 	// OpenHolds is a function of the history, like the account table.
 	OpenHolds *Tree
 	Clock     Clock
-	// nextDueHold is where VisitNextDueHolds continues. It is not replicated.
-	nextDueHold postings.OpenHold
 }
 
 // NewSchedule returns the empty schedule of a replica in region.
-func NewSchedule(region int) Schedule {
-	return Schedule{region: region, OpenHolds: &Tree{BTreeG: newOpenHolds()}}
-}
-
-// openHoldsDegree puts 63 to 127 holds in a node, so the garbage collector sees few pointers.
-const openHoldsDegree = 64
-
-func newOpenHolds() *btree.BTreeG[postings.OpenHold] {
-	return btree.NewG(openHoldsDegree, func(a, b postings.OpenHold) bool {
-		return a.Deadline < b.Deadline || (a.Deadline == b.Deadline && a.Offset < b.Offset)
-	})
-}
+func NewSchedule(region int) Schedule { return Schedule{region: region, OpenHolds: newTree()} }
 
 // UpdateOpenHolds is idempotent. Replaying the history from any earlier point leaves the same open holds, so it
 // does not matter which postings an image includes.
@@ -38,19 +26,98 @@ func (s *Schedule) UpdateOpenHolds(record *postings.Record) {
 	case record.Origin != s.region:
 	case record.Kind == postings.KindHold:
 		if progress := record.GetProgress(); progress.Remaining > 0 {
-			s.OpenHolds.ReplaceOrInsert(progress.Hold)
+			s.OpenHolds.Put(progress.Hold, EncodeState(record.Account, []byte(record.PaymentName.String()), &progress))
 		}
 	case record.Kind.FollowsHold():
 		progress := record.GetProgress()
-		if progress.Replaced != (postings.OpenHold{}) {
+		isMoved := progress.Replaced != (postings.OpenHold{})
+		if isMoved {
 			s.OpenHolds.Delete(progress.Replaced)
-			s.OpenHolds.ReplaceOrInsert(progress.Hold)
 		}
 		if progress.Remaining == 0 {
 			s.OpenHolds.Delete(progress.Hold)
+		} else if isMoved || progress.Sequence > 0 && s.OpenHolds.Has(progress.Hold) {
+			s.OpenHolds.Put(progress.Hold, EncodeState(record.Account, record.GetRelatedName(), &progress))
 		}
 	}
 }
 
 // CountOpenHolds returns the number of this region's open holds.
 func (s *Schedule) CountOpenHolds() int { return s.OpenHolds.Len() }
+
+const (
+	// maxSkippedHolds bounds the holds that one call of VisitDueHolds passes without accepting them.
+	maxSkippedHolds = 4096
+	// rejectedHoldCost is what a hold whose lookups have missed the archive's cache counts toward that.
+	rejectedHoldCost = 16
+)
+
+// dueSearch keeps VisitDueHolds from passing a postponed hold more than once. It is valid while the postponements do not change.
+type dueSearch struct {
+	// Every open hold before next is in postponed, which may be nil, and may also have closed holds.
+	next      postings.OpenHold
+	postponed *btree.BTreeG[postponedHold]
+}
+
+// postponedHold is a hold whose Deadline includes its delay.
+type postponedHold struct {
+	postings.OpenHold
+	delay uint64
+}
+
+func (d *dueSearch) addPostponedHold(hold postings.OpenHold, delay uint64) {
+	if d.postponed == nil {
+		d.postponed = btree.NewG(treeDegree, func(a, b postponedHold) bool { return isBefore(a.OpenHold, b.OpenHold) })
+	}
+	hold.Deadline += delay
+	d.postponed.ReplaceOrInsert(postponedHold{hold, delay})
+}
+
+// VisitDueHolds calls visit with the holds that are due at the expiry time now, until it has accepted limit of them. clock is the
+// hybrid logical clock.
+func (s *Schedule) VisitDueHolds(now, clock cut.Timestamp, limit int, visit func(hold postings.OpenHold) (isAccepted bool)) {
+	search, skippedCount, hasVisited := &s.Clock.search, 0, false
+	canContinue := func() bool { return limit > 0 && skippedCount < maxSkippedHolds }
+	visitHold := func(hold postings.OpenHold) {
+		if hasVisited = true; visit(hold) {
+			limit--
+		} else {
+			skippedCount += rejectedHoldCost
+		}
+	}
+	s.OpenHolds.AscendFrom(search.next, func(hold postings.OpenHold) bool {
+		if hold.Deadline > now || !canContinue() {
+			return false
+		}
+		// The deadline of a later hold is above the hybrid logical clock.
+		if !hasVisited && hold.Deadline <= clock {
+			search.next = hold
+		}
+		if delay := s.Clock.getDelay(hold); delay == 0 {
+			visitHold(hold)
+		} else {
+			search.addPostponedHold(hold, delay)
+			skippedCount++
+		}
+		return true
+	})
+	if search.postponed == nil {
+		return
+	}
+	var closed []postponedHold
+	skippedCount = 0
+	search.postponed.Ascend(func(postponed postponedHold) bool {
+		if postponed.Deadline > now || !canContinue() {
+			return false
+		}
+		if hold := (postings.OpenHold{Deadline: postponed.Deadline - postponed.delay, Offset: postponed.Offset}); s.OpenHolds.Has(hold) {
+			visitHold(hold)
+		} else {
+			closed, skippedCount = append(closed, postponed), skippedCount+1
+		}
+		return true
+	})
+	for _, postponed := range closed {
+		search.postponed.Delete(postponed)
+	}
+}

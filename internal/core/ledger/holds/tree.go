@@ -1,64 +1,136 @@
 package holds
 
 import (
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
 
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-// verifiedHoldsPerStep is the number of holds that one call of Tree.VerifyNextHolds reads.
-const verifiedHoldsPerStep = 4096
+const (
+	// treeDegree puts 63 to 127 holds in a node.
+	treeDegree = 64
+	// verifiedHoldsPerStep is the number of holds that one call of Tree.VerifyNextHolds reads.
+	verifiedHoldsPerStep = 4096
+)
 
-// Tree is an ordered set of holds with a checksum, by which it finds damage in memory. Only its own methods may change BTreeG.
+// Item is an element of a Tree.
+type Item struct {
+	postings.OpenHold
+	// State is empty only for a hold from an image of cluster version 5 or earlier, until it has been read from the history.
+	State State
+}
+
+func isBefore(a, b postings.OpenHold) bool {
+	return a.Deadline < b.Deadline || (a.Deadline == b.Deadline && a.Offset < b.Offset)
+}
+
+func (i Item) computeHash() uint64 {
+	return postings.MixHash(postings.MixHash(i.Deadline, i.Offset), xxhash.Sum64String(string(i.State)))
+}
+
+// Tree orders holds by deadline. It has a checksum, by which it finds damage in memory.
 type Tree struct {
-	*btree.BTreeG[postings.OpenHold]
-	// checksum is the sum of hashHold over the holds.
+	// Items may be changed only by the methods of Tree.
+	Items *btree.BTreeG[Item]
+	// checksum is the sum of the hashes of Items.
 	checksum uint64
 	pass     verificationPass
+	// statelessCount is the number of items without a State. None precedes firstStateless.
+	statelessCount int
+	firstStateless postings.OpenHold
 }
 
 // verificationPass reads a copy-on-write clone, which later changes of the tree do not affect.
 type verificationPass struct {
 	// clone is nil between two passes.
-	clone *btree.BTreeG[postings.OpenHold]
-	next  postings.OpenHold
+	clone *btree.BTreeG[Item]
+	next  Item
 	// The remaining fields describe the holds of clone from next on, if it is intact.
 	remainingChecksum uint64
 	remainingCount    int
 }
 
-func hashHold(hold postings.OpenHold) uint64 { return postings.MixHash(hold.Deadline, hold.Offset) }
+func newTree() *Tree {
+	return &Tree{Items: btree.NewG(treeDegree, func(a, b Item) bool { return isBefore(a.OpenHold, b.OpenHold) })}
+}
 
-// ReplaceOrInsert adds hold unless t has it.
-func (t *Tree) ReplaceOrInsert(hold postings.OpenHold) {
-	if _, isReplaced := t.BTreeG.ReplaceOrInsert(hold); !isReplaced {
-		t.checksum += hashHold(hold)
+// Put adds hold, or replaces its state.
+func (t *Tree) Put(hold postings.OpenHold, state State) {
+	item := Item{hold, state}
+	if replaced, found := t.Items.ReplaceOrInsert(item); found {
+		t.forgetItem(replaced)
+	}
+	if t.checksum += item.computeHash(); state == "" {
+		t.statelessCount, t.firstStateless = t.statelessCount+1, postings.OpenHold{}
 	}
 }
 
 // Delete removes hold if t has it.
 func (t *Tree) Delete(hold postings.OpenHold) {
-	if _, isDeleted := t.BTreeG.Delete(hold); isDeleted {
-		t.checksum -= hashHold(hold)
+	if deleted, found := t.Items.Delete(Item{OpenHold: hold}); found {
+		t.forgetItem(deleted)
+	}
+}
+
+func (t *Tree) forgetItem(item Item) {
+	if t.checksum -= item.computeHash(); item.State == "" {
+		t.statelessCount--
 	}
 }
 
 // Clear removes all holds.
-func (t *Tree) Clear(addNodesToFreelist bool) {
-	t.BTreeG.Clear(addNodesToFreelist)
-	t.checksum, t.pass = 0, verificationPass{}
+func (t *Tree) Clear() { *t = *newTree() }
+
+// Clone returns a copy-on-write copy of t.
+func (t *Tree) Clone() *Tree {
+	return &Tree{Items: t.Items.Clone(), checksum: t.checksum, statelessCount: t.statelessCount}
+}
+
+// Len returns the number of holds.
+func (t *Tree) Len() int { return t.Items.Len() }
+
+// Has reports whether t has hold.
+func (t *Tree) Has(hold postings.OpenHold) bool { return t.Items.Has(Item{OpenHold: hold}) }
+
+// Ascend calls visit with the holds in order, until it returns false.
+func (t *Tree) Ascend(visit func(hold postings.OpenHold) bool) {
+	t.AscendFrom(postings.OpenHold{}, visit)
+}
+
+// AscendFrom is Ascend for the holds from first on.
+func (t *Tree) AscendFrom(first postings.OpenHold, visit func(hold postings.OpenHold) bool) {
+	t.Items.AscendGreaterOrEqual(Item{OpenHold: first}, func(item Item) bool { return visit(item.OpenHold) })
+}
+
+// HasAllStates reports whether every hold has a State.
+func (t *Tree) HasAllStates() bool { return t.statelessCount == 0 }
+
+// ListStatelessHolds returns those without a State among the limit holds from the first such one on. It may return none while it skips others.
+func (t *Tree) ListStatelessHolds(limit int) (stateless []postings.OpenHold) {
+	t.Items.AscendGreaterOrEqual(Item{OpenHold: t.firstStateless}, func(item Item) bool {
+		if len(stateless) == 0 {
+			t.firstStateless = item.OpenHold
+		}
+		if item.State == "" {
+			stateless = append(stateless, item.OpenHold)
+		}
+		limit--
+		return limit > 0
+	})
+	return stateless
 }
 
 // VerifyNextHolds continues a cyclic pass over the holds. It returns false at the end of a pass whose holds differ from those inserted.
 func (t *Tree) VerifyNextHolds() (isIntact bool) {
 	pass := &t.pass
 	if pass.clone == nil {
-		*pass = verificationPass{clone: t.Clone(), remainingChecksum: t.checksum, remainingCount: t.Len()}
+		*pass = verificationPass{clone: t.Items.Clone(), remainingChecksum: t.checksum, remainingCount: t.Len()}
 	}
 	count, hasMore := 0, false
-	pass.clone.AscendGreaterOrEqual(pass.next, func(hold postings.OpenHold) bool {
-		if pass.next, hasMore = hold, count == verifiedHoldsPerStep; !hasMore {
-			count, pass.remainingCount, pass.remainingChecksum = count+1, pass.remainingCount-1, pass.remainingChecksum-hashHold(hold)
+	pass.clone.AscendGreaterOrEqual(pass.next, func(item Item) bool {
+		if pass.next, hasMore = item, count == verifiedHoldsPerStep; !hasMore {
+			count, pass.remainingCount, pass.remainingChecksum = count+1, pass.remainingCount-1, pass.remainingChecksum-item.computeHash()
 		}
 		return !hasMore
 	})

@@ -16,11 +16,11 @@ func TestVerificationPassesWhileTheTreeChanges(t *testing.T) {
 	}
 	for step := range 200 {
 		for range 1000 {
-			tree.ReplaceOrInsert(drawHold())
+			tree.Put(drawHold(), State([]byte{byte(step)}))
 			tree.Delete(drawHold())
 		}
 		if step == 101 {
-			tree.Clear(false)
+			tree.Clear()
 		}
 		require.True(t, tree.VerifyNextHolds(), "step %d", step)
 	}
@@ -31,13 +31,17 @@ func TestVerificationFindsEveryFlippedBit(t *testing.T) {
 	const holdCount = 2 * verifiedHoldsPerStep
 	intact := NewSchedule(0).OpenHolds
 	for index := range uint64(holdCount) {
-		intact.ReplaceOrInsert(postings.OpenHold{Deadline: index, Offset: index})
+		intact.Put(postings.OpenHold{Deadline: index, Offset: index}, "\x00")
 	}
-	for bit := range 128 {
-		tree, hold := Tree{BTreeG: intact.Clone(), checksum: intact.checksum}, postings.OpenHold{Deadline: 5000, Offset: 5000}
-		tree.BTreeG.Delete(hold)
-		*[]*uint64{&hold.Deadline, &hold.Offset}[bit/64] ^= 1 << (bit % 64)
-		tree.BTreeG.ReplaceOrInsert(hold)
+	for bit := range 136 {
+		tree := intact.Clone()
+		hold, _ := tree.Items.Delete(Item{OpenHold: postings.OpenHold{Deadline: 5000, Offset: 5000}})
+		if bit < 128 {
+			*[]*uint64{&hold.Deadline, &hold.Offset}[bit/64] ^= 1 << (bit % 64)
+		} else {
+			hold.State = State([]byte{1 << (bit % 64)})
+		}
+		tree.Items.ReplaceOrInsert(hold)
 		require.True(t, tree.VerifyNextHolds())
 		require.False(t, tree.VerifyNextHolds(), "bit %d", bit)
 	}

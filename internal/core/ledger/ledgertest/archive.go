@@ -128,7 +128,7 @@ func (c *ArchivingCluster) FinishBackgroundWork(region int) {
 			step = target.Index.RunFilterStep
 		} else if needsScan() {
 			step = func() error {
-				_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
+				_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds)
 				return err
 			}
 		}

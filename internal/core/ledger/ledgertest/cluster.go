@@ -200,7 +200,7 @@ func (c *Cluster) GrantRights(region int, accountID string, amount int64) {
 
 // AppendDueExpiries is that of target, for a shard without an archive.
 func (c *Cluster) AppendDueExpiries(target *Replica, entry []byte, now cut.Timestamp, limit int) []byte {
-	entry, err := target.AppendDueExpiries(entry, now, limit, 0)
+	entry, _, err := target.AppendDueExpiries(entry, now, limit, 0)
 	require.NoError(c.T, err)
 	return entry
 }

@@ -15,6 +15,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/annotation"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
@@ -156,7 +157,7 @@ func TestOpenHoldsSettleWhileTheStoreIsDown(t *testing.T) {
 	require.True(t, new(c.RequireResult(NewVoid(Alice, "void", "voided"))).IsConfirmed())
 	c.Now += uint64(HoldTimeout)
 	target := c.GetShard(US)
-	entry, err := target.AppendDueExpiries(c.StartEntry(), c.Now, 10, target.History.GetArchiveProgress().Horizon)
+	entry, _, err := target.AppendDueExpiries(c.StartEntry(), c.Now, 10, target.History.GetArchiveProgress().Horizon)
 	require.NoError(t, err)
 	c.ApplyEntry(target, entry)
 	require.Zero(t, c.GetAccount(US, Alice).Held)
@@ -218,9 +219,11 @@ func TestArchivedStatementTakesFewRoundTrips(t *testing.T) {
 	}
 }
 
+// At version 5, each carries the postings of its hold.
 func TestExpiriesOfArchivedHoldsFormSmallEntries(t *testing.T) {
 	const holdCount = 100
-	c := NewArchivingCluster(t)
+	c := newUnarchivedCluster(t, version.V5)
+	c.ArchiveHistory(US)
 	for index := range holdCount {
 		hold := NewHold(Alice, fmt.Sprint("hold-", index), Bob, 1)
 		hold.Annotation = make([]byte, 2000)
@@ -231,7 +234,7 @@ func TestExpiriesOfArchivedHoldsFormSmallEntries(t *testing.T) {
 	c.Now += uint64(HoldTimeout)
 	target, entryCount := c.GetShard(US), 0
 	for ; target.Holds.CountOpenHolds() > 0; entryCount++ {
-		entry, err := target.AppendDueExpiries(c.StartEntry(), c.Now, holdCount, target.History.GetArchiveProgress().Horizon)
+		entry, _, err := target.AppendDueExpiries(c.StartEntry(), c.Now, holdCount, target.History.GetArchiveProgress().Horizon)
 		require.NoError(t, err)
 		require.Less(t, len(entry), 70<<10)
 		require.Less(t, entryCount, holdCount)

@@ -1,8 +1,7 @@
 package lookup
 
 import (
-	"github.com/google/btree"
-
+	"woodhaven.example/escrowdb/internal/core/ledger/holds"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
@@ -50,14 +49,14 @@ func (x *Index) HasRetentionStep() bool {
 
 // RunRetentionStep retains the next of openHolds. It must be repeated after an archive.Miss. If isPassOver, HasRetentionStep tells whether
 // the skipped holds need another pass.
-func (x *Index) RunRetentionStep(openHolds *btree.BTreeG[postings.OpenHold]) (isPassOver bool, err error) {
+func (x *Index) RunRetentionStep(openHolds *holds.Tree) (isPassOver bool, err error) {
 	scan, visitCount, readCount := &x.RetainedHolds.scan, 0, 0
 	isPassOver = true
 	var firstOffset uint64
 	if !x.RetainedHolds.IsScanned() {
 		firstOffset = x.history.GetOwnStreamEnd(x.history.Archive.DeletedCount)
 	}
-	openHolds.AscendGreaterOrEqual(scan.next, func(open postings.OpenHold) bool {
+	openHolds.AscendFrom(scan.next, func(open postings.OpenHold) bool {
 		scan.next, visitCount = open, visitCount+1
 		isPassOver = visitCount <= holdsPerScanStep && readCount < holdReadsPerScanStep
 		if isPassOver && x.RetainedHolds.FindByOffset(open.Offset) == nil {

@@ -7,22 +7,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/archive/archivetest"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 const earlyHoldCount = 300
 
 // archiveEarlyHolds returns a cluster whose first segment in US has earlyHoldCount holds of 10. The first is raised to 20, of which 3 are captured.
 func archiveEarlyHolds(t *testing.T) *ArchivingCluster {
-	c := &ArchivingCluster{Cluster: NewFundedCluster(t), T: t}
+	return archiveEarlyHoldsAtVersion(t, version.Latest)
+}
+
+func newUnarchivedCluster(t *testing.T, number version.Number) *ArchivingCluster {
+	c := &ArchivingCluster{Cluster: NewClusterAtVersion(t, number), T: t}
+	c.RequireConfirmed(US, NewOpening(Alice, 100, 50), NewOpening(Bob))
 	c.Stores[US] = archivetest.NewStore()
 	c.ClearCache(US)
+	return c
+}
+
+func archiveEarlyHoldsAtVersion(t *testing.T, number version.Number) *ArchivingCluster {
+	c := newUnarchivedCluster(t, number)
 	c.RequireResult(NewDeposit("funds", 100_000))
 	for index := range earlyHoldCount {
 		c.RequireConfirmed(US, NewHold(Alice, fmt.Sprint("hold-", index), Bob, 10))
@@ -36,7 +46,7 @@ func archiveEarlyHolds(t *testing.T) *ArchivingCluster {
 	return c
 }
 
-// dropRetainedHolds leaves the replica as the last release would, which deleted the holds from before the first seal without retaining them.
+// dropRetainedHolds leaves the replica as d572b19 would, which deleted the holds from before the first seal without retaining them.
 func dropRetainedHolds(c *ArchivingCluster) {
 	c.GetShard(US).Index.RetainedHolds = lookup.RetainedHolds{}
 }
@@ -44,7 +54,7 @@ func dropRetainedHolds(c *ArchivingCluster) {
 func expireHolds(t *testing.T, c *ArchivingCluster) {
 	c.Now += uint64(HoldTimeout)
 	target := c.GetShard(US)
-	entry, err := target.AppendDueExpiries(c.StartEntry(), c.Now, 512, target.History.GetArchiveProgress().Horizon)
+	entry, _, err := target.AppendDueExpiries(c.StartEntry(), c.Now, 512, target.History.GetArchiveProgress().Horizon)
 	require.NoError(t, archive.IgnoreMiss(err))
 	c.ApplyEntry(target, entry)
 }
@@ -52,7 +62,7 @@ func expireHolds(t *testing.T, c *ArchivingCluster) {
 func runRetentionScan(t *testing.T, c *ArchivingCluster) {
 	for target := c.GetShard(US); target.Index.HasRetentionStep(); {
 		require.NoError(t, c.RepeatAfterMisses(func() error {
-			_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
+			_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds)
 			return err
 		}))
 	}
@@ -72,16 +82,6 @@ func TestHoldsFromBeforeTheFirstSealAreRetained(t *testing.T) {
 	require.Zero(t, target.Index.CountRetainedEntries())
 }
 
-func TestHoldsThatWaitForTheStoreDelayNoOtherExpiry(t *testing.T) {
-	c := archiveEarlyHolds(t)
-	dropRetainedHolds(c)
-	c.Stores[US].IsDown = true
-	c.RequireResult(NewHold(Alice, "late", Bob, 10))
-	require.Equal(t, earlyHoldCount+1, c.GetShard(US).Holds.CountOpenHolds())
-	expireHolds(t, c)
-	require.Equal(t, earlyHoldCount, c.GetShard(US).Holds.CountOpenHolds())
-}
-
 func TestHoldsAreInTheImageBeforeTheirSegmentIsDeleted(t *testing.T) {
 	c := archiveEarlyHolds(t)
 	c.Stores[US].IsDown = true
@@ -94,14 +94,14 @@ func TestDeletionDoesNotWaitForHoldsThatAreDeletedAlready(t *testing.T) {
 	c := archiveEarlyHolds(t)
 	dropRetainedHolds(c)
 	target := c.GetShard(US)
-	isPassOver, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
+	isPassOver, err := target.Index.RunRetentionStep(target.Holds.OpenHolds)
 	require.NoError(t, err)
 	require.True(t, isPassOver && target.Index.RetainedHolds.IsScanned())
 
 	for target.Index.HasRetentionStep() {
 		require.True(t, target.Index.RetainedHolds.IsImaged())
 		require.NoError(t, c.RepeatAfterMisses(func() error {
-			_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
+			_, err := target.Index.RunRetentionStep(target.Holds.OpenHolds)
 			return err
 		}))
 	}
@@ -114,7 +114,7 @@ func TestDeletionDoesNotWaitForDeletedHoldsWithALocalExtension(t *testing.T) {
 	c.ClearCache(US)
 	dropRetainedHolds(c)
 	target := c.GetShard(US)
-	isPassOver, err := target.Index.RunRetentionStep(target.Holds.OpenHolds.BTreeG)
+	isPassOver, err := target.Index.RunRetentionStep(target.Holds.OpenHolds)
 	require.NoError(t, err)
 	require.True(t, isPassOver && target.Index.RetainedHolds.IsScanned())
 
@@ -147,12 +147,12 @@ func TestEarlyHoldWithManyFollowUpsIsRetained(t *testing.T) {
 	require.Zero(t, c.GetAccount(US, Alice).Held)
 }
 
-func TestHoldsThatTheLastReleaseDeletedExpireWhileTheStoreIsDown(t *testing.T) {
+func TestHoldsThatAreNotRetainedExpireWhileTheStoreIsDown(t *testing.T) {
 	c := archiveEarlyHolds(t)
 	dropRetainedHolds(c)
 	c.Stores[US].IsDown = true
 	expireHolds(t, c)
-	knownbugs.ExpectFailure(t, "store-outage-stops-expiry", func(t require.TestingT) { require.Zero(t, c.GetShard(US).Holds.CountOpenHolds()) })
+	require.Zero(t, c.GetShard(US).Holds.CountOpenHolds())
 }
 
 func TestRestatedHoldExpiresWhileTheStoreIsDown(t *testing.T) {
@@ -220,5 +220,5 @@ func TestHoldReopenedWithoutARestatementExpiresWhileTheStoreIsDown(t *testing.T)
 	c.ClearCache(US)
 	c.Stores[US].IsDown = true
 	expireHolds(t, c)
-	knownbugs.ExpectFailure(t, "store-outage-stops-expiry", func(t require.TestingT) { require.Zero(t, c.GetShard(US).Holds.CountOpenHolds()) })
+	require.Zero(t, c.GetShard(US).Holds.CountOpenHolds())
 }

@@ -275,7 +275,7 @@ func (w *Worker) runRetentionStep() (hasMore bool) {
 	}
 	var isPassOver bool
 	err := w.ledger.History.GetArchive().RunAttempt(&w.holdWorkingSet, func() (err error) {
-		isPassOver, err = w.ledger.Index.RunRetentionStep(w.ledger.Holds.OpenHolds.BTreeG)
+		isPassOver, err = w.ledger.Index.RunRetentionStep(w.ledger.Holds.OpenHolds)
 		return err
 	})
 	if w.turn.RecordFailure(archive.IgnoreMiss(err)); isPassOver {

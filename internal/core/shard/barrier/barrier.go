@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
-	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -41,11 +39,6 @@ const PrefetchPriority = math.MaxUint64
 // message. That delays an answer very little, because it is useless before the peer's next marker. Borrow
 // requests on a busy link travel in the same way.
 type Barrier struct {
-	// IsExpiryDelayed means that a hold of this region is due, but its expiry waits for the archive.
-	IsExpiryDelayed bool
-	// The holds that were due at expiredTime have expired. checkpointTime is its next value.
-	expiredTime, checkpointTime time.Duration
-
 	turn   Environment
 	ledger *ledger.Ledger
 	links  *link.Table
@@ -62,12 +55,6 @@ type Barrier struct {
 
 type barrierPeer struct {
 	coveredNonce uint64
-	// delayedNonce is that of the last answer with IsExpiryDelayed.
-	delayedNonce uint64
-	// undelayedNonce is that of the last covered answer without it.
-	undelayedNonce uint64
-	// deferredNonce is the peer's last nonce that still needs such an answer, or 0. checkpointNonce is its value at checkpointTime.
-	deferredNonce, checkpointNonce uint64
 	// answers are not covered yet.
 	answers []*wire.BarrierAnswer
 	// unsentNonce and unsentAnswer wait for a message to the peer. They get their own from messageTime on, once batches have stopped.
@@ -87,8 +74,6 @@ type barrierPeer struct {
 type Ticket struct {
 	nonce uint64
 	time  time.Duration
-	// issueTime is later than time after a renewal or a retry.
-	issueTime time.Duration
 }
 
 // GetTime returns when the request began to wait.
@@ -96,7 +81,7 @@ func (t Ticket) GetTime() time.Duration { return t.time }
 
 // ContinueWait returns t for a retry, whose wait for unreachable peers began with the earlier ticket.
 func (t Ticket) ContinueWait(earlier Ticket) Ticket {
-	return Ticket{nonce: t.nonce, time: earlier.time, issueTime: t.issueTime}
+	return Ticket{nonce: t.nonce, time: earlier.time}
 }
 
 // SkipWait returns t for a request that does not wait for the peers that are silent already.
@@ -136,12 +121,12 @@ func New(environment Environment, state *ledger.Ledger, links *link.Table, reply
 // IssueTicket returns the ticket of the next barrier, without starting it.
 func (b *Barrier) IssueTicket() Ticket {
 	b.ticketCount++
-	return Ticket{nonce: b.lastNonce + 1, time: b.turn.Now, issueTime: b.turn.Now}
+	return Ticket{nonce: b.lastNonce + 1, time: b.turn.Now}
 }
 
 // RenewTicket returns the ticket of the next barrier for a request that has waited since earlier. It does not hasten that barrier.
 func (b *Barrier) RenewTicket(earlier Ticket) Ticket {
-	return Ticket{nonce: b.lastNonce + 1, issueTime: b.turn.Now}.ContinueWait(earlier)
+	return Ticket{nonce: b.lastNonce + 1}.ContinueWait(earlier)
 }
 
 // HasStarted reports whether the barrier of ticket has started.
@@ -229,75 +214,7 @@ func (b *Barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 
 // AnswerPeer must be called once the ledger has every posting that this region confirmed before nonce arrived.
 func (b *Barrier) AnswerPeer(peer int, nonce uint64) {
-	state := &b.peers[peer]
-	if !b.IsExpiryDelayed {
-		state.deferredNonce, state.checkpointNonce = 0, 0
-		b.queueAnswer(state, nonce, false)
-		return
-	}
-	// Below version 5 the peer would refuse debits that the expiry funds. An unsent answer without the flag is never replaced by one with it.
-	state.deferredNonce = nonce
-	if b.turn.ClusterVersion >= version.V5 && (state.unsentAnswer == nil || state.unsentAnswer.IsExpiryDelayed) {
-		b.queueAnswer(state, nonce, true)
-	}
-}
-
-func (b *Barrier) queueAnswer(peer *barrierPeer, nonce uint64, isExpiryDelayed bool) {
-	peer.unsentAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.History.GetLatest(b.turn.Region), IsExpiryDelayed: isExpiryDelayed}
-}
-
-// AdvanceExpiryCheckpoint must be called once the holds that were due at its last call have expired. It answers the nonces from before that call.
-func (b *Barrier) AdvanceExpiryCheckpoint() {
-	b.expiredTime, b.checkpointTime = b.checkpointTime, b.turn.Now
-	for region := range b.peers {
-		peer := &b.peers[region]
-		if peer.checkpointNonce != 0 {
-			b.queueAnswer(peer, peer.checkpointNonce, false)
-		}
-		if peer.deferredNonce == peer.checkpointNonce {
-			peer.deferredNonce = 0
-		}
-		peer.checkpointNonce = peer.deferredNonce
-	}
-}
-
-// EndExpiryDelay answers the deferred nonces. IsExpiryDelayed must be false.
-func (b *Barrier) EndExpiryDelay() {
-	for peer := range b.peers {
-		if nonce := b.peers[peer].deferredNonce; nonce != 0 {
-			b.AnswerPeer(peer, nonce)
-		}
-	}
-}
-
-// IsExpiryDelayedAt reports whether a hold that was due at requestTime may still wait for the archive.
-func (b *Barrier) IsExpiryDelayedAt(requestTime time.Duration) bool {
-	return b.IsExpiryDelayed && requestTime >= b.expiredTime
-}
-
-// MayHaveOverdueHold reports whether an account's held amount in this region may include a hold that should have expired.
-func (b *Barrier) MayHaveOverdueHold(key postings.AccountKey) bool {
-	return b.IsExpiryDelayed && b.ledger.Accounts.HasHeldAmount(key, b.turn.Region)
-}
-
-// MayHaveOverdueHoldAt is MayHaveOverdueHold for the holds of all regions that were due at the barrier of ticket.
-func (b *Barrier) MayHaveOverdueHoldAt(ticket Ticket, key postings.AccountKey) bool {
-	return b.IsExpiryDelayedAt(ticket.issueTime) && b.MayHaveOverdueHold(key) || b.MayHaveOverduePeerHold(ticket, key)
-}
-
-// MayHaveOverduePeerHold is MayHaveOverdueHold for the other regions, by their answers to the barrier of ticket.
-func (b *Barrier) MayHaveOverduePeerHold(ticket Ticket, key postings.AccountKey) bool {
-	for peer := range b.peers {
-		if state := &b.peers[peer]; state.delayedNonce >= ticket.nonce && state.undelayedNonce < ticket.nonce && b.ledger.Accounts.HasHeldAmount(key, peer) {
-			return true
-		}
-	}
-	return false
-}
-
-// IsPeerExpiryPending reports whether the shard may lack the expiry of a hold that was due in peer at the barrier of ticket, and peer is reachable.
-func (b *Barrier) IsPeerExpiryPending(ticket Ticket, peer int) bool {
-	return b.peers[peer].undelayedNonce < ticket.nonce && !b.links.IsUnreachable(peer, ticket.time)
+	b.peers[peer].unsentAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.History.GetLatest(b.turn.Region)}
 }
 
 // maxUncoveredAnswers bounds the answers kept for a peer whose cuts do not arrive.
@@ -309,9 +226,7 @@ func (b *Barrier) ReceiveAnswer(peer int, answer *wire.BarrierAnswer) bool {
 	if answer.Nonce < b.firstNonce || answer.Nonce > b.lastNonce || len(state.answers) >= maxUncoveredAnswers {
 		return false
 	}
-	if state.answers = append(state.answers, answer); answer.IsExpiryDelayed {
-		state.delayedNonce = max(state.delayedNonce, answer.Nonce)
-	}
+	state.answers = append(state.answers, answer)
 	return true
 }
 
@@ -404,9 +319,6 @@ func (b *Barrier) PollAnswers(onCovered func()) {
 
 func (b *Barrier) recordCoveredAnswers(peer *barrierPeer, applied cut.Timestamp, onCovered func()) {
 	peer.answers = slices.DeleteFunc(peer.answers, func(answer *wire.BarrierAnswer) bool {
-		if answer.Timestamp <= applied && !answer.IsExpiryDelayed {
-			peer.undelayedNonce = max(peer.undelayedNonce, answer.Nonce)
-		}
 		if answer.Timestamp <= applied && answer.Nonce > peer.coveredNonce {
 			peer.coveredNonce = answer.Nonce
 			onCovered()

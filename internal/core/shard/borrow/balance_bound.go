@@ -224,7 +224,7 @@ func (b *Borrower) queryBalance(queue *debitQueue, hasFailedBound bool) {
 			query.pendingMask |= 1 << region
 		}
 	}
-	if query.pendingMask == 0 || b.barrier.MayHaveOverdueHold(queue.key) || b.useLog(queue.key) == nil {
+	if query.pendingMask == 0 || b.useLog(queue.key) == nil {
 		return
 	}
 	query.id, query.bound.hadClosedPeer = b.turn.Random.Uint64(), b.hasClosedPeer()
@@ -278,7 +278,7 @@ func (b *Borrower) flushAnswers() {
 
 func (b *Borrower) sendAnswer(pending *pendingAnswer) {
 	answer := &wire.BalanceAnswer{Id: pending.query.Id, Account: pending.query.Account}
-	if key := postings.AccountKey(answer.Account); b.ledger.Accounts.HasAccount(key) && !b.barrier.MayHaveOverdueHold(key) {
+	if key := postings.AccountKey(answer.Account); b.ledger.Accounts.HasAccount(key) {
 		if log := b.useLog(key); log != nil {
 			answer.Rise, answer.IsKnown = log.getRise(pending.query.SeenTimestamp, pending.endPosition)
 		}

@@ -488,8 +488,6 @@ func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal 
 		refusal, shortfall := b.findRefusal(debit)
 		if refusal == pb.Reason_none {
 			debit.drawdown = nil
-		} else if b.barrier.MayHaveOverdueHoldAt(debit.ticket, debit.queue.key) {
-			break // The expiry may fund the debit. A new ticket would also wait for later holds.
 		}
 		if refusal == pb.Reason_none || b.getDrawdown(debit) < shortfall {
 			return refusal, false

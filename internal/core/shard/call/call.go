@@ -33,10 +33,6 @@ type Operation struct {
 	WorkingSet *archive.WorkingSet
 	// CrossRegion means that the operation has waited for another region.
 	CrossRegion bool
-	// HasWaitedForPeerExpiry means that a read has waited for the delayed expiries of other regions.
-	HasWaitedForPeerExpiry bool
-	// ExpiryWaitTime is when the operation first met a delayed expiry, or 0.
-	ExpiryWaitTime time.Duration
 
 	// ResolvedPayees is set for a transfer whose payees all exist. It uses PayeeStorage if it fits.
 	ResolvedPayees []ledger.Payee
