@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// MaxIndexValue is the highest value of an Index.
-	MaxIndexValue = 1<<40 - 1
+	// MaxIndexSpan is the limit on the distance between the values in an Index, since a run stores only their low 40 bits.
+	MaxIndexSpan = 1 << 40
 	// IndexHashBits is the number of high bits of a hash by which an Index is sure to tell keys apart.
 	IndexHashBits = 48
 
@@ -39,7 +39,7 @@ type IndexOptions struct {
 	IsCompact bool
 }
 
-// Index is an on-disk multimap from hashes to 40-bit values. Only whole runs are deleted.
+// Index is an on-disk multimap from hashes to values. Only whole runs are deleted.
 //
 // Entries collect in a memtable, which is flushed to an immutable run. Runs of one level are merged into a run of the
 // next, so their number is logarithmic in the entry count, and memory holds only a few integers for each. A lookup
@@ -127,10 +127,10 @@ func (x *Index) allocateRun(info runInfo) *run {
 	return x.newRun(info)
 }
 
-// Insert stores value under key. It panics if value is below the previous value or GetCoveredLimit, or above MaxIndexValue.
+// Insert stores value under key. It panics if value is below the previous value or GetCoveredLimit.
 func (x *Index) Insert(key IndexKey, value uint64) {
-	if value < x.lastValue || value > MaxIndexValue {
-		panic(fmt.Sprintf("index %s: value %d is outside [%d, %d]", x.prefix, value, x.lastValue, uint64(MaxIndexValue)))
+	if value < x.lastValue {
+		panic(fmt.Sprintf("index %s: value %d is below %d", x.prefix, value, x.lastValue))
 	}
 	if len(x.active.entries) >= x.memtableEntries && (value > x.lastValue || x.isCompact) {
 		x.flushMemtable(value)

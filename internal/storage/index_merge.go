@@ -57,7 +57,7 @@ func (r *runReader) addBlock(block []byte) (err error) {
 	}
 	entries, err := r.run.getBlockEntries(block)
 	for ; len(entries) > 0; entries = entries[runEntrySize:] {
-		r.batch = append(r.batch, decodeRunEntry(entries))
+		r.batch = append(r.batch, r.run.decodeEntry(entries))
 	}
 	return err
 }

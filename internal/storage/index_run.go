@@ -7,7 +7,7 @@ import (
 
 // A run is an immutable file: a filter, then the entries sorted by hash, in blocks of:
 //
-//	entries (value uint40, the high 48 bits of the hash) | padding | entry count uint16 | trailer
+//	entries (the low 40 bits of the value, the high 48 bits of the hash) | padding | entry count uint16 | trailer
 //
 // An entry's home block is its hash scaled to the number of home blocks. It is stored there or, if that block is full,
 // in the next one with room. So a lookup needs no index in memory.
@@ -74,8 +74,14 @@ func (r *run) getBlockEntries(blocks []byte) ([]byte, error) {
 	return blocks[:count*runEntrySize], nil
 }
 
-func decodeRunEntry(encoded []byte) indexEntry {
-	return indexEntry{binary.LittleEndian.Uint64(encoded[3:]) & storedHashMask, binary.LittleEndian.Uint64(encoded) & MaxIndexValue}
+// ExpandIndexValue returns the highest value up to limit whose low 40 bits are stored, or stored if there is none.
+func ExpandIndexValue(stored, limit uint64) uint64 {
+	return stored + (limit-min(stored, limit))/MaxIndexSpan*MaxIndexSpan
+}
+
+func (r *run) decodeEntry(encoded []byte) indexEntry {
+	value := ExpandIndexValue(binary.LittleEndian.Uint64(encoded)%MaxIndexSpan, r.limit)
+	return indexEntry{binary.LittleEndian.Uint64(encoded[3:]) & storedHashMask, value}
 }
 
 // findValues appends the values stored under hash. buffer is scratch space of whole blocks.
@@ -102,7 +108,7 @@ func (r *run) findValues(hash uint64, values []uint64, buffer []byte) ([]uint64,
 		}
 		isFull := len(entries) == runBlockCapacity*runEntrySize
 		for ; len(entries) > 0; entries = entries[runEntrySize:] {
-			if entry := decodeRunEntry(entries); entry.hash > hash {
+			if entry := r.decodeEntry(entries); entry.hash > hash {
 				return values, nil
 			} else if entry.hash == hash {
 				values = append(values, entry.value)

@@ -14,7 +14,7 @@ type indexState struct {
 const (
 	stateHeaderFieldCount = 2
 	stateRunFieldCount    = 7
-	// maxRunLevel and MaxIndexValue bound decoded fields, so that arithmetic on them cannot overflow.
+	// maxRunLevel and MaxIndexSpan bound decoded fields, so that arithmetic on them cannot overflow.
 	maxRunLevel = 48
 )
 
@@ -67,8 +67,8 @@ func decodeIndexState(encoded []byte, isCompact bool) (indexState, error) {
 		if isCompact {
 			info.values = valueRange{fields[stateRunFieldCount], fields[stateRunFieldCount+1]}
 		}
-		if info.values.maximum-info.values.minimum > MaxIndexValue || info.id >= state.nextRunID || info.level > previousLevel ||
-			min(info.entryCount, info.blockCount) == 0 || max(info.entryCount, info.blockCount) > MaxIndexValue {
+		if info.values.maximum-info.values.minimum >= MaxIndexSpan || info.id >= state.nextRunID || info.level > previousLevel ||
+			min(info.entryCount, info.blockCount) == 0 || max(info.entryCount, info.blockCount) >= MaxIndexSpan {
 			return indexState{}, newCorruptError("index state has an invalid run %+v", info)
 		}
 		state.runs, previousLevel = append(state.runs, info), info.level

@@ -56,7 +56,7 @@ func TestIndexRecoversCheckpointAfterCrashes(t *testing.T) {
 				model[key] = slices.DeleteFunc(model[key], func(value uint64) bool { return value >= durableCovered })
 				model.requireKey(t, index, key)
 			}
-			value := max(durableCovered, storage.MaxIndexValue-1<<20)
+			value := max(durableCovered, 3*storage.MaxIndexSpan-100)
 			var finishCheckpoint func()
 			runUntilFailure(t, random, fs, scheduler, func() {
 				for range random.IntN(8) {

@@ -100,7 +100,7 @@ func (w *runWriter) addEntries(entries []indexEntry) error {
 		}
 		encoded := block[w.entryCount*runEntrySize:][:runEntrySize]
 		binary.LittleEndian.PutUint32(encoded, uint32(entry.value))
-		binary.LittleEndian.PutUint64(encoded[3:], entry.hash|entry.value>>24)
+		binary.LittleEndian.PutUint64(encoded[3:], entry.hash|entry.value%MaxIndexSpan>>24)
 		w.entryCount++
 	}
 	return nil

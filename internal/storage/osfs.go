@@ -96,12 +96,12 @@ func (fs *OSFS) Create(name string) (File, error) {
 	if _, err := fs.openDirectory(); err != nil {
 		return nil, err
 	}
-	return fs.openFile(name, os.O_CREATE|os.O_TRUNC)
+	return fs.openSplitFile(name, os.O_CREATE|os.O_TRUNC)
 }
 
 // Open implements FS.
 func (fs *OSFS) Open(name string) (File, error) {
-	return fs.openFile(name, 0)
+	return fs.openSplitFile(name, 0)
 }
 
 // OpenDirect implements FS. It falls back to Open on a file system that rejects direct I/O.
@@ -109,11 +109,13 @@ func (fs *OSFS) OpenDirect(name string) (File, error) {
 	file, err := fs.openFile(name, directFlags)
 	if errors.Is(err, syscall.EINVAL) {
 		return fs.Open(name)
+	} else if err != nil {
+		return nil, err
 	}
-	return file, err
+	return file, nil
 }
 
-func (fs *OSFS) openFile(name string, flags int) (File, error) {
+func (fs *OSFS) openFile(name string, flags int) (*osFile, error) {
 	handle, err := rawio.OpenFile(fs.getPath(name), os.O_RDWR|flags)
 	if err != nil {
 		return nil, err
@@ -127,7 +129,7 @@ func (fs *OSFS) openFile(name string, flags int) (File, error) {
 	if fs.files == nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", name, os.ErrClosed), handle.Close())
 	}
-	file := &osFile{File: handle, fs: fs, id: info.ID, writesThrough: flags&syscall.O_DSYNC != 0}
+	file := &osFile{File: handle, fs: fs, id: info.ID, initialSize: info.Size, writesThrough: flags&syscall.O_DSYNC != 0}
 	fs.files[file] = struct{}{}
 	return file, nil
 }
@@ -138,7 +140,17 @@ func (fs *OSFS) Stat(name string) (FileInfo, error) {
 	if err != nil {
 		return FileInfo{}, err
 	}
-	return FileInfo{info.ID, info.Size}, nil
+	size := info.Size
+	for index := 1; info.Size == partSize; index++ {
+		next, err := rawio.GetInfo(fs.getPath(getPartName(name, index)))
+		if errors.Is(err, os.ErrNotExist) {
+			break
+		} else if err != nil {
+			return FileInfo{}, err
+		}
+		info, size = next, size+next.Size
+	}
+	return FileInfo{info.ID, size}, nil
 }
 
 // Rename implements FS.
@@ -199,6 +211,7 @@ type osFile struct {
 	*rawio.File
 	fs            *OSFS
 	id            FileID
+	initialSize   int64
 	writesThrough bool // opened with O_DSYNC: every write is durable when it returns
 
 	mutex   sync.RWMutex // keeps Close from unmapping during a read

@@ -525,9 +525,11 @@ type LedgerState struct {
 	// The arrival count and the timestamp of each ledger.timeMark, each less that of the mark before it.
 	TimeMarks []uint64 `protobuf:"varint,50,rep,packed,name=time_marks,json=timeMarks,proto3" json:"time_marks,omitempty"`
 	// Absent before cluster version 6. The counts are then the initial ones.
-	Layout        *Layout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Layout *Layout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The number of arrivals, at the end of their log, that have the wide format.
+	WideArrivalCount uint64 `protobuf:"varint,61,opt,name=wide_arrival_count,json=wideArrivalCount,proto3" json:"wide_arrival_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -672,6 +674,13 @@ func (x *LedgerState) GetLayout() *Layout {
 	return nil
 }
 
+func (x *LedgerState) GetWideArrivalCount() uint64 {
+	if x != nil {
+		return x.WideArrivalCount
+	}
+	return 0
+}
+
 // Layout is the shards and regions that a shard's replicated state covers. Both are numbered from 0, and their counts only rise.
 type Layout struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -757,8 +766,10 @@ type ArchiveState struct {
 	FirstOrder uint64 `protobuf:"varint,6,opt,name=first_order,json=firstOrder,proto3" json:"first_order,omitempty"`
 	// For each region after the initial ones, the number of the first segment whose record in the catalog covers it.
 	RegionStartSegments []uint64 `protobuf:"varint,20,rep,packed,name=region_start_segments,json=regionStartSegments,proto3" json:"region_start_segments,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Like LedgerState.wide_arrival_count.
+	WideSubtotalCount uint64 `protobuf:"varint,21,opt,name=wide_subtotal_count,json=wideSubtotalCount,proto3" json:"wide_subtotal_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveState) Reset() {
@@ -838,6 +849,13 @@ func (x *ArchiveState) GetRegionStartSegments() []uint64 {
 		return x.RegionStartSegments
 	}
 	return nil
+}
+
+func (x *ArchiveState) GetWideSubtotalCount() uint64 {
+	if x != nil {
+		return x.WideSubtotalCount
+	}
+	return 0
 }
 
 // Segment is the next range of each history log.
@@ -3025,7 +3043,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\fR\x06region\"\xd5\x05\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\"\x83\x06\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -3043,13 +3061,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x04base\x18\x1f \x01(\v2\x18.escrowdb.wire.LocalBaseR\x04base\x12\x1d\n" +
 	"\n" +
 	"time_marks\x182 \x03(\x04R\ttimeMarks\x12-\n" +
-	"\x06layout\x18< \x01(\v2\x15.escrowdb.wire.LayoutR\x06layout\"\xae\x01\n" +
+	"\x06layout\x18< \x01(\v2\x15.escrowdb.wire.LayoutR\x06layout\x12,\n" +
+	"\x12wide_arrival_count\x18= \x01(\x04R\x10wideArrivalCount\"\xae\x01\n" +
 	"\x06Layout\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12!\n" +
 	"\fregion_count\x18\x02 \x01(\rR\vregionCount\x12.\n" +
 	"\x13initial_shard_count\x18\x03 \x01(\rR\x11initialShardCount\x120\n" +
-	"\x14initial_region_count\x18\x04 \x01(\rR\x12initialRegionCount\"\xc3\x02\n" +
+	"\x14initial_region_count\x18\x04 \x01(\rR\x12initialRegionCount\"\xf3\x02\n" +
 	"\fArchiveState\x12.\n" +
 	"\x06sealed\x18\x01 \x03(\v2\x16.escrowdb.wire.SegmentR\x06sealed\x12%\n" +
 	"\x0ecatalog_length\x18\x02 \x01(\x04R\rcatalogLength\x12\x18\n" +
@@ -3058,7 +3077,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x10subtotals_length\x18\x05 \x01(\x04R\x0fsubtotalsLength\x12\x1f\n" +
 	"\vfirst_order\x18\x06 \x01(\x04R\n" +
 	"firstOrder\x122\n" +
-	"\x15region_start_segments\x18\x14 \x03(\x04R\x13regionStartSegments\"\x91\x01\n" +
+	"\x15region_start_segments\x18\x14 \x03(\x04R\x13regionStartSegments\x12.\n" +
+	"\x13wide_subtotal_count\x18\x15 \x01(\x04R\x11wideSubtotalCount\"\x91\x01\n" +
 	"\aSegment\x12\x19\n" +
 	"\blog_ends\x18\x01 \x03(\x04R\alogEnds\x127\n" +
 	"\aobjects\x18\x03 \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\aobjects\x12\x14\n" +

@@ -4,18 +4,23 @@ import (
 	"cmp"
 	"fmt"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// These are fractions of the history's capacity. At the peak rate on four shards, the alarm comes half a year before the rejections.
-// The rest is for other regions' postings, expiries and markers.
+// These are fractions of the history's capacity. The rest is for other regions' postings, expiries and markers.
 const historyAlarmFraction, historyFullFraction = 0.5, 15.0 / 16
 
 // checkHistoryCapacity runs at every tick.
 func (l *Leader) checkHistoryCapacity() {
-	fraction := l.ledger.History.GetUsedFraction(cmp.Or(l.turn.Tuning.ArrivalLimit, history.MaxArrivalCount))
+	capacity := history.MaxCapacity
+	if l.turn.ClusterVersion < version.V6 {
+		capacity = history.NarrowCapacity
+	}
+	capacity.ArrivalCount = cmp.Or(l.turn.Tuning.ArrivalLimit, capacity.ArrivalCount)
+	fraction := l.ledger.History.GetUsedFraction(capacity)
 	if l.isHistoryFull = fraction >= historyFullFraction; fraction >= historyAlarmFraction {
 		l.turn.RaiseAlarm(fmt.Sprintf("shard %d has used %d percent of its history's capacity", l.shard, int(100*fraction)))
 	}

@@ -57,7 +57,7 @@ func (t *Table) GetCurrency(key postings.AccountKey) money.Currency {
 
 // GetAccountID returns the ID of an account, which the caller must not modify.
 func (t *Table) GetAccountID(key postings.AccountKey) []byte {
-	return t.getID(t.GetRow(key))
+	return t.getID(key)
 }
 
 // GetPostingCount returns the number of postings that the shard has applied to an account.
@@ -130,7 +130,7 @@ func (t *Table) ResolveAccount(record *postings.Record) (Row, error) {
 	}
 	if record.Kind == postings.KindOpening && record.Account == t.GetNextKey(record.Origin) {
 		t.Add(record.Origin, record.AccountID, record.GetCurrency())
-		t.setOpeningRegions(t.GetRow(record.Account), t.newValidRegionList(record.GetRightsRegions()))
+		t.setOpeningRegions(record.Account, t.newValidRegionList(record.GetRightsRegions()))
 		if len(record.Annotation) > 0 || record.IsPartial() {
 			t.GetRow(record.Account)[2] |= rowAnnotated
 		}
@@ -151,7 +151,7 @@ func (t *Table) ApplyChanges(record *postings.Record, account Row, mayPrecedeFun
 	})
 	if !valid {
 		return fmt.Errorf("%w: posting at offset %d of origin %d makes a share or held amount of account %q negative",
-			postings.ErrInvariant, record.Offset, record.Origin, t.getID(account))
+			postings.ErrInvariant, record.Offset, record.Origin, t.getID(record.Account))
 	}
 	return nil
 }

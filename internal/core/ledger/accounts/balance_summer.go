@@ -33,10 +33,11 @@ func (t *Table) getDigestCache(owner, chunk, rowCount int) *digestCache {
 		*cache = digestCache{balances: make([]uint32, 0, rowCount)}
 	}
 	for len(cache.balances) < rowCount {
-		account := t.GetRow(postings.NewAccountKey(owner, chunk*RowsPerChunk+len(cache.balances)))
+		key := postings.NewAccountKey(owner, chunk*RowsPerChunk+len(cache.balances))
+		account := t.GetRow(key)
 		balance, _ := account.sumShares()
 		cache.balances = append(cache.balances, uint32(balance))
-		cache.digest += hashBalance(xxhash.Sum64(t.getID(account)), account.GetCurrency(), money.Sum{Low: uint64(uint32(balance))})
+		cache.digest += hashBalance(xxhash.Sum64(t.getID(key)), account.GetCurrency(), money.Sum{Low: uint64(uint32(balance))})
 	}
 	return cache
 }
@@ -57,11 +58,12 @@ func (r Row) sumShares() (sum, union uint64) {
 // sumPlainRows sums the first rows of words while they have currency, the cached balance, no held amount and no posting
 // after floor. It returns their number.
 func sumPlainRows(words []uint64, rowWords int, cached []uint32, currency money.Currency, floor uint64) (total uint64, count int) {
-	firstWord := uint64(currency) << 48
+	const plainMask = math.MaxUint16<<heldMaskShift | math.MaxUint16<<currencyShift
+	plainWord := uint64(currency) << currencyShift
 	if rowWords == 8 { // Unrolled for five regions, which halves the time.
 		for ; count < len(cached) && len(words) >= 8; count, words = count+1, words[8:] {
 			balance, union := words[3]+words[4]+words[5]+words[6]+words[7], words[3]|words[4]|words[5]|words[6]|words[7]
-			if balance != uint64(cached[count]) || union > maxPlainShare || Row(words).getHeldMask() != 0 || words[0]-firstWord > floor {
+			if balance != uint64(cached[count]) || union > maxPlainShare || words[2]&plainMask != plainWord || words[0]&linkMask > floor {
 				break
 			}
 			total += balance
@@ -70,7 +72,7 @@ func sumPlainRows(words []uint64, rowWords int, cached []uint32, currency money.
 	}
 	for ; count < len(cached); count, words = count+1, words[rowWords:] {
 		balance, union := Row(words[:rowWords]).sumShares()
-		if balance != uint64(cached[count]) || union > maxPlainShare || Row(words).getHeldMask() != 0 || words[0]-firstWord > floor {
+		if balance != uint64(cached[count]) || union > maxPlainShare || words[2]&plainMask != plainWord || words[0]&linkMask > floor {
 			break
 		}
 		total += balance
@@ -116,9 +118,9 @@ func (s *BalanceSummer) AddChunk(start Iterator, rowCount int) (cost int) {
 	cache := table.getDigestCache(owner, first/RowsPerChunk, rowCount)
 	var irregular [RowsPerChunk]uint16
 	currency := Row(words).GetCurrency()
-	total, irregularCount, floor := uint64(0), 0, min(s.floor, 1<<48-1)
+	total, irregularCount := uint64(0), 0
 	for index := 0; index < rowCount; index++ {
-		sum, count := sumPlainRows(words[index*table.rowWords:], table.rowWords, cache.balances[index:], currency, floor)
+		sum, count := sumPlainRows(words[index*table.rowWords:], table.rowWords, cache.balances[index:], currency, s.floor)
 		if total, index = total+sum, index+count; index < rowCount {
 			irregular[irregularCount], irregularCount = uint16(index), irregularCount+1
 		}
@@ -127,7 +129,7 @@ func (s *BalanceSummer) AddChunk(start Iterator, rowCount int) (cost int) {
 
 	touched := 0
 	for _, index := range irregular[:irregularCount] { // The cache misses of the IDs overlap.
-		touched += len(table.getID(words[int(index)*table.rowWords:]))
+		touched += len(table.getID(postings.NewAccountKey(owner, first+int(index))))
 	}
 	runtime.KeepAlive(touched)
 	for _, index := range irregular[:irregularCount] {
@@ -149,7 +151,7 @@ func (s *BalanceSummer) addIrregularAccount(key postings.AccountKey, cache *dige
 	if balance == (money.Sum{Low: uint64(*cached)}) {
 		return
 	}
-	idHash := xxhash.Sum64(s.table.getID(account))
+	idHash := xxhash.Sum64(s.table.getID(key))
 	change := hashBalance(idHash, currency, balance) - hashBalance(idHash, currency, money.Sum{Low: uint64(*cached)})
 	if balance.High == 0 && balance.Low <= math.MaxUint32 {
 		*cached, cache.digest = uint32(balance.Low), cache.digest+change

@@ -93,7 +93,7 @@ func (t *Table) UpdatePlacement(record *postings.Record, account Row) bool {
 // appendImagePlacement appends what the flags of account announce.
 func (t *Table) appendImagePlacement(block []byte, key postings.AccountKey, account Row) []byte {
 	if account[2]&rowOpenedWithRegions != 0 {
-		block = codec.AppendBytes(block, t.getOpeningRegions(account))
+		block = codec.AppendBytes(block, t.getOpeningRegions(key))
 	}
 	if account[2]&rowHasRightsRegister != 0 {
 		register := t.rightsRegisters[key]
@@ -114,7 +114,7 @@ func (t *Table) loadImagePlacement(reader *codec.Reader, key postings.AccountKey
 	flags, lastRegion := account[2]&rowPlacementFlags, uint64(t.regionCount-1)
 	account[2] &^= rowPlacementFlags
 	if flags&rowOpenedWithRegions != 0 {
-		t.setOpeningRegions(account, t.newValidRegionList(reader.ReadBytes()))
+		t.setOpeningRegions(key, t.newValidRegionList(reader.ReadBytes()))
 	}
 	if flags&rowHasRightsRegister != 0 {
 		t.mergeRightsRegister(key, account, rightsRegister{reader.ReadUint64(), reader.ReadUint8(), t.newValidRegionList(reader.ReadBytes())})

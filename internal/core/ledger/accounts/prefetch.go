@@ -75,7 +75,7 @@ func (p *Prefetcher) Load() {
 	}
 	for _, lookup := range lookups {
 		if lookup.found {
-			touched |= uint64(len(lookup.table.getID(lookup.table.GetRow(lookup.key))))
+			touched |= uint64(len(lookup.table.getID(lookup.key)))
 		}
 	}
 	runtime.KeepAlive(touched)

@@ -14,19 +14,18 @@ func (t *Table) mergeRightsRegister(key postings.AccountKey, account Row, next r
 	}
 }
 
-// setOpeningRegions stores regions after the ID of account, which must be the last one added. So they cost other accounts nothing.
-func (t *Table) setOpeningRegions(account Row, regions postings.RegionList) {
+// setOpeningRegions stores regions after the ID of the account, which must be the last one added. So they cost other accounts nothing.
+func (t *Table) setOpeningRegions(key postings.AccountKey, regions postings.RegionList) {
 	if regions.Count > 0 {
-		idChunk := &t.idChunks[len(t.idChunks)-1]
+		idChunk := &t.idChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk]
 		*idChunk = append(append(*idChunk, regions.Count), regions.GetRegions()...)
-		account[2] |= rowOpenedWithRegions
+		t.GetRow(key)[2] |= rowOpenedWithRegions
 		t.hasPlacements = true
 	}
 }
 
-func (t *Table) getOpeningRegions(account Row) []byte {
-	position := account[2]&idPositionMask + 1 + uint64(len(t.getID(account)))
-	stored := t.idChunks[position/idChunkSize][position%idChunkSize:]
+func (t *Table) getOpeningRegions(key postings.AccountKey) []byte {
+	stored := t.getStoredID(key)[1+len(t.getID(key)):]
 	return stored[1 : 1+stored[0]]
 }
 
@@ -35,7 +34,7 @@ func (t *Table) getRightsRegions(key postings.AccountKey, account Row) postings.
 	case account[2]&rowHasRightsRegister != 0:
 		return t.rightsRegisters[key].regions
 	case account[2]&rowOpenedWithRegions != 0:
-		return postings.NewRegionList(t.getOpeningRegions(account))
+		return postings.NewRegionList(t.getOpeningRegions(key))
 	default:
 		return postings.RegionList{}
 	}

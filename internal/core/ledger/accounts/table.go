@@ -17,9 +17,9 @@ import (
 
 // Row is an account's fixed-size state. With five regions it is one cache line.
 //
-//	word 0: currency (16 bits) | link to the newest arrival (48 bits)
-//	word 1: hash of the ID (24 bits) | number of postings (40 bits)
-//	word 2: mask of the regions with a held amount (16 bits) | flags (8 bits) | position of the ID in idChunks (40 bits)
+//	word 0: high half of the ID's hash (12 bits) | link to the newest arrival (52 bits)
+//	word 1: low half of that hash (12 bits) | number of postings (52 bits)
+//	word 2: mask of the regions with a held amount (16 bits) | flags (8 bits) | currency (16 bits) | position of the ID in its chunk (24 bits)
 //	word 3+r: share of region r, or wideShare
 type Row []uint64
 
@@ -28,7 +28,10 @@ const (
 	// wideShare marks a share that exceeds int64 and is stored in Table.wideShares.
 	wideShare = 1 << 63
 
-	idPositionMask = 1<<40 - 1
+	linkMask       = 1<<postings.LinkBits - 1
+	halfHashBits   = 64 - postings.LinkBits
+	currencyShift  = 24
+	idPositionMask = 1<<currencyShift - 1
 	// rowAnnotated means that the opening has an annotation.
 	rowAnnotated = 1 << 40
 	// rowHasFreezeRegister and rowHasFreezeList mean that the map of that name in Table has the account.
@@ -45,21 +48,23 @@ const (
 )
 
 // GetNewest returns the link of the account's newest posting.
-func (r Row) GetNewest() postings.Link { return postings.Link(r[0] & (1<<48 - 1)) }
+func (r Row) GetNewest() postings.Link { return postings.Link(r[0] & linkMask) }
 
 // GetCurrency returns the account's currency.
-func (r Row) GetCurrency() money.Currency { return money.Currency(r[0] >> 48) }
+func (r Row) GetCurrency() money.Currency { return money.Currency(r[2] >> currencyShift) }
 
 // GetPostingCount returns the length of the account's chain.
-func (r Row) GetPostingCount() uint64 { return r[1] & (1<<40 - 1) }
+func (r Row) GetPostingCount() uint64 { return r[1] & linkMask }
 
 // GetIDHash returns the HashID of the account's ID.
-func (r Row) GetIDHash() uint32 { return uint32(r[1] >> 40) }
+func (r Row) GetIDHash() uint32 {
+	return uint32(r[0]>>postings.LinkBits<<halfHashBits | r[1]>>postings.LinkBits)
+}
 
 // SetNewest sets the newest posting and the length of the account's chain.
 func (r Row) SetNewest(newest postings.Link, postingCount uint64) {
-	r[0] = r[0]>>48<<48 | uint64(newest)
-	r[1] = r[1]>>40<<40 | postingCount
+	r[0] = r[0]&^linkMask | uint64(newest)
+	r[1] = r[1]&^linkMask | postingCount
 }
 
 func hashAccountID(accountID []byte) uint32 { return uint32(xxhash.Sum64(accountID)) }
@@ -75,11 +80,8 @@ type shareKey struct {
 	region  int32
 }
 
-// Rows and IDs are stored in chunks, so that growth never copies much.
-const (
-	RowsPerChunk = 1 << 12
-	idChunkSize  = 1 << 16
-)
+// RowsPerChunk is the number of rows, and of IDs, that share an allocation, so that growth never copies much.
+const RowsPerChunk = 1 << 12
 
 // Table holds a shard's accounts in memory that has no pointer per account, so that the garbage collector's
 // work does not depend on their number.
@@ -88,8 +90,8 @@ type Table struct {
 	// rowChunks and counts are indexed by owner.
 	rowChunks [config.MaxRegions][][]uint64
 	counts    [config.MaxRegions]int
-	// idChunks holds each ID after its length.
-	idChunks   [][]byte
+	// idChunks is indexed like rowChunks, and holds each ID after its length.
+	idChunks   [config.MaxRegions][][]byte
 	keys       keyIndex
 	wideShares map[shareKey]money.Sum
 	// heldAmounts has no zero values.
@@ -139,15 +141,19 @@ func (t *Table) GetRow(key postings.AccountKey) Row {
 	return t.rowChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk][start : start+t.rowWords]
 }
 
-func (t *Table) getID(account Row) []byte {
-	position := account[2] & idPositionMask
-	stored := t.idChunks[position/idChunkSize][position%idChunkSize:]
+// getStoredID returns the bytes of the account's chunk of IDs, from the length of its own on.
+func (t *Table) getStoredID(key postings.AccountKey) []byte {
+	return t.idChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk][t.GetRow(key)[2]&idPositionMask:]
+}
+
+func (t *Table) getID(key postings.AccountKey) []byte {
+	stored := t.getStoredID(key)
 	return stored[1 : 1+int(stored[0])]
 }
 
 // FindAccount returns the key of the account with the given ID.
 func (t *Table) FindAccount(accountID []byte) (postings.AccountKey, bool) {
-	return t.keys.find(hashAccountID(accountID), func(key postings.AccountKey) bool { return bytes.Equal(t.getID(t.GetRow(key)), accountID) })
+	return t.keys.find(hashAccountID(accountID), func(key postings.AccountKey) bool { return bytes.Equal(t.getID(key), accountID) })
 }
 
 // GetNextKey returns the key that add will assign next.
@@ -164,22 +170,18 @@ func (t *Table) Add(owner int, accountID []byte, currency money.Currency) {
 func (t *Table) addRow(owner int, accountID []byte, currency money.Currency) (hash uint32, key postings.AccountKey) {
 	key = t.GetNextKey(owner)
 	if key.GetCounter()%RowsPerChunk == 0 {
-		t.rowChunks[owner] = append(t.rowChunks[owner], makeChunk[uint64](len(t.rowChunks[owner]), RowsPerChunk*t.rowWords))
+		t.addChunk(owner)
 	}
 	rows := &t.rowChunks[owner][key.GetCounter()/RowsPerChunk]
 	*rows = append(*rows, make([]uint64, t.rowWords)...)
 	t.counts[owner]++
 
-	// The chunk must also have room for setOpeningRegions.
-	if len(t.idChunks) == 0 || len(t.idChunks[len(t.idChunks)-1])+1+len(accountID)+1+config.MaxRegions > idChunkSize {
-		t.idChunks = append(t.idChunks, makeChunk[byte](len(t.idChunks), idChunkSize))
-	}
-	idChunk := &t.idChunks[len(t.idChunks)-1]
+	idChunk := &t.idChunks[owner][key.GetCounter()/RowsPerChunk]
 	hash = hashAccountID(accountID)
 	account := t.GetRow(key)
-	account[0] = uint64(currency) << 48
-	account[1] = uint64(shortenIDHash(hash)) << 40
-	account[2] = uint64((len(t.idChunks)-1)*idChunkSize + len(*idChunk))
+	account[0] = uint64(shortenIDHash(hash)) >> halfHashBits << postings.LinkBits
+	account[1] = uint64(shortenIDHash(hash)) << postings.LinkBits
+	account[2] = uint64(currency)<<currencyShift | uint64(len(*idChunk))
 	*idChunk = append(append(*idChunk, byte(len(accountID))), accountID...)
 	return hash, key
 }
@@ -200,7 +202,7 @@ func (t *Table) RebuildKeys(limit int) (isComplete bool) {
 		for first := insertedCount; first < count && t.keys.count < endCount; first += len(buffer) {
 			hashes, touched := buffer[:min(len(buffer), count-first)], uint64(0)
 			for index := range hashes {
-				hashes[index] = hashAccountID(t.getID(t.GetRow(postings.NewAccountKey(owner, first+index))))
+				hashes[index] = hashAccountID(t.getID(postings.NewAccountKey(owner, first+index)))
 			}
 			for _, hash := range hashes {
 				touched |= t.keys.loadHomeSlot(hash)
@@ -215,12 +217,16 @@ func (t *Table) RebuildKeys(limit int) (isComplete bool) {
 	return t.keys.count == rowCount
 }
 
-// makeChunk preallocates every chunk but the first, so that a small shard stays small.
-func makeChunk[T any](index, capacity int) []T {
-	if index == 0 {
-		return nil
+// addChunk preallocates every chunk of owner but the first, so that a small shard stays small. The IDs get a little more room than
+// those of the previous chunk took.
+func (t *Table) addChunk(owner int) {
+	var rows []uint64
+	var ids []byte
+	if count := len(t.idChunks[owner]); count > 0 {
+		size := len(t.idChunks[owner][count-1])
+		rows, ids = make([]uint64, 0, RowsPerChunk*t.rowWords), make([]byte, 0, size+size/64)
 	}
-	return make([]T, 0, capacity)
+	t.rowChunks[owner], t.idChunks[owner] = append(t.rowChunks[owner], rows), append(t.idChunks[owner], ids)
 }
 
 // GetStoredShare returns the share of region without folding, so it may be negative.

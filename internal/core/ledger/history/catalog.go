@@ -337,7 +337,8 @@ func (s *Store) locateLogOffset(log int, offset uint64) StreamRange {
 }
 
 const (
-	// SegmentEntrySize is the size of an index entry of a segment: 48 hash bits and then a link, or the index of a subtotal, big-endian.
+	// SegmentEntrySize is the size of an index entry of a segment: 48 hash bits and then the low 40 bits of a link, or of the index
+	// of a subtotal, big-endian.
 	SegmentEntrySize = 11
 	// FilterKeySize is the size of a filter key: 48 hash bits and 48 of the time, big-endian.
 	FilterKeySize = 12

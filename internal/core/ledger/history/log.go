@@ -69,11 +69,11 @@ func (s *Store) GetLog(index int) *Log {
 	case LogNetChanges:
 		return &s.origins[origin].netChanges.Log
 	case LogArrivals:
-		return &s.arrivals
+		return &s.arrivals.Log
 	case LogCatalog:
 		return &s.Archive.catalog
 	default:
-		return &s.Archive.Subtotals
+		return &s.Archive.Subtotals.Log
 	}
 }
 

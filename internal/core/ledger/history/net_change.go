@@ -113,7 +113,7 @@ func (s *Store) collectNetChangePostings(netChange *stagedNetChange) {
 	s.stagedChunks = append(s.stagedChunks, netChange.Records)
 	for _, start := range netChange.Postings {
 		payload, _ := stream.SplitRecord(netChange.Records[start:])
-		offset := netChangeLogFlag | (netChange.netChangeOffset + uint64(start))
+		offset := postings.NetChangeLogFlag | (netChange.netChangeOffset + uint64(start))
 		s.covered = append(s.covered, stagedPosting{postings.GetTimestamp(payload), offset, int32(len(s.stagedChunks) - 1), int32(start)})
 	}
 }
@@ -182,6 +182,3 @@ type StagedNetChange struct {
 	Latest cut.Timestamp
 	Marker cut.Cut
 }
-
-// netChangeLogFlag marks the offset of an arrival as one in the net change log, where a posting that was carried verbatim is.
-const netChangeLogFlag = 1 << 43

@@ -50,13 +50,13 @@ func (s *Store) ScanArrivals(first, count uint64, visit func(record *postings.Re
 	var windows [config.MaxRegions]streamWindow
 	for end := first + count; first < end; first += ApplyBatchSize {
 		batch := s.recordBatch[:min(ApplyBatchSize, end-first)]
-		encoded, err := s.arrivals.Read(first*postings.ArrivalSize, len(batch)*postings.ArrivalSize)
+		encoded, err := s.arrivals.readRecords(first, uint64(len(batch)))
 		if err != nil {
 			return err
 		}
 		for index := range batch {
-			record := &batch[index]
-			if record.Arrival, err = s.decodeArrival(postings.Link(first+uint64(index)+1), encoded[index*postings.ArrivalSize:]); err != nil {
+			record, start := &batch[index], s.arrivals.getOffset(first+uint64(index))-s.arrivals.getOffset(first)
+			if record.Arrival, err = s.decodeArrival(postings.Link(first+uint64(index)+1), encoded[start:]); err != nil {
 				return err
 			}
 			window := &windows[record.Origin]

@@ -15,7 +15,7 @@ type archiveState struct {
 	SegmentTable
 	Sealed    []*wire.Segment
 	Horizon   int
-	Subtotals Log
+	Subtotals recordLog
 	// FirstOrder is the order of the shard's first posting. No segment indexes an ID by an earlier time.
 	FirstOrder uint64
 	// FreedCount is the number of deleted segments whose disk space has been released since the ledger was opened.
@@ -33,12 +33,12 @@ func (s *Store) CountArchivedArrivals(segmentCount int) uint64 {
 
 // CountArrivalsUntil returns the number of arrivals up to the end of a segment, which may be nil.
 func (s *Store) CountArrivalsUntil(end *wire.Segment) uint64 {
-	return GetLogEnd(end, s.GetLogTable().GetIndex(LogArrivals, 0)) / postings.ArrivalSize
+	return s.arrivals.countRecords(GetLogEnd(end, s.GetLogTable().GetIndex(LogArrivals, 0)))
 }
 
 // CountSubtotalsUntil is like CountArrivalsUntil.
 func (s *Store) CountSubtotalsUntil(end *wire.Segment) uint64 {
-	return GetLogEnd(end, s.GetLogTable().GetIndex(LogSubtotals, 0)) / SubtotalSize
+	return s.Archive.Subtotals.countRecords(GetLogEnd(end, s.GetLogTable().GetIndex(LogSubtotals, 0)))
 }
 
 // getSealableEnd returns the length of a log that the state machine will not read again, or 0 for the catalog.
@@ -126,7 +126,7 @@ func (a *archiveState) encodeState() *wire.ArchiveState {
 	}
 	state := &wire.ArchiveState{
 		Sealed: a.Sealed, CatalogLength: a.catalog.Length, Horizon: uint64(a.Horizon), SubtotalsLength: a.Subtotals.Length, FirstOrder: a.FirstOrder,
-		RegionStartSegments: a.regionStarts,
+		RegionStartSegments: a.regionStarts, WideSubtotalCount: a.Subtotals.countWideRecords(),
 	}
 	for _, key := range slices.Sorted(maps.Keys(a.FreezeChanges)) {
 		state.FreezeChanges = append(state.FreezeChanges, a.FreezeChanges[key]...)
@@ -141,6 +141,7 @@ func (a *archiveState) restoreState(state *wire.ArchiveState) error {
 		a.FreezeChanges[postings.AccountKey(change.Account)] = append(a.FreezeChanges[postings.AccountKey(change.Account)], change)
 	}
 	a.FirstOrder, a.regionStarts = state.GetFirstOrder(), state.GetRegionStartSegments()
+	a.Subtotals.setWideCount(state.GetWideSubtotalCount())
 	return a.loadRecentRecords()
 }
 

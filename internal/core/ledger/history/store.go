@@ -27,7 +27,8 @@ type Store struct {
 	regionCount        int
 	cut                cut.Cut
 	origins            []OriginLog
-	arrivals           Log
+	arrivals           recordLog
+	arrivalCount       uint64
 	Archive            archiveState
 	timeMarks          timeMarks
 	ArchivedNetChanges []archivedNetChange
@@ -43,14 +44,15 @@ type Store struct {
 	span                       Span
 	recordBatch                [ApplyBatchSize]postings.Record
 	recordBuffer, markerBuffer []byte
-	arrivalBuffer              [postings.ArrivalSize]byte
+	arrivalBuffer              [wideArrivalSize]byte
 }
 
 // NewStore returns a store that needs OpenLogs. cache is nil without an archive.
 func NewStore(region, shard int, logs LogTable, cache *archive.Cache, table *accounts.Table, onFold func()) Store {
 	return Store{
 		region: region, shard: shard, accounts: table, onFold: onFold, regionCount: logs.InitialRegionCount,
-		origins: make([]OriginLog, logs.MaxRegionCount), Archive: archiveState{SegmentTable: SegmentTable{Cache: cache, Logs: logs}},
+		origins: make([]OriginLog, logs.MaxRegionCount), arrivals: newRecordLog(narrowArrivalSize, wideArrivalSize),
+		Archive: archiveState{SegmentTable: SegmentTable{Cache: cache, Logs: logs}, Subtotals: newRecordLog(narrowSubtotalSize, wideSubtotalSize)},
 	}
 }
 
@@ -116,7 +118,7 @@ func DecodeState(encoded []byte, shard int, logs LogTable) (*wire.LedgerState, [
 		lengths[logs.GetIndex(LogStream, origin)] = getStreamLogLength(stored)
 		lengths[logs.GetIndex(LogBackfill, origin)], lengths[logs.GetIndex(LogNetChanges, origin)] = stored.BackfillLength, stored.NetChangeLogLength
 	}
-	lengths[logs.GetIndex(LogArrivals, 0)] = state.ArrivalCount * postings.ArrivalSize
+	lengths[logs.GetIndex(LogArrivals, 0)] = state.ArrivalCount*narrowArrivalSize + state.WideArrivalCount*(wideArrivalSize-narrowArrivalSize)
 	lengths[logs.GetIndex(LogCatalog, 0)], lengths[logs.GetIndex(LogSubtotals, 0)] = state.Archive.GetCatalogLength(), state.Archive.GetSubtotalsLength()
 	return state, lengths, nil
 }
@@ -125,7 +127,8 @@ func DecodeState(encoded []byte, shard int, logs LogTable) (*wire.LedgerState, [
 func (s *Store) EncodeState() *wire.LedgerState {
 	regionCount := s.regionCount
 	state := &wire.LedgerState{
-		Cut: s.cut.Encode(regionCount), ArrivalCount: s.GetArrivalCount(), Archive: s.Archive.encodeState(), TimeMarks: s.timeMarks.encodeState(),
+		Cut: s.cut.Encode(regionCount), ArrivalCount: s.arrivalCount, WideArrivalCount: s.arrivals.countWideRecords(),
+		Archive: s.Archive.encodeState(), TimeMarks: s.timeMarks.encodeState(),
 	}
 	for index := range regionCount {
 		state.Origins = append(state.Origins, s.origins[index].encodeState(regionCount))
@@ -143,7 +146,8 @@ func (s *Store) RestoreState(state *wire.LedgerState, lengths []uint64) error {
 		}
 		log.Length = length
 	}
-	s.cut, s.timeMarks = cut.Decode(state.Cut), decodeTimeMarks(state.TimeMarks)
+	s.arrivals.setWideCount(state.WideArrivalCount)
+	s.arrivalCount, s.cut, s.timeMarks = state.ArrivalCount, cut.Decode(state.Cut), decodeTimeMarks(state.TimeMarks)
 	for index, stored := range state.Origins {
 		if err := s.restoreOrigin(&s.origins[index], stored); err != nil {
 			return fmt.Errorf("restore origin %d of shard %d: %w", index, s.shard, err)

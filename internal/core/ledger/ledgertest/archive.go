@@ -89,8 +89,8 @@ func (c *ArchivingCluster) ConnectPeer() {
 	})
 }
 
-// ArchiveHistory moves all of the shard's history to one more segment, and deletes it.
-func (c *ArchivingCluster) ArchiveHistory(region int) {
+// ArchiveSegment moves all of the shard's history to one more segment, and deletes it.
+func (c *ArchivingCluster) ArchiveSegment(region int) {
 	c.Now += cut.Timestamp(time.Second)
 	target, number := c.GetShard(region), c.GetShard(region).History.GetArchiveProgress().SealedCount
 	c.ApplyEntry(target, ledger.AppendSeal(c.StartEntry(), number))
@@ -107,7 +107,13 @@ func (c *ArchivingCluster) ArchiveHistory(region int) {
 	c.ApplyEntry(target, ledger.AppendHorizon(ledger.AppendCatalog(nil, builder.Objects), number+1))
 	c.FinishBackgroundWork(region)
 	require.Equal(c.T, number+1, target.History.GetArchiveProgress().DeletedCount)
-	// replicate cannot wait for the records that the other region lacks.
+}
+
+// ArchiveHistory is ArchiveSegment for a cluster that continues to call Replicate.
+func (c *ArchivingCluster) ArchiveHistory(region int) {
+	c.ArchiveSegment(region)
+	target := c.GetShard(region)
+	// Replicate cannot wait for the records that the other region lacks.
 	require.NoError(c.T, c.RepeatAfterMisses(func() error {
 		start := c.GetShard(1 - region).History.GetReceiveCursor(region).Offset
 		_, err := stream.ReadRecords(new(target.History.GetSpan(region, start)), start, math.MaxInt32)

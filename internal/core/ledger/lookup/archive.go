@@ -92,7 +92,7 @@ func (x *Index) listFilterHits(key storage.IndexKey) ([]uint64, error) {
 
 // loadSegmentItems returns the postings that the index of a deleted segment has under hash, newest first.
 func (x *Index) loadSegmentItems(number int, hash uint64) ([]evidenceItem, error) {
-	links, err := x.searchSegment(number, hash)
+	links, err := x.searchSegment(number, hash, x.history.CountArrivalsUntil)
 	if err != nil {
 		return nil, err
 	}
@@ -103,8 +103,9 @@ func (x *Index) loadSegmentItems(number int, hash uint64) ([]evidenceItem, error
 // searchWindowEntries is the number of index entries per read of searchIndexPart.
 const searchWindowEntries = 2048
 
-// searchSegment returns the values that the index of a segment has under hash, in descending order.
-func (x *Index) searchSegment(number int, hash uint64) (values []uint64, _ error) {
+// searchSegment returns the values that the index of a segment has under hash, in descending order. It stores only their low bits, so
+// getLimit must return a bound on the values of that kind in a segment.
+func (x *Index) searchSegment(number int, hash uint64, getLimit func(end *wire.Segment) uint64) (values []uint64, _ error) {
 	searched, err := x.history.Archive.ReadSegment(number)
 	if err != nil {
 		return nil, err
@@ -121,7 +122,7 @@ func (x *Index) searchSegment(number int, hash uint64) (values []uint64, _ error
 		return entries, err
 	})
 	for encoded := range slices.Chunk(entries, history.SegmentEntrySize) {
-		values = append(values, decodeSegmentEntry(encoded).link)
+		values = append(values, storage.ExpandIndexValue(decodeSegmentEntry(encoded).link, getLimit(searched.End)))
 	}
 	slices.Sort(values)
 	slices.Reverse(values)

@@ -8,7 +8,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
-	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
@@ -33,14 +32,14 @@ type evidenceItem struct {
 
 func (i *evidenceItem) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, i.hash), i.link), uint64(i.Previous))
-	return codec.AppendBytes(binary.AppendUvarint(append(buffer, byte(i.Origin)), i.Offset), i.record)
+	return codec.AppendBytes(binary.AppendUvarint(append(buffer, byte(i.Origin)), i.GetStoredOffset()), i.record)
 }
 
 func readEvidenceItem(reader *codec.Reader) evidenceItem {
 	return evidenceItem{
 		segmentEntry{reader.ReadUint64(), reader.ReadUvarint(math.MaxUint64)},
-		postings.Arrival{Previous: postings.Link(reader.ReadUvarint(storage.MaxIndexValue)), Origin: int(reader.ReadUint8()),
-			Offset: reader.ReadUvarint(math.MaxUint64)},
+		postings.Arrival{Previous: postings.Link(reader.ReadUvarint(1<<postings.LinkBits - 1)), Origin: int(reader.ReadUint8()),
+			Offset: postings.DecodeStoredOffset(reader.ReadUvarint(math.MaxUint64))},
 		reader.ReadBytes(),
 	}
 }

@@ -100,12 +100,13 @@ func (x *Index) askPeer(id peerLookupID, query *wire.KeyQuery) {
 		var items []evidenceItem
 		for _, posting := range postingList {
 			var record postings.Record
+			offset := postings.DecodeStoredOffset(posting.Offset)
 			if err = errors.Join(err, record.DecodeWholeRecord(posting.Record)); err == nil && record.Kind == postings.KindHold && !record.IsRefused() {
-				posting.Offset = record.GetProgress().Hold.Offset // The peer may have it from a net change.
+				offset = record.GetProgress().Hold.Offset // The peer may have it from a net change.
 			}
 			lookups.itemCount++
-			entry := segmentEntry{id.hash, storage.MaxIndexValue + lookups.itemCount}
-			items = append(items, evidenceItem{entry, postings.Arrival{Origin: int(query.Origin), Offset: posting.Offset}, posting.Record})
+			entry := segmentEntry{id.hash, 1<<postings.LinkBits + lookups.itemCount}
+			items = append(items, evidenceItem{entry, postings.Arrival{Origin: int(query.Origin), Offset: offset}, posting.Record})
 		}
 		if lookups.answers == nil || len(lookups.answers) >= maxPeerAnswers {
 			lookups.answers, lookups.olderAnswers = map[peerLookupID][]evidenceItem{}, lookups.answers
@@ -150,7 +151,7 @@ func (x *Index) FindPostings(query *wire.KeyQuery) (postingList []*wire.FoundPos
 	for _, item := range items {
 		payload, _ := stream.SplitRecord(item.record)
 		if timestamp := postings.GetTimestamp(payload); item.Origin == int(query.Origin) && timestamp > query.Start && timestamp <= query.End {
-			postingList = append(postingList, &wire.FoundPosting{Offset: item.Offset, Record: item.record})
+			postingList = append(postingList, &wire.FoundPosting{Offset: item.GetStoredOffset(), Record: item.record})
 		}
 	}
 	return postingList, archive.SelectError(errs...)

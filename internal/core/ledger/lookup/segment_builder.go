@@ -37,12 +37,12 @@ func decodeFilterKey(encoded []byte) storage.IndexKey {
 type segmentEntry struct{ hash, link uint64 }
 
 func (e segmentEntry) appendTo(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(buffer, e.hash&storedHashMask|e.link>>24)
+	buffer = binary.BigEndian.AppendUint64(buffer, e.hash&storedHashMask|e.link%storage.MaxIndexSpan>>24)
 	return append(buffer, byte(e.link>>16), byte(e.link>>8), byte(e.link))
 }
 
 func decodeSegmentEntry(encoded []byte) segmentEntry {
-	return segmentEntry{binary.BigEndian.Uint64(encoded) & storedHashMask, binary.BigEndian.Uint64(encoded[3:]) & storage.MaxIndexValue}
+	return segmentEntry{binary.BigEndian.Uint64(encoded) & storedHashMask, binary.BigEndian.Uint64(encoded[3:]) % storage.MaxIndexSpan}
 }
 
 // SegmentBuilder produces the bytes of a segment, which are the same on every replica. It runs in steps, between which the ledger may
@@ -172,15 +172,12 @@ func (b *SegmentBuilder) addSortedAnchors() {
 }
 
 func (b *SegmentBuilder) addSubtotals(count uint64) error {
-	data, err := b.index.history.Archive.Subtotals.Read(b.nextSubtotal*history.SubtotalSize, int(count)*history.SubtotalSize)
-	for encoded := range slices.Chunk(data, history.SubtotalSize) {
-		decoded := history.DecodeSubtotal(encoded)
+	return b.index.history.VisitSubtotals(b.nextSubtotal, count, func(decoded history.Subtotal) {
 		hash := newSubtotalKey(decoded.Account, decoded.Ordinal).Hash
 		b.addEntry(segmentEntry{hash, b.nextSubtotal})
 		b.addFilterKey(hash, 0)
 		b.nextSubtotal++
-	}
-	return err
+	})
 }
 
 func (b *SegmentBuilder) addKeys(record *postings.Record) error {

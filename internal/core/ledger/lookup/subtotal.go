@@ -11,7 +11,8 @@ import (
 
 // findArchivedSubtotal returns the zero value unless a deleted segment has the subtotal.
 func (x *Index) findArchivedSubtotal(account postings.AccountKey, ordinal uint64) (history.Subtotal, error) {
-	if x.history.Archive.Subtotals.DeletedLength == 0 {
+	deletedCount, _ := x.history.GetLocalSubtotals()
+	if deletedCount == 0 {
 		return history.Subtotal{}, nil
 	}
 	key := newSubtotalKey(account, ordinal)
@@ -20,12 +21,12 @@ func (x *Index) findArchivedSubtotal(account postings.AccountKey, ordinal uint64
 		return history.Subtotal{}, err
 	}
 	for _, number := range segments {
-		indexes, err := x.searchSegment(int(number), key.Hash)
+		indexes, err := x.searchSegment(int(number), key.Hash, x.history.CountSubtotalsUntil)
 		if err != nil {
 			return history.Subtotal{}, err
 		}
 		for _, index := range indexes {
-			if index >= x.history.Archive.Subtotals.DeletedLength/history.SubtotalSize {
+			if index >= deletedCount {
 				continue // It is the link of an anchor with the same hash.
 			}
 			if found, err := x.history.ReadSubtotal(index); err != nil || (found.Account == account && found.Ordinal == ordinal) {
@@ -38,12 +39,11 @@ func (x *Index) findArchivedSubtotal(account postings.AccountKey, ordinal uint64
 
 // FindSubtotal is findArchivedSubtotal, but also finds the local subtotal of an anchor.
 func (x *Index) FindSubtotal(account postings.AccountKey, ordinal uint64) (found history.Subtotal, err error) {
-	log := &x.history.Archive.Subtotals
+	first, end := x.history.GetLocalSubtotals()
 	var links []uint64
-	if ordinal%AnchorInterval == 0 && log.Length > 0 {
+	if ordinal%AnchorInterval == 0 && end > 0 {
 		links, err = x.Keys.Find(newAnchorKey(account, ordinal).IndexKey, nil)
 	}
-	first, end := log.DeletedLength/history.SubtotalSize, log.Length/history.SubtotalSize
 	for _, target := range links {
 		// The last probe that is not below target is the result of the search.
 		sort.Search(int(end-first), func(distance int) bool {

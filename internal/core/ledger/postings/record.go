@@ -2,7 +2,6 @@ package postings
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"math/bits"
 
@@ -21,16 +20,24 @@ type Arrival struct {
 	Offset   uint64
 }
 
-// ArrivalSize is the size of an encoded Arrival: previous in 40 bits, and then offset with origin in 48.
-const ArrivalSize = 11
+const (
+	// LinkBits is the number of bits of a Link, and of the number of an account's postings.
+	LinkBits = 52
+	// NetChangeLogFlag marks an Arrival.Offset as one in the net change log, where a posting that was carried verbatim is. Offsets are below it.
+	NetChangeLogFlag = 1 << 59
+	// storedFlagBit is the position of that flag in a stored offset. The first formats had no higher bit.
+	storedFlagBit = 43
+	lowOffsetMask = 1<<storedFlagBit - 1
+)
 
-// Encode writes a into buffer, and returns that as a slice.
-func (a *Arrival) Encode(buffer *[ArrivalSize]byte) []byte {
-	position := a.Offset<<OwnerBits | uint64(a.Origin)
-	binary.LittleEndian.PutUint64(buffer[0:], uint64(a.Previous))
-	binary.LittleEndian.PutUint32(buffer[5:], uint32(position))
-	binary.LittleEndian.PutUint16(buffer[9:], uint16(position>>32))
-	return buffer[:]
+// GetStoredOffset returns Offset in the form that is stored and sent: the flag lies between its low 43 bits and the others.
+func (a *Arrival) GetStoredOffset() uint64 {
+	return a.Offset&lowOffsetMask | a.Offset/NetChangeLogFlag<<storedFlagBit | a.Offset%NetChangeLogFlag&^lowOffsetMask<<1
+}
+
+// DecodeStoredOffset is the inverse of Arrival.GetStoredOffset.
+func DecodeStoredOffset(stored uint64) uint64 {
+	return stored&lowOffsetMask | stored>>storedFlagBit&1*NetChangeLogFlag | stored>>1&^lowOffsetMask
 }
 
 // Record is a posting with its position in the history.
@@ -84,7 +91,7 @@ type SortKey struct {
 }
 
 // GetSortKey returns the position of r in timestamp order.
-func (r *Record) GetSortKey() SortKey { return SortKey{r.Timestamp, r.Origin, r.Offset} }
+func (r *Record) GetSortKey() SortKey { return SortKey{r.Timestamp, r.Origin, r.GetStoredOffset()} }
 
 // Compare orders by timestamp, origin and offset.
 func (k SortKey) Compare(other SortKey) int {

@@ -26,11 +26,27 @@ type feedScan struct {
 // exposes a cursor from before the region was restored or rebuilt, which would otherwise skip or repeat payments.
 type feedPosition = uint64
 
-const feedChecksumBits = 20
+const (
+	feedChecksumBits = 20
+	// wideFeedFlag marks a position whose index is too high for feedChecksumBits. It has the wideFeedChecksumBits that remain.
+	wideFeedFlag         = 1 << 63
+	wideFeedChecksumBits = 63 - postings.LinkBits
+)
 
 func newFeedPosition(index uint64, previous *postings.Record) feedPosition {
 	key := previous.GetSortKey()
-	return index<<feedChecksumBits | (key.Timestamp+key.Offset)*0x9e3779b97f4a7c15>>(64-feedChecksumBits)
+	checksum := (key.Timestamp + key.Offset) * 0x9e3779b97f4a7c15
+	if index >= wideFeedFlag>>feedChecksumBits {
+		return wideFeedFlag | index<<wideFeedChecksumBits | checksum>>(64-wideFeedChecksumBits)
+	}
+	return index<<feedChecksumBits | checksum>>(64-feedChecksumBits)
+}
+
+func getFeedIndex(position feedPosition) uint64 {
+	if position >= wideFeedFlag {
+		return (position - wideFeedFlag) >> wideFeedChecksumBits
+	}
+	return position >> feedChecksumBits
 }
 
 // getFeedPosition returns the position of an index that is at most the arrival count.
@@ -65,7 +81,7 @@ func (r *Reader) ReplyWithArrivals(operation *call.Operation) {
 
 // startFeedScan returns nil after an error, or if it has rejected operation.
 func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
-	index, arrivalCount := operation.PageStart>>feedChecksumBits, r.ledger.History.GetArrivalCount()
+	index, arrivalCount := getFeedIndex(operation.PageStart), r.ledger.History.GetArrivalCount()
 	startTimestamp := operation.Position.GetFeedStart()
 	skipsToStart := operation.PageStart == 0 && startTimestamp > 0
 	if skipsToStart {
@@ -98,7 +114,7 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 }
 
 func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (hasMore bool, err error) {
-	page, index := scan.page, scan.position>>feedChecksumBits
+	page, index := scan.page, getFeedIndex(scan.position)
 	var record postings.Record
 	for stepEnd := index + maxArrivalsPerFeedStep; index < scan.endIndex && len(page.Payments) < int(operation.PageSize) &&
 		scan.remainingBytes > 0; {
@@ -124,6 +140,6 @@ func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (ha
 
 func (r *Reader) sendFeedPage(operation *call.Operation, scan *feedScan) {
 	page := scan.page
-	page.Positions, page.HasMore = append(page.Positions, scan.position), page.HasMore || scan.position>>feedChecksumBits < scan.endIndex
+	page.Positions, page.HasMore = append(page.Positions, scan.position), page.HasMore || getFeedIndex(scan.position) < scan.endIndex
 	r.reply(operation, &wire.Response{Feed: page})
 }
