@@ -29,7 +29,7 @@ func (c *Client) startUnaryAttempt(ctx context.Context, current *call, target *n
 	}()
 	go func() {
 		isReadyPeer := func(other *node) bool {
-			return other != target && other.isResponsive() && other.reportsReadiness(attemptContext, true)
+			return other != target && other.isAvailable() && other.reportsReadiness(attemptContext, true)
 		}
 		for timing.WaitFor(attemptContext, c.options.SilenceTimeout) {
 			if nodes := c.getNodes(); len(nodes) > 1 && target.reportsReadiness(attemptContext, false) && slices.ContainsFunc(nodes, isReadyPeer) {

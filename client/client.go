@@ -53,7 +53,8 @@ type Options struct {
 	// By default each node chooses it from its load, and it is at least [DefaultBatchInterval].
 	// See journal/sdk-batching.md and journal/client-pace.md.
 	BatchInterval time.Duration
-	// DisableLeaderRouting spreads operations over all nodes instead of sending each to its shard's leader. That costs
+	// DisableLeaderRouting sends operations to a gateway if the endpoints list any, and otherwise spreads them over all nodes,
+	// instead of sending each to its shard's leader. That costs
 	// a hop inside the region and saves polling a node's status, so it suits short-lived processes. The client then
 	// also does not learn of nodes that join the region.
 	DisableLeaderRouting bool
@@ -99,6 +100,7 @@ type Client struct {
 	nodes     atomic.Pointer[[]*node]
 	token     sessionToken
 	retries   retryQueue
+	route     gatewayRoute
 	// acceptsPace means that a node may raise options.BatchInterval for its stream.
 	acceptsPace bool
 
@@ -153,10 +155,11 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	c.revoked = newRevocationSet(endpoints.RevokedCertificates)
 	c.nodes.Store(new([]*node))
 	for _, endpoint := range endpoints.Regions[options.Region].Nodes {
-		if _, err := c.addNode(endpoint.Name, endpoint.GRPC); err != nil {
+		if _, err := c.addNode(endpoint.Name, endpoint.GRPC, endpoint.Gateway); err != nil {
 			return nil, errors.Join(fmt.Errorf("node %s: %w", endpoint.Name, err), c.Close())
 		}
 	}
+	c.route.start(c, time.Now())
 	for _, node := range c.getNodes() {
 		c.goroutines.Go(node.maintainStream)
 	}

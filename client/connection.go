@@ -19,7 +19,9 @@ import (
 
 const (
 	// connectTimeout is how long a socket may give no answer, at its start or past the silence timeout, before it is replaced.
-	connectTimeout   = 3 * time.Second
+	connectTimeout = 3 * time.Second
+	// idleTimeout is how long a connection without a stream or a call stays open.
+	idleTimeout      = 5 * time.Second
 	windowSize       = 16 << 20
 	socketBufferSize = 256 << 10
 	maxResponseSize  = 64 << 20
@@ -52,6 +54,7 @@ func newConnection(address, regionName string, endpoints *Endpoints, revoked *re
 			Backoff:           backoff.Config{BaseDelay: initialBackoff, Multiplier: 2, Jitter: 0.2, MaxDelay: maxBackoff},
 			MinConnectTimeout: connectTimeout,
 		}),
+		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithStaticStreamWindowSize(windowSize),
 		grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithReadBufferSize(socketBufferSize),

@@ -13,14 +13,14 @@ const maxNodeCount = 1 << 12
 func (c *Client) getNodes() []*node { return *c.nodes.Load() }
 
 // addNode must not be called concurrently with itself.
-func (c *Client) addNode(name, address string) (*node, error) {
+func (c *Client) addNode(name, address string, isGateway bool) (*node, error) {
 	connection, err := newConnection(address, c.options.Region, c.endpoints, c.revoked)
 	if err != nil {
 		return nil, err
 	}
 	nodes := c.getNodes()
 	added := newNode(c, len(nodes), name, connection)
-	added.address = address
+	added.address, added.isGateway = address, isGateway
 	c.nodes.Store(new(append(slices.Clip(nodes), added)))
 	return added, nil
 }
@@ -44,7 +44,7 @@ func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*no
 		current := nodesByName[entry.GetName()]
 		hasMoved := current != nil && current.isDirect && current.address != entry.GetGrpcAddress()
 		if (current == nil || hasMoved) && len(c.getNodes()) < maxNodeCount {
-			if added, err := c.addNode(entry.GetName(), entry.GetGrpcAddress()); err == nil {
+			if added, err := c.addNode(entry.GetName(), entry.GetGrpcAddress(), entry.GetGateway()); err == nil {
 				current, nodesByName[added.name] = added, added
 				c.goroutines.Go(added.maintainStream)
 			}
@@ -56,7 +56,7 @@ func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*no
 	// A node that has moved keeps serving at its old address until it restarts.
 	for _, known := range c.getNodes() {
 		successor := nodesByName[known.name]
-		isReplaced := !isListed[known] && (!isListed[successor] || successor.isResponsive())
+		isReplaced := !isListed[known] && (!isListed[successor] || successor.isResponsive() || !known.isSelected.Load())
 		if isReplaced && known.wasListed && !known.isResponsive() && !known.isRemoved.Swap(true) {
 			_ = known.connection.close() // It fails only if the channel is closed already.
 		}

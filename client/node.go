@@ -27,30 +27,30 @@ const (
 
 // node is the client's state for one server process.
 //
-// A node takes operations only while it is responsive: it has answered on the current stream, and has not been silent
-// since. A slow operation looks the same as a paused process or a lost machine, so a silent node with pending work is
-// sent a probe, an empty batch, which a running server answers at once. Without an answer the work moves to other
-// nodes; the stream stays open, and the next message on it makes the node responsive again. Silence is counted in
-// ticks, not measured by the clock, so that a stall of the client's own process does not mark every node as silent.
+// A node takes operations only while it is responsive: it has answered on the current stream, and has not been silent since. It has
+// a stream only while the client's gatewayRoute selects it.
 type node struct {
 	client     *Client
 	index      int
 	name       string
 	address    string
+	isGateway  bool
 	connection *connection
+	// isSelected means that the node needs a stream. selected wakes maintainStream.
+	isSelected atomic.Bool
+	selected   signal
+	// usableTime is when a gateway was last usable, or was selected. It belongs to the monitor.
+	usableTime time.Time
 	// isRemoved means that the node has left the cluster and its connection is closed.
 	isRemoved atomic.Bool
 	// wasListed means that a status has named the node, and isDirect that it had the client's address. Only discoverNodes uses them.
 	wasListed, isDirect bool
 	hasWork             signal
-	// paceMicroseconds is the batch interval that the node asked for in its last message.
-	paceMicroseconds atomic.Uint32
-	// redirect is nil unless the node has recently named another for its operations.
-	redirect atomic.Pointer[redirect]
+	nodeAdvice
 	lastPoll atomic.Pointer[readinessPoll]
 	// failure is why the node takes no operations, or nil. It changes under mutex.
-	failure                        atomic.Pointer[attemptError]
-	notConnected, silent, timedOut *attemptError
+	failure                                    atomic.Pointer[attemptError]
+	unselected, notConnected, silent, timedOut *attemptError
 
 	mutex    sync.Mutex
 	attempts attemptTable
@@ -64,36 +64,41 @@ type node struct {
 	window          sendWindow
 	// lateCount is the number of results to come for attempts that were abandoned on a congested link.
 	lateCount int
-	// receivedSize is that of the connection at the last tick.
-	receivedSize uint64
-	unaryCalls   map[*call]context.CancelFunc
-	// streamStart is zero while there is no stream.
-	streamStart time.Time
-	// roundTrip is the time until the stream's first message, and zero before that.
-	roundTrip                    time.Duration
-	silence                      time.Duration
-	isProbeUnsent, isProbeActive bool
+	// hasUnsentWrite means that the sender must not wait for more operations.
+	hasUnsentWrite bool
+	unaryCalls     map[*call]context.CancelFunc
+	// streamStart is zero while there is no stream. cancelStream is nil while no stream is open or being opened.
+	streamStart  time.Time
+	cancelStream context.CancelFunc
+	silenceState
 }
 
 func newNode(client *Client, index int, name string, connection *connection) *node {
 	n := &node{
-		client: client, index: index, name: name, connection: connection, hasWork: newSignal(),
+		client: client, index: index, name: name, connection: connection, hasWork: newSignal(), selected: newSignal(),
+		unselected:   &attemptError{node: name, code: codes.Unavailable, message: "not in use"},
 		notConnected: &attemptError{node: name, code: codes.Unavailable, message: "not connected yet"},
 		silent:       &attemptError{node: name, code: codes.Unavailable, message: "no answer to a probe"},
 		timedOut:     &attemptError{node: name, code: codes.DeadlineExceeded, message: "no result within the attempt timeout"},
 		unaryCalls:   make(map[*call]context.CancelFunc),
 	}
-	n.failure.Store(n.notConnected)
+	n.failure.Store(n.unselected)
 	return n
 }
 
 func (n *node) isResponsive() bool { return n.failure.Load() == nil }
 
-// getBatchInterval returns the minimum time between two batches.
-func (n *node) getBatchInterval() time.Duration {
-	pace := time.Duration(n.paceMicroseconds.Load()) * time.Microsecond
-	return max(n.client.options.BatchInterval, min(pace, MaxBatchInterval))
+// isAvailable reports whether the node may get new operations, and isUsable whether it also asks for them.
+func (n *node) isAvailable() bool { return n.isResponsive() && n.isSelected.Load() }
+func (n *node) isUsable() bool    { return n.isAvailable() && !n.isNotServing.Load() }
+
+// isAwaited reports whether the node is connecting or silent, as opposed to refusing.
+func (n *node) isAwaited() bool {
+	failure := n.failure.Load()
+	return failure == n.unselected || failure == n.notConnected || failure == n.silent
 }
+
+func (n *node) isIdleLocked() bool { return n.attempts.isEmpty() && len(n.unaryCalls) == 0 }
 
 // getDueTime returns the deadline of an attempt that was enqueued at enqueueTime.
 func (n *node) getDueTime(enqueueTime time.Time) time.Time {
@@ -117,7 +122,10 @@ func (n *node) enqueueOperations(operations []*operation, now time.Time) bool {
 		n.hasWork.notify()
 	}
 	for _, pending := range operations {
-		pending.dueTime = dueTime
+		if pending.dueTime = dueTime; pending.writeID != "" && !n.hasUnsentWrite {
+			n.hasUnsentWrite = true
+			n.hasWork.notify()
+		}
 		if pending.call.startTime.After(n.newestCallTime) {
 			n.newestCallTime = pending.call.startTime
 		}
@@ -140,7 +148,10 @@ func (n *node) takeUnsent(buffer []attempt, now time.Time) (attempts []attempt, 
 	buffer = n.limitReadsLocked(buffer, size-n.unansweredCount)
 	n.unansweredCount += len(buffer)
 	recordSendDelays(buffer, now)
-	needsProbe, n.isProbeUnsent = n.isProbeUnsent, false
+	n.hasSentWrite, n.hasUnsentWrite = n.hasSentWrite || n.hasUnsentWrite, false
+	if needsProbe, n.isProbeUnsent = n.isProbeUnsent, false; needsProbe {
+		n.probeTime = now
+	}
 	return buffer, needsProbe
 }
 
@@ -178,14 +189,16 @@ func (n *node) observeAbandonedLocked(operations []*operation) {
 func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operation {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.silence, n.isProbeActive = 0, false
-	if n.roundTrip == 0 {
+	n.endSilence()
+	if n.isProbeActive = false; n.roundTrip == 0 {
 		n.roundTrip = min(time.Since(n.streamStart), maxRoundTrip)
+	} else if len(results) == 0 && n.isGateway { // The first answer may have waited behind the handshakes of many clients.
+		n.roundTrip = min(n.roundTrip, time.Since(n.probeTime))
 	}
-	if !n.isResponsive() {
+	if failure := n.failure.Load(); failure != nil && failure != n.unselected {
 		n.failure.Store(nil)
 		n.client.retries.nodeRecovered.notify()
-		n.client.staleLeaders.notify()
+		n.client.reportStaleLeaders()
 	}
 	if !n.unsent.isEmpty() {
 		n.hasWork.notify()
@@ -225,51 +238,22 @@ func (n *node) handleStreamStart() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.window.observeResults(time.Now(), n.unansweredCount, 0, n.lateCount)
-	n.streamStart, n.roundTrip, n.silence, n.unansweredCount, n.lateCount = time.Now(), 0, 0, 0, 0
+	n.streamStart, n.roundTrip, n.unansweredCount, n.lateCount = time.Now(), 0, 0, 0
+	n.endSilence()
 	n.attempts.clearAbandonedReads()
 	n.requestProbeLocked()
 }
 
 func (n *node) handleStreamEnd(failure *attemptError) {
 	n.mutex.Lock()
-	n.streamStart = time.Time{}
-	n.failure.Store(failure)
-	n.mutex.Unlock()
-	n.abandonWork(failure)
-}
-
-func (n *node) requestProbeLocked() {
-	n.isProbeUnsent, n.isProbeActive = true, true
-	n.hasWork.notify()
-}
-
-// checkSilence runs once per tick.
-func (n *node) checkSilence() {
-	n.mutex.Lock()
-	// The answer to a probe can queue behind a large response.
-	previousSize := n.receivedSize
-	n.receivedSize = n.connection.receivedSize.Load()
-	isReceiving := n.receivedSize != previousSize && n.isResponsive()
-	if isReceiving || n.streamStart.IsZero() || n.attempts.isEmpty() && len(n.unaryCalls) == 0 && !n.isProbeActive {
-		n.silence = 0
-		n.mutex.Unlock()
-		return
-	}
-	n.silence += tickInterval
-	timeout := n.client.options.SilenceTimeout + 2*n.roundTrip
-	if n.silence >= timeout/4 && !n.isProbeActive {
-		n.requestProbeLocked()
-	}
-	isSilent, needsReset := n.silence >= timeout, n.silence >= timeout+connectTimeout
-	if isSilent && n.roundTrip != 0 {
-		n.failure.Store(n.silent)
+	n.streamStart, n.cancelStream = time.Time{}, nil
+	previous := n.failure.Load()
+	if previous != n.unselected {
+		n.failure.Store(failure)
 	}
 	n.mutex.Unlock()
-
-	if needsReset {
-		n.connection.resetSocket()
-	} else if isSilent && n.client.hasResponsiveNode() {
-		n.abandonWork(n.silent)
+	if n.abandonWork(failure); previous == nil && n.isGateway {
+		n.client.staleLeaders.notify() // The gateway may have been removed.
 	}
 }
 
@@ -279,6 +263,13 @@ func (n *node) abandonWork(failure *attemptError) {
 	for _, cancel := range n.unaryCalls {
 		cancel()
 	}
+	n.mutex.Unlock()
+	n.abandonOperations(failure)
+}
+
+// abandonOperations is abandonWork without the unary calls.
+func (n *node) abandonOperations(failure *attemptError) {
+	n.mutex.Lock()
 	abandoned := n.attempts.removeFunc(func(*operation) bool { return true })
 	n.unsent = sendQueue{}
 	if failure == n.silent {

@@ -2,12 +2,11 @@ package client
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 func TestBatchIntervalFollowsTheNodeWithinItsLimits(t *testing.T) {
@@ -20,22 +19,82 @@ func TestBatchIntervalFollowsTheNodeWithinItsLimits(t *testing.T) {
 	}
 }
 
-func TestRedirectAppliesWhileItIsCurrentAndItsTargetWorks(t *testing.T) {
-	c, now := new(Client), time.Now()
-	leader, follower := &node{client: c, name: "us-1"}, &node{client: c, index: 1, name: "us-2"}
-	c.nodes.Store(&[]*node{leader, follower})
-	c.leaders.Store(&[]*node{leader})
-	leader.followRedirect("unknown", now)
-	require.Same(t, leader, c.selectNode("us.a", nil, 0))
+// newGatewayClient returns a client without goroutines or sockets, whose gateways have all answered.
+func newGatewayClient(gatewayCount int, now time.Time) *Client {
+	c := &Client{options: Options{SilenceTimeout: DefaultSilenceTimeout, AttemptTimeout: DefaultAttemptTimeout, DisableLeaderRouting: true}}
+	nodes := make([]*node, gatewayCount)
+	for index := range nodes {
+		nodes[index] = newNode(c, index, "us-gateway", new(connection))
+		nodes[index].isGateway = true
+	}
+	c.nodes.Store(&nodes)
+	c.route.start(c, now)
+	for _, gateway := range nodes {
+		gateway.handleStreamStart()
+		gateway.takeAnswered(nil, nil)
+	}
+	c.route.update(now)
+	return c
+}
 
-	leader.followRedirect("us-2", now)
-	leader.expireRedirect(now.Add(timing.RedirectDuration - 1))
-	require.Same(t, follower, c.selectNode("us.a", nil, 0))
-	require.Same(t, leader, c.selectNode("us.a", follower, 0), "after a failed attempt on the follower")
-	follower.failure.Store(new(attemptError))
-	require.Same(t, leader, c.selectNode("us.a", nil, 0), "while the follower is silent")
+func TestEarlyRepeatsAreBounded(t *testing.T) {
+	now := time.Now()
+	route := &newGatewayClient(3, now).route
+	primary, standby := route.primary.Load(), route.standby.Load()
+	standby.loadPercent.Store(maxRepeatLoadPercent)
+	require.False(t, route.admitEarlyRepeat(primary, now), "at a saturated standby")
+	standby.loadPercent.Store(maxRepeatLoadPercent - 1)
+	require.True(t, route.admitEarlyRepeat(primary, now))
+	require.False(t, route.admitEarlyRepeat(primary, now.Add(earlyRepeatInterval-1)))
+	require.True(t, route.admitEarlyRepeat(primary, now.Add(earlyRepeatInterval)))
+}
 
-	follower.failure.Store(nil)
-	leader.expireRedirect(now.Add(timing.RedirectDuration))
-	require.Same(t, leader, c.selectNode("us.a", nil, 0))
+func TestGatewayThatAnswersProbesKeepsItsSlowOperations(t *testing.T) {
+	for writeID, expectedProbeCount := range map[string]int{"": 10, "us.borrowing": 11} {
+		c := newGatewayClient(2, time.Now())
+		primary, probeCount := c.route.primary.Load(), 0
+		primary.roundTrip, primary.isProbeUnsent = 0, false
+		require.True(t, primary.enqueueOperations([]*operation{{writeID: writeID, call: &call{ctx: t.Context(), startTime: time.Now()}}}, time.Now()))
+		for range 105 {
+			if _, needsProbe := primary.takeUnsent(nil, time.Now()); needsProbe {
+				probeCount++
+				primary.takeAnswered(nil, nil)
+				primary.roundTrip = 0
+			}
+			primary.checkSilence()
+		}
+		require.Equal(t, expectedProbeCount, probeCount, "write ID %q", writeID)
+		require.True(t, primary.isResponsive())
+		require.False(t, primary.attempts.isEmpty())
+	}
+}
+
+func TestClientsEvenOutTheLoadsOfGateways(t *testing.T) {
+	const gatewayCount, clientCount, slowIndex = 12, 240, 0
+	now, clients := time.Now(), make([]*Client, clientCount)
+	for index := range clients {
+		clients[index] = newGatewayClient(gatewayCount, now)
+	}
+	var loads [gatewayCount]uint32
+	for range 600 {
+		clear(loads[:])
+		for _, c := range clients {
+			if loads[c.route.primary.Load().index] += 3; c.route.primary.Load().index == slowIndex {
+				loads[slowIndex] += 3
+			}
+		}
+		now = now.Add(100 * time.Millisecond)
+		for _, c := range clients {
+			// A client learns its standby's load only from a probe.
+			for _, gateway := range []*node{c.route.primary.Load(), c.route.standby.Load()} {
+				if gateway == c.route.primary.Load() || gateway.isProbing() {
+					gateway.loadPercent.Store(loads[gateway.index])
+					gateway.takeAnswered(nil, nil)
+				}
+			}
+			c.route.update(now)
+		}
+	}
+	// The mean is 63. A random choice leaves the slow gateway at about 120, and the busiest other one at about 85.
+	require.LessOrEqual(t, slices.Max(loads[:]), uint32(78), "loads %v", loads)
 }

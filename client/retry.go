@@ -90,13 +90,13 @@ func (c *Client) retryOperations(operations []*operation, source *node, failure 
 	for index, pending := range operations {
 		pending.failureCount++
 		pending.lastError, pending.lastNode = failure, source
-		if failure.code == codes.ResourceExhausted && c.leaders.Load() != nil {
+		if failure.code == codes.ResourceExhausted && (c.leaders.Load() != nil || source.isGateway) {
 			pending.lastNode = nil // Another node would only forward the operation to the same leader.
 		}
 		pending.dueTime = now.Add(max(failure.retryDelay, computeBackoff(pending.failureCount, failure.code)) + time.Duration(index)*spacing)
 	}
 	if failure.code != codes.ResourceExhausted {
-		c.staleLeaders.notify()
+		c.reportStaleLeaders()
 	}
 	c.addToRetryQueue(operations)
 }
@@ -139,10 +139,15 @@ func (c *Client) explainDelay(last *attemptError) *attemptError {
 	if last != nil || c.hasResponsiveNode() {
 		return last
 	}
-	return c.getNodes()[0].failure.Load()
+	for _, node := range c.getNodes() {
+		if failure := node.failure.Load(); failure != node.unselected {
+			return failure
+		}
+	}
+	return nil
 }
 
-// runMonitor is the client's only timer. It detects silent nodes, enforces deadlines and starts retries.
+// runMonitor is the client's only timer. It detects silent nodes, selects gateways, enforces deadlines and starts retries.
 func (c *Client) runMonitor() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
@@ -154,14 +159,16 @@ func (c *Client) runMonitor() {
 		case <-ticker.C:
 			tickCount++
 			for _, node := range c.getNodes() {
-				node.checkSilence()
-				if tickCount%2 == 0 {
+				if node.failure.Load() == node.unselected {
+					continue
+				}
+				if node.checkSilence(); tickCount%2 == 0 {
 					node.expireOperations(time.Now())
-					node.expireRedirect(time.Now())
 				}
 			}
 		}
 		now := time.Now()
+		c.route.update(now)
 		if due := c.retries.takeDue(now, c.hasResponsiveNode() || c.findRejection() != nil); len(due) > 0 {
 			c.dispatchOperations(due, now)
 		}

@@ -16,32 +16,68 @@ const (
 	minLeaderRefreshInterval = 200 * time.Millisecond
 	// electionRefreshInterval replaces minLeaderRefreshInterval once a node has reported an election.
 	electionRefreshInterval = 20 * time.Millisecond
+	// A client of the gateways refreshes when they report a change, and otherwise only after gatewayRefreshInterval. All their
+	// clients learn of a change together, so each waits for up to refreshDelayPerStream for each of its source's streams.
+	gatewayRefreshInterval = time.Minute
+	refreshDelayPerStream  = 5 * time.Millisecond
 )
 
-// selectNode returns the responsive node for the next attempt of a call on accountID, or nil. It prefers the leader
-// of the account's shard or its redirect, and returns previous, the node of the last attempt, only if there is no other.
+// selectNode returns the responsive node for the next attempt of a call on accountID, or nil. It prefers the client's gateway or the
+// leader of the account's shard, then any node with replicas, and returns previous, the node of the last attempt, only if there
+// is no other.
 func (c *Client) selectNode(accountID string, previous *node, rotation uint32) *node {
+	if c.route.isActive.Load() {
+		if gateway := c.route.selectGateway(previous); gateway != nil {
+			return gateway
+		}
+	}
 	if leaders := c.leaders.Load(); leaders != nil && accountID != "" {
 		leader := (*leaders)[ids.GetShard(accountID, len(*leaders))]
-		if leader != nil && leader != previous && leader.isResponsive() {
-			return leader.applyRedirect(previous)
+		if leader != nil && leader != previous && leader.isAvailable() {
+			return leader
 		}
 	}
 	nodes := c.getNodes()
-	start := int(rotation % uint32(len(nodes)))
+	start := findReplicaNode(nodes, rotation)
 	if previous != nil {
 		start = previous.index + 1
 	}
+	var fallback *node
 	for offset := range nodes {
-		if candidate := nodes[(start+offset)%len(nodes)]; candidate.isResponsive() {
+		switch candidate := nodes[(start+offset)%len(nodes)]; {
+		case !candidate.isAvailable():
+		case !candidate.isGateway && candidate != previous:
 			return candidate
+		case fallback == nil || !fallback.isUsable():
+			fallback = candidate
 		}
 	}
-	return nil
+	return fallback
+}
+
+// findReplicaNode returns the index of a node that is no gateway, each in turn as rotation rises, or 0.
+func findReplicaNode(nodes []*node, rotation uint32) int {
+	indexes := make([]int, 0, 64)
+	for index, candidate := range nodes {
+		if !candidate.isGateway {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return 0
+	}
+	return indexes[rotation%uint32(len(indexes))]
+}
+
+// reportStaleLeaders asks for a refresh, unless the client sends to a gateway.
+func (c *Client) reportStaleLeaders() {
+	if !c.route.isActive.Load() {
+		c.staleLeaders.notify()
+	}
 }
 
 func (c *Client) hasResponsiveNode() bool {
-	return slices.ContainsFunc(c.getNodes(), (*node).isResponsive)
+	return slices.ContainsFunc(c.getNodes(), (*node).isAvailable)
 }
 
 // trackLeaders refreshes c.nodes and c.leaders periodically, after failures and when a node reports an election. It asks one
@@ -52,11 +88,15 @@ func (c *Client) trackLeaders() {
 		nodesByName[target.name] = target
 	}
 	for {
+		interval := leaderRefreshInterval
+		if c.route.isActive.Load() {
+			interval = gatewayRefreshInterval
+		}
 		select {
 		case <-c.lifetime.Done():
 			return
 		case <-c.staleLeaders:
-		case <-time.After(leaderRefreshInterval):
+		case <-time.After(interval):
 		}
 		source := c.leaderSource.Swap(nil)
 		if source == nil || !source.isResponsive() {
@@ -64,6 +104,9 @@ func (c *Client) trackLeaders() {
 		}
 		if source == nil {
 			continue
+		}
+		if c.route.isActive.Load() {
+			timing.WaitFor(c.lifetime, rand.N(1+time.Duration(source.streamCount.Load())*refreshDelayPerStream))
 		}
 		if !c.refreshLeaders(source, nodesByName) {
 			c.staleLeaders.notify()
@@ -86,7 +129,7 @@ func (c *Client) refreshLeaders(source *node, nodesByName map[string]*node) bool
 	c.addRevocations(status.GetRevokedCertificates())
 	c.discoverNodes(status, nodesByName)
 	names := status.GetShardLeaders()
-	if len(names) == 0 {
+	if len(names) == 0 || c.route.isActive.Load() {
 		return err == nil
 	}
 	leaders := make([]*node, len(names))

@@ -16,11 +16,51 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
-// maintainStream keeps one Execute stream open until the client is closed or the node is removed.
+// setSelected opens the node's stream, or closes it once its work has ended. The connection then closes at its idle timeout.
+func (n *node) setSelected(isSelected bool) {
+	if n.isSelected.Store(isSelected); isSelected == (n.failure.Load() != n.unselected) {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if isSelected && n.cancelStream == nil {
+		n.failure.Store(n.notConnected)
+		n.selected.notify()
+	} else if !isSelected && n.isIdleLocked() {
+		if n.failure.Store(n.unselected); n.cancelStream != nil {
+			n.cancelStream()
+		}
+	}
+}
+
+// waitUntilSelected returns the context of the next stream, or nil once the client is closed.
+func (n *node) waitUntilSelected() (context.Context, context.CancelFunc) {
+	for {
+		n.mutex.Lock()
+		if n.failure.Load() != n.unselected {
+			defer n.mutex.Unlock()
+			ctx, cancel := context.WithCancel(n.client.lifetime)
+			n.cancelStream = cancel
+			return ctx, cancel
+		}
+		n.mutex.Unlock()
+		select {
+		case <-n.selected:
+		case <-n.client.lifetime.Done():
+			return nil, nil
+		}
+	}
+}
+
+// maintainStream keeps one Execute stream open while the node is selected, until the client is closed or the node is removed.
 func (n *node) maintainStream() {
 	for failureCount := 1; !n.isRemoved.Load(); failureCount++ {
+		ctx, cancel := n.waitUntilSelected()
+		if ctx == nil {
+			return
+		}
 		startTime := time.Now()
-		n.handleStreamEnd(newAttemptError(n.name, n.runStream()))
+		n.handleStreamEnd(newAttemptError(n.name, n.runStream(ctx, cancel)))
 		if time.Since(startTime) > maxBackoff {
 			failureCount = 1
 		}
@@ -31,10 +71,9 @@ func (n *node) maintainStream() {
 }
 
 // runStream opens a stream and delivers its results until it breaks.
-func (n *node) runStream() error {
+func (n *node) runStream(ctx context.Context, cancel context.CancelFunc) error {
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	ctx, cancel := context.WithCancel(n.client.lifetime)
 	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx,
 		"batch-interval", n.client.options.BatchInterval.String(), "accept-pace", strconv.FormatBool(n.client.acceptsPace))
@@ -46,21 +85,13 @@ func (n *node) runStream() error {
 	sender.Go(func() { n.runSender(ctx, stream) })
 
 	var answered []*operation
-	var leaderVersion uint32
+	n.leaderVersion = 0
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		n.paceMicroseconds.Store(batch.GetBatchIntervalUs())
-		if name := batch.GetRedirect(); name != "" {
-			n.followRedirect(name, time.Now())
-		}
-		if version := batch.GetLeaderVersion(); version != leaderVersion {
-			leaderVersion = version
-			n.client.leaderSource.Store(n)
-			n.client.staleLeaders.notify()
-		}
+		n.adoptAdvice(batch)
 		answered = n.takeAnswered(batch.GetResults(), answered[:0])
 		n.deliverResults(answered, batch)
 		clear(answered)
@@ -80,7 +111,7 @@ func (n *node) deliverResults(answered []*operation, batch *pb.ResultBatch) {
 // which Recv also reports.
 func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 	var buffer []attempt
-	var nextSendTime time.Time
+	var nextSendTime, nextReadTime time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -93,15 +124,34 @@ func (n *node) runSender(ctx context.Context, stream grpc.ClientStream) {
 			// The scheduler runs a woken goroutine next. Yielding lets callers that are already runnable join the batch.
 			runtime.Gosched()
 		}
+		n.waitForWrite(ctx, nextReadTime)
 		attempts, needsProbe := n.takeUnsent(buffer, time.Now())
-		if len(attempts) > 0 {
-			nextSendTime = time.Now().Add(n.getBatchInterval())
+		if now := time.Now(); len(attempts) > 0 {
+			nextSendTime, nextReadTime = now.Add(n.getBatchInterval()), now.Add(n.getReadInterval())
 		}
 		if needsProbe && stream.SendMsg(encodedBatch{}) != nil || n.sendAttempts(stream, attempts) != nil {
 			return
 		}
 		clear(attempts)
 		buffer = attempts[:0]
+	}
+}
+
+// waitForWrite returns once a write or a probe is queued, or at deadline.
+func (n *node) waitForWrite(ctx context.Context, deadline time.Time) {
+	for delay := time.Until(deadline); delay > 0; delay = time.Until(deadline) {
+		n.mutex.Lock()
+		isUrgent := n.hasUnsentWrite || n.isProbeUnsent
+		n.mutex.Unlock()
+		if isUrgent {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.hasWork:
+		case <-time.After(delay):
+		}
 	}
 }
 

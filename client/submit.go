@@ -139,6 +139,7 @@ func (c *Client) reserveCapacity(count int) error {
 		c.pendingCount.Add(-int64(count))
 		return fmt.Errorf("%w: MaxPendingOperations is %d", ErrQueueFull, c.options.MaxPendingOperations)
 	}
+	c.route.operationCount.Add(int64(count))
 	return nil
 }
 

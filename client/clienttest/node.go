@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
@@ -30,16 +31,21 @@ type Node struct {
 	HandleOperation func(batch *pb.OperationBatch, operation *pb.Operation) *pb.Result
 	// HandleUnary returns the response to a unary request. If it is nil, unary calls fail.
 	HandleUnary func(ctx context.Context, request any) (any, error)
+	// IsGateway marks the node in the endpoints.
+	IsGateway bool
+	// Advice, if set, has the other fields of each message of results. Its StreamCount is added to the node's open streams.
+	Advice atomic.Pointer[pb.ResultBatch]
 	// LeaderVersion is sent with all results.
 	LeaderVersion atomic.Uint32
 	// ClusterVersion answers the SDK's check before a request that needs a newer one. 0 means the latest.
 	ClusterVersion atomic.Uint32
 
-	address    string
-	server     *grpc.Server
-	resumed    atomic.Pointer[chan struct{}]
-	probeCount atomic.Int64
-	goroutines sync.WaitGroup
+	address     string
+	server      *grpc.Server
+	resumed     atomic.Pointer[chan struct{}]
+	probeCount  atomic.Int64
+	streamCount atomic.Int32
+	goroutines  sync.WaitGroup
 }
 
 // StartNodes serves nodes as the given region until the test ends, and returns their endpoints.
@@ -49,7 +55,7 @@ func StartNodes(t testing.TB, region string, nodes ...*Node) *client.Endpoints {
 	for _, node := range nodes {
 		node.address = "127.0.0.1:0"
 		node.Start(t)
-		endpoints.Nodes = append(endpoints.Nodes, client.NodeEndpoint{Name: node.Name, GRPC: node.address})
+		endpoints.Nodes = append(endpoints.Nodes, client.NodeEndpoint{Name: node.Name, GRPC: node.address, Gateway: node.IsGateway})
 	}
 	return &client.Endpoints{Token: Token, Regions: map[string]client.RegionEndpoints{region: endpoints}}
 }
@@ -83,6 +89,9 @@ func (n *Node) Pause() (resume func()) {
 
 // GetProbeCount returns how many empty batches the node has answered.
 func (n *Node) GetProbeCount() int64 { return n.probeCount.Load() }
+
+// GetStreamCount returns the number of open Execute streams.
+func (n *Node) GetStreamCount() int { return int(n.streamCount.Load()) }
 
 func (n *Node) waitUntilResumed(ctx context.Context) {
 	if resumed := n.resumed.Load(); resumed != nil {
@@ -124,12 +133,18 @@ func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 	if err := checkAuthorization(stream.Context()); err != nil {
 		return err
 	}
+	s.node.streamCount.Add(1)
+	defer s.node.streamCount.Add(-1)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
 		results := pb.ResultBatch{LeaderVersion: s.node.LeaderVersion.Load()}
+		if advice := s.node.Advice.Load(); advice != nil {
+			proto.Merge(&results, advice)
+		}
+		results.StreamCount += uint32(s.node.GetStreamCount())
 		for _, operation := range batch.GetOperations() {
 			if result := s.node.HandleOperation(batch, operation); result != nil {
 				result.Tag = operation.GetTag()

@@ -10,6 +10,9 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// minUtilizationPeriod is 15 ticks of the kernel's CPU accounting. The host has two callers, whose calls may be close together.
+const minUtilizationPeriod = 150 * time.Millisecond
+
 // watchUtilization returns a replica.Options.SampleUtilization. Each call starts the measurement that the next one returns, since
 // reading /proc/stat would delay the event loop.
 func watchUtilization(ctx context.Context, stages *stageTimes) func() float64 {
@@ -24,8 +27,14 @@ func watchUtilization(ctx context.Context, stages *stageTimes) func() float64 {
 			case <-requests:
 			}
 			counters, now := map[string]uint64{}, time.Now()
+			if now.Sub(previousTime) < minUtilizationPeriod {
+				continue
+			}
 			addProcessCounters(counters, nil)
 			addMachineCounters(counters, procfs.DefaultMountPoint)
+			if counters["machine_cpus"] > uint64(runtime.NumCPU()) { // The process is pinned, and the other cores are not its own.
+				counters["machine_cpu_microseconds"], counters["machine_stolen_microseconds"] = 0, 0
+			}
 			stages.addCounters(counters)
 			latestBits.Store(math.Float64bits(computeUtilization(previous, counters, now.Sub(previousTime))))
 			previous, previousTime = counters, now

@@ -6380,8 +6380,15 @@ type ResultBatch struct {
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// With the header `Accept-Pace: true`: the minimum time that the node asks for between batches, or 0 for none.
 	BatchIntervalUs uint32 `protobuf:"varint,2,opt,name=batch_interval_us,json=batchIntervalUs,proto3" json:"batch_interval_us,omitempty"`
-	// With that header: the name of a node that should get this stream's operations for the next second, or empty.
-	Redirect string `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	// The node is a loaded leader, and this stream has a small share of its clients' operations. They should go to a gateway, if there is one.
+	PrefersGateways bool `protobuf:"varint,4,opt,name=prefers_gateways,json=prefersGateways,proto3" json:"prefers_gateways,omitempty"`
+	// The node is a gateway that drains, or knows no leader. New operations should go to another node.
+	NotServing bool `protobuf:"varint,5,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
+	// How busy the node's CPU is, from 0 to 100, and how many Execute streams it has.
+	LoadPercent uint32 `protobuf:"varint,6,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
+	StreamCount uint32 `protobuf:"varint,7,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	// Changes when GetStatus may list other nodes or revoked certificates.
+	SettingsDigest uint32 `protobuf:"fixed32,8,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
 	// Changes within a stream when the node learns of a new shard leader. A client that routes to leaders then calls GetStatus on it.
 	LeaderVersion uint32 `protobuf:"varint,9,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6432,11 +6439,39 @@ func (x *ResultBatch) GetBatchIntervalUs() uint32 {
 	return 0
 }
 
-func (x *ResultBatch) GetRedirect() string {
+func (x *ResultBatch) GetPrefersGateways() bool {
 	if x != nil {
-		return x.Redirect
+		return x.PrefersGateways
 	}
-	return ""
+	return false
+}
+
+func (x *ResultBatch) GetNotServing() bool {
+	if x != nil {
+		return x.NotServing
+	}
+	return false
+}
+
+func (x *ResultBatch) GetLoadPercent() uint32 {
+	if x != nil {
+		return x.LoadPercent
+	}
+	return 0
+}
+
+func (x *ResultBatch) GetStreamCount() uint32 {
+	if x != nil {
+		return x.StreamCount
+	}
+	return 0
+}
+
+func (x *ResultBatch) GetSettingsDigest() uint32 {
+	if x != nil {
+		return x.SettingsDigest
+	}
+	return 0
 }
 
 func (x *ResultBatch) GetLeaderVersion() uint32 {
@@ -7073,12 +7108,17 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"barrier_us\x18\x06 \x01(\rR\tbarrierUs\x12\x19\n" +
 	"\breply_us\x18\a \x01(\rR\areplyUs\x12\x1b\n" +
-	"\tclient_us\x18\b \x01(\rR\bclientUs\"\xab\x01\n" +
+	"\tclient_us\x18\b \x01(\rR\bclientUs\"\xda\x02\n" +
 	"\vResultBatch\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.escrowdb.v1.ResultR\aresults\x12*\n" +
-	"\x11batch_interval_us\x18\x02 \x01(\rR\x0fbatchIntervalUs\x12\x1a\n" +
-	"\bredirect\x18\x03 \x01(\tR\bredirect\x12%\n" +
-	"\x0eleader_version\x18\t \x01(\rR\rleaderVersion*<\n" +
+	"\x11batch_interval_us\x18\x02 \x01(\rR\x0fbatchIntervalUs\x12)\n" +
+	"\x10prefers_gateways\x18\x04 \x01(\bR\x0fprefersGateways\x12\x1f\n" +
+	"\vnot_serving\x18\x05 \x01(\bR\n" +
+	"notServing\x12!\n" +
+	"\fload_percent\x18\x06 \x01(\rR\vloadPercent\x12!\n" +
+	"\fstream_count\x18\a \x01(\rR\vstreamCount\x12'\n" +
+	"\x0fsettings_digest\x18\b \x01(\aR\x0esettingsDigest\x12%\n" +
+	"\x0eleader_version\x18\t \x01(\rR\rleaderVersionJ\x04\b\x03\x10\x04R\bredirect*<\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tconfirmed\x10\x01\x12\v\n" +

@@ -33,9 +33,13 @@ const (
 	MaxRequestTimeout = time.Minute
 	// MaxBatchInterval is the limit on the batch interval of an Execute stream.
 	MaxBatchInterval = 20 * time.Millisecond
-	// RedirectDuration is how long a client follows ResultBatch.redirect. The leader then repeats it if it is still needed.
-	RedirectDuration = time.Second
 )
+
+// GetGatewayReadInterval returns how long after the last message on a stream to a gateway, in either direction, reads wait for a
+// write with which they can share the next. batchInterval is the gateway's pace.
+func GetGatewayReadInterval(batchInterval time.Duration) time.Duration {
+	return min(3*batchInterval, MaxBatchInterval)
+}
 
 // Timer limits the frequency of an action in code that is passed its time. The zero value is due.
 type Timer struct{ dueTime time.Duration }

@@ -39,15 +39,3 @@ func TestDirectRouteNeedsNoExpressLane(t *testing.T) {
 	c := startTestCluster(t, 100*time.Millisecond)
 	require.Zero(t, countExpressEnvelopes(c, 0, c.placement[0][1][0]))
 }
-
-func TestSpareFollowersNeedNoRounds(t *testing.T) {
-	c := startTestCluster(t, 100*time.Millisecond)
-	group := c.placement[0][0]
-	leader, settings := c.nodes[group[0].Index()], c.nodes[0].turn.Cluster
-	require.Equal(t, []string{settings.GetNode(group[1]).Name, settings.GetNode(group[2]).Name}, leader.ListSpareFollowers())
-	require.Empty(t, c.nodes[group[1].Index()].ListSpareFollowers())
-
-	leader.turn.Leaders[1].Node = group[1]
-	c.runFor(spacingPeriod)
-	require.Equal(t, []string{settings.GetNode(group[2]).Name}, leader.ListSpareFollowers(), "after a follower has become a leader")
-}

@@ -350,19 +350,3 @@ func (o *Outbox) AnnounceLeadership(group int, term uint64, noticeTime *time.Dur
 
 // GetSpacing returns the least time between two messages to a node of the region.
 func (o *Outbox) GetSpacing() time.Duration { return o.spacing }
-
-// ListSpareFollowers returns the names of the healthy followers of this node's shards that lead no shard themselves. It
-// includes those that are no proxies, because an overloaded leader has too few rounds to select any.
-func (o *Outbox) ListSpareFollowers() (names []string) {
-	for shard, leader := range o.turn.Leaders[:o.turn.ShardCount] {
-		if leader.Term == 0 || leader.Node != o.turn.Node {
-			continue
-		}
-		for _, node := range o.turn.Placement[o.turn.Region][shard] {
-			if state := &o.getPeer(node).proxy; node != o.turn.Node && !state.leadsShard && state.canLead && o.turn.Now >= state.localTime {
-				names = append(names, o.turn.Cluster.GetNode(node).Name)
-			}
-		}
-	}
-	return names
-}

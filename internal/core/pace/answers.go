@@ -3,14 +3,21 @@ package pace
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// IsUrgent reports whether a result on a paced stream is sent at once: the first of its batch, or that of a local write.
-// Any other joins the next message. So reads, which end after the writes of their batch, cause no messages on a busy stream.
-func IsUrgent(request *wire.Request, response *wire.Response, isFirstOfBatch bool) bool {
-	return isFirstOfBatch || request.IsWrite() && !response.CrossRegion
+// IsUrgent reports whether a result is sent at once although the stream is paced: that of a local write, or the first of its batch.
+// Any other joins the next message. So reads, which end after the writes of their batch, cause no messages on a busy stream. The
+// batches to a gateway are small, and many have no write, so there the first result waits too.
+func (a *Advice) IsUrgent(request *wire.Request, response *wire.Response, isFirstOfBatch bool) bool {
+	return a.BatchInterval > 0 && (isFirstOfBatch && !a.IsGateway || request.IsWrite() && !response.CrossRegion)
 }
 
 // GetAnswerTimeout returns how long after a stream's last message the results that are not urgent wait for the next.
-func GetAnswerTimeout(batchInterval time.Duration) time.Duration { return 2 * batchInterval }
+func (a *Advice) GetAnswerTimeout() time.Duration {
+	if a.IsGateway {
+		return timing.GetGatewayReadInterval(a.BatchInterval)
+	}
+	return 2 * a.BatchInterval
+}

@@ -1,10 +1,9 @@
-// Package pace decides how often a one-core node and its clients exchange messages, which cost it far more than their
-// contents. It has no clock of its own, so the simulator runs it too. journal/client-pace.md has the measurements.
+// Package pace decides how often a node and its clients exchange messages, which cost it far more than their contents. It has no
+// clock of its own, so the simulator runs it too. journal/client-pace.md and journal/gateway-role.md have the measurements.
 package pace
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,112 +11,145 @@ import (
 )
 
 const (
-	// directStreamCount is the number of busy streams that a leader with spare followers serves itself.
-	directStreamCount = 8
+	// A node with replicas lengthens its interval between these utilizations. Payments turn late at about the second.
+	relaxedUtilization, loadedUtilization = 0.4, 0.65
+	// A gateway's interval grows from 0 to timing.MaxBatchInterval between these. Its batches to the leaders take a part of
+	// each payment's time already, so it reaches the long intervals only when the alternative is a queue.
+	relaxedGatewayUtilization, saturatedGatewayUtilization = 0.45, 0.95
+	// smoothingFactor is the weight of one period's utilization, which the kernel counts in only 20 ticks.
+	smoothingFactor = 0.4
 	// maxLeaderInterval limits the square root rule, so that a payment has the time for its round and its commit.
 	maxLeaderInterval = 15 * time.Millisecond
-	// intervalPerStream limits a node to 1,333 packets per second for its streams, until timing.MaxBatchInterval applies.
+	// intervalPerStream limits a loaded node to 1,333 packets per second for its streams, until timing.MaxBatchInterval applies.
 	intervalPerStream = 1500 * time.Microsecond
 	// A stream is busy if it sends busyBatchCount batches in one period, which timing.MaxBatchInterval still allows.
 	period         = 200 * time.Millisecond
 	busyBatchCount = 6
+	// maxDirectStreamCount is the number of equally busy streams that a loaded leader serves itself.
+	maxDirectStreamCount = 8
 )
 
-// NodeState is what a Pacer needs to know from the node's core.
+// NodeState is what a Pacer needs to know from the node's core. It is set once per period.
 type NodeState struct {
-	// RoundInterval is the current least time between two Raft rounds.
+	// RoundInterval is the current least time between two Raft rounds, or 0 if the node's replicas ask for no interval.
 	RoundInterval time.Duration
-	// IsLeader means that the node leads a shard, and SpareFollowers names its followers that can take over streams.
-	IsLeader       bool
-	SpareFollowers []string
+	// Utilization is the busy fraction of the CPU in the last period.
+	Utilization float64
+	// IsLeader means that the node leads a shard.
+	IsLeader, IsGateway bool
+	// SettingsDigest changes with the region's nodes and the revoked certificates.
+	SettingsDigest uint32
 }
 
-// Advice is what a node asks of the client of one stream.
+// Advice is what a node tells the client of one stream.
 type Advice struct {
+	// NodeState has the smoothed Utilization.
+	NodeState
 	// BatchInterval is the least time between two batches, or 0 for none.
 	BatchInterval time.Duration
-	// Redirect, if not empty, names the node that should get the stream's operations for timing.RedirectDuration.
-	Redirect string
+	// StreamCount is the number of the node's open streams.
+	StreamCount int
+	// IsNotServing means that the node is a gateway that drains, or knows no leader.
+	IsNotServing bool
+	// PrefersGateways means that the node is a loaded leader, and that the stream has a small share of its clients' operations.
+	PrefersGateways bool
 }
 
 // Pacer advises the clients of a node's Execute streams. It is safe for concurrent use, and asks for nothing until SetNodeState.
 //
-// A leader's CPU time for messages grows with busy streams over interval, and each operation's wait with interval. An
-// interval in proportion to the square root of the stream count minimizes their sum. The first directStreamCount busy
-// streams each hold a slot. While all slots are held, the other streams are redirected to the followers, which pass their
-// calls on inside Raft messages. That takes about a round longer, so a follower asks for a shorter interval.
+// The interval follows the node's utilization, so clients wait only while that saves CPU time which the node lacks. The control is
+// proportional: a loaded node stays more utilized than its peers, by which clients choose among gateways.
 type Pacer struct {
-	mutex                        sync.Mutex
-	state                        NodeState
-	periodIndex                  int64
-	busyCount, previousBusyCount int
-	// slotOwners lists at most directStreamCount streams that were busy in this period or the previous one.
-	slotOwners      []*Stream
-	redirectedCount int
+	mutex        sync.Mutex
+	state        NodeState
+	streamCount  int
+	isNotServing bool
+	// busyStreams counts the streams that became busy, and operations those of all streams.
+	busyStreams, operations periodCounter
 }
 
 // Stream is a Pacer's state for one stream.
-type Stream struct {
-	// batchCount counts the batches in the period with periodIndex.
-	periodIndex, busyPeriodIndex int64
-	batchCount                   int
-	// redirectNumber spreads the streams over the followers. It is 0 until the first redirect.
-	redirectNumber int
+type Stream struct{ batches, operations periodCounter }
+
+// periodCounter counts events in the period with the given index, and in the one before.
+type periodCounter struct {
+	index             int64
+	current, previous int
 }
 
-// SetNodeState takes ownership of state.
+func (c *periodCounter) addEvents(index int64, count int) {
+	if index > c.index+1 {
+		c.current = 0
+	}
+	if index > c.index {
+		c.index, c.current, c.previous = index, 0, c.current
+	}
+	c.current += count
+}
+
+// SetNodeState takes the state at the end of a period.
 func (p *Pacer) SetNodeState(state NodeState) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	state.Utilization = p.state.Utilization + smoothingFactor*(min(state.Utilization, 1)-p.state.Utilization)
 	p.state = state
 }
 
-// ObserveBatch counts a batch that arrived on stream at the monotonic time now.
-func (p *Pacer) ObserveBatch(stream *Stream, now time.Duration) Advice {
+// SetServing sets Advice.IsNotServing, which must not wait for the end of a period.
+func (p *Pacer) SetServing(isServing bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.advancePeriod(int64(now / period))
-	if stream.periodIndex != p.periodIndex {
-		stream.periodIndex, stream.batchCount = p.periodIndex, 0
+	p.isNotServing = !isServing
+}
+
+// AddStreams takes 1 when a stream opens, and -1 when it closes.
+func (p *Pacer) AddStreams(count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.streamCount += count
+}
+
+// ObserveBatch counts a batch that arrived on stream at the monotonic time now. A probe has no operations, and only gets the advice.
+func (p *Pacer) ObserveBatch(stream *Stream, operationCount int, now time.Duration) Advice {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index, batchCount, busyCount := int64(now/period), min(operationCount, 1), 0
+	if stream.batches.addEvents(index, batchCount); stream.batches.current == busyBatchCount {
+		busyCount = batchCount
 	}
-	if stream.batchCount++; stream.batchCount == busyBatchCount {
-		p.busyCount, stream.busyPeriodIndex = p.busyCount+1, p.periodIndex
-		if len(p.slotOwners) < directStreamCount && !slices.Contains(p.slotOwners, stream) {
-			p.slotOwners = append(p.slotOwners, stream)
-		}
+	p.busyStreams.addEvents(index, busyCount)
+	stream.operations.addEvents(index, operationCount)
+	p.operations.addEvents(index, operationCount)
+	isMinor := maxDirectStreamCount*(stream.operations.current+stream.operations.previous) < p.operations.current+p.operations.previous
+	return Advice{
+		NodeState: p.state, BatchInterval: p.getBatchInterval(), StreamCount: p.streamCount, IsNotServing: p.isNotServing,
+		PrefersGateways: p.state.IsLeader && p.state.Utilization > relaxedUtilization && operationCount > 0 && isMinor,
 	}
-	return Advice{p.getBatchInterval(), p.chooseRedirect(stream)}
 }
 
 func (p *Pacer) getBatchInterval() time.Duration {
-	interval, streamCount := p.state.RoundInterval, max(1, p.busyCount, p.previousBusyCount)
-	if interval == 0 {
+	if p.state.IsGateway {
+		return p.interpolate(0, timing.MaxBatchInterval, relaxedGatewayUtilization, saturatedGatewayUtilization)
+	}
+	if p.state.RoundInterval == 0 {
 		return 0
 	}
+	return p.interpolate(p.state.RoundInterval, p.getLoadedInterval(), relaxedUtilization, loadedUtilization)
+}
+
+// getLoadedInterval is the longest useful interval of a node with replicas. The load of a node with one stream has other causes.
+//
+// A leader's CPU time for messages grows with busy streams over interval, and each operation's wait with interval. An interval in
+// proportion to the square root of the stream count minimizes their sum.
+func (p *Pacer) getLoadedInterval() time.Duration {
+	interval, streamCount := p.state.RoundInterval, max(1, p.busyStreams.current, p.busyStreams.previous)
 	if p.state.IsLeader {
 		interval = min(time.Duration(math.Sqrt(float64(streamCount))*float64(interval)), maxLeaderInterval)
 	}
 	return min(max(interval, time.Duration(streamCount)*intervalPerStream), timing.MaxBatchInterval)
 }
 
-func (p *Pacer) advancePeriod(index int64) {
-	if index <= p.periodIndex {
-		return
-	}
-	if index > p.periodIndex+1 {
-		p.busyCount = 0
-	}
-	p.periodIndex, p.busyCount, p.previousBusyCount = index, 0, p.busyCount
-	p.slotOwners = slices.DeleteFunc(p.slotOwners, func(owner *Stream) bool { return owner.busyPeriodIndex < index-1 })
-}
-
-func (p *Pacer) chooseRedirect(stream *Stream) string {
-	if len(p.state.SpareFollowers) == 0 || len(p.slotOwners) < directStreamCount || slices.Contains(p.slotOwners, stream) {
-		return ""
-	}
-	if stream.redirectNumber == 0 {
-		p.redirectedCount++
-		stream.redirectNumber = p.redirectedCount
-	}
-	return p.state.SpareFollowers[stream.redirectNumber%len(p.state.SpareFollowers)]
+func (p *Pacer) interpolate(shortest, longest time.Duration, lowUtilization, highUtilization float64) time.Duration {
+	fraction := min(max((p.state.Utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
+	return shortest + time.Duration(fraction*float64(longest-shortest))
 }

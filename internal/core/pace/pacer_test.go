@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,19 +13,29 @@ import (
 
 const roundInterval = 6 * time.Millisecond
 
-// sendBatches sends a batch on each stream every timing.MaxBatchInterval for one second from startTime, and returns the last advice for each.
-func sendBatches(pacer *Pacer, streams []Stream, startTime time.Duration) []Advice {
-	advice := make([]Advice, len(streams))
-	for now := startTime; now < startTime+time.Second; now += timing.MaxBatchInterval {
-		pacer.ObserveBatch(new(Stream), now) // A stream with one batch is not busy.
-		for index := range streams {
-			advice[index] = pacer.ObserveBatch(&streams[index], now)
+// newPacer returns a Pacer whose smoothed utilization has reached that of state.
+func newPacer(state NodeState) *Pacer {
+	pacer := new(Pacer)
+	for range 200 {
+		pacer.SetNodeState(state)
+	}
+	return pacer
+}
+
+// sendBatches sends a batch of each size on a stream of its own every timing.MaxBatchInterval for one second, and returns the last
+// advice for each.
+func sendBatches(pacer *Pacer, sizes ...int) []Advice {
+	streams, advice := make([]Stream, len(sizes)), make([]Advice, len(sizes))
+	for now := time.Duration(0); now < time.Second; now += timing.MaxBatchInterval {
+		pacer.ObserveBatch(new(Stream), 1, now) // A stream with one batch is not busy.
+		for index, size := range sizes {
+			advice[index] = pacer.ObserveBatch(&streams[index], size, now)
 		}
 	}
 	return advice
 }
 
-func TestBatchIntervalGrowsWithTheBusyStreams(t *testing.T) {
+func TestBatchIntervalOfALoadedNodeGrowsWithTheBusyStreams(t *testing.T) {
 	for streamCount, expected := range map[int]struct{ leader, follower time.Duration }{
 		1:   {roundInterval, roundInterval},
 		4:   {2 * roundInterval, roundInterval},
@@ -32,35 +43,42 @@ func TestBatchIntervalGrowsWithTheBusyStreams(t *testing.T) {
 		100: {timing.MaxBatchInterval, timing.MaxBatchInterval},
 	} {
 		for isLeader, interval := range map[bool]time.Duration{true: expected.leader, false: expected.follower} {
-			pacer, streams := Pacer{state: NodeState{RoundInterval: roundInterval, IsLeader: isLeader}}, make([]Stream, streamCount)
-			for _, advice := range sendBatches(&pacer, streams, 0) {
-				require.Equal(t, Advice{BatchInterval: interval}, advice, "%d streams, isLeader %v", streamCount, isLeader)
+			pacer := newPacer(NodeState{RoundInterval: roundInterval, IsLeader: isLeader, Utilization: 0.7})
+			for _, advice := range sendBatches(pacer, slices.Repeat([]int{1}, streamCount)...) {
+				require.Equal(t, interval, advice.BatchInterval, "%d streams, isLeader %v", streamCount, isLeader)
 			}
-			require.Equal(t, roundInterval, pacer.ObserveBatch(&streams[0], time.Second+period).BatchInterval, "after an idle period")
+			require.Equal(t, roundInterval, pacer.ObserveBatch(new(Stream), 1, time.Second+period).BatchInterval, "after an idle period")
 		}
 	}
 }
 
-func TestPacerWithoutNodeStateAsksForNothing(t *testing.T) {
-	require.Equal(t, make([]Advice, 20), sendBatches(new(Pacer), make([]Stream, 20), 0))
+func TestBatchIntervalFollowsTheUtilization(t *testing.T) {
+	for utilization, expected := range map[float64]struct{ leader, gateway time.Duration }{
+		0.25: {roundInterval, 0}, 0.6: {17200 * time.Microsecond, 6 * time.Millisecond}, 1.3: {timing.MaxBatchInterval, timing.MaxBatchInterval},
+	} {
+		sizes := slices.Repeat([]int{1}, 64)
+		leader := sendBatches(newPacer(NodeState{RoundInterval: roundInterval, IsLeader: true, Utilization: utilization}), sizes...)
+		require.InDelta(t, expected.leader, leader[0].BatchInterval, float64(time.Microsecond), "leader at %v", utilization)
+		gateway := sendBatches(newPacer(NodeState{IsGateway: true, Utilization: utilization}), sizes...)
+		require.InDelta(t, expected.gateway, gateway[0].BatchInterval, float64(time.Microsecond), "gateway at %v", utilization)
+	}
 }
 
-func TestExcessStreamsAreSpreadOverTheFollowersUntilASlotIsFree(t *testing.T) {
-	pacer := Pacer{state: NodeState{RoundInterval: roundInterval, IsLeader: true, SpareFollowers: []string{"us-2", "us-3"}}}
-	direct, excess := make([]Stream, directStreamCount), make([]Stream, 6)
-	for _, advice := range sendBatches(&pacer, direct, 0) {
-		require.Empty(t, advice.Redirect)
-	}
-	counts := map[string]int{}
-	for index := range excess {
-		redirect := pacer.ObserveBatch(&excess[index], time.Second).Redirect
-		require.Equal(t, redirect, pacer.ObserveBatch(&excess[index], time.Second).Redirect, "a stream keeps its follower")
-		counts[redirect]++
-	}
-	require.Equal(t, map[string]int{"us-2": 3, "us-3": 3}, counts)
+func TestPacerWithoutNodeStateAsksForNothing(t *testing.T) {
+	require.Equal(t, make([]Advice, 20), sendBatches(new(Pacer), slices.Repeat([]int{1}, 20)...))
+}
 
-	sendBatches(&pacer, direct[1:], time.Second)
-	require.Empty(t, pacer.ObserveBatch(&excess[0], 2*time.Second).Redirect)
+func TestLoadedLeaderSendsOnlyMinorStreamsToGateways(t *testing.T) {
+	countAdvised := func(state NodeState, sizes ...int) int {
+		return len(slices.DeleteFunc(sendBatches(newPacer(state), sizes...), func(advice Advice) bool { return !advice.PrefersGateways }))
+	}
+	loaded, fleet := NodeState{IsLeader: true, Utilization: 0.5}, slices.Repeat([]int{2}, 20)
+	require.Zero(t, countAdvised(loaded, 30))
+	require.Zero(t, countAdvised(loaded, 30, 30, 30, 30))
+	require.Equal(t, len(fleet), countAdvised(loaded, fleet...))
+	require.Equal(t, len(fleet), countAdvised(loaded, append(fleet, 30)...), "the heavy stream stays")
+	require.Zero(t, countAdvised(NodeState{IsLeader: true, Utilization: 0.3}, fleet...))
+	require.Zero(t, countAdvised(NodeState{IsGateway: true, Utilization: 0.9}, fleet...))
 }
 
 func TestLoadIsTheShareOfTheFullByteRate(t *testing.T) {
@@ -81,8 +99,11 @@ func TestLoadIsTheShareOfTheFullByteRate(t *testing.T) {
 
 func TestOnlyLocalWritesAndFirstResultsAreUrgent(t *testing.T) {
 	read, write := &wire.Request{Operation: wire.Operation_GET_PAYMENT, PaymentId: "us.k"}, &wire.Request{PaymentId: "us.k"}
-	require.True(t, IsUrgent(write, &wire.Response{}, false))
-	require.True(t, IsUrgent(read, &wire.Response{}, true))
-	require.False(t, IsUrgent(read, &wire.Response{}, false))
-	require.False(t, IsUrgent(write, &wire.Response{CrossRegion: true}, false))
+	leader, gateway := &Advice{BatchInterval: roundInterval}, &Advice{BatchInterval: roundInterval, NodeState: NodeState{IsGateway: true}}
+	for _, advice := range []*Advice{leader, gateway} {
+		require.True(t, advice.IsUrgent(write, &wire.Response{}, false))
+		require.Equal(t, advice == leader, advice.IsUrgent(read, &wire.Response{}, true))
+		require.False(t, advice.IsUrgent(read, &wire.Response{}, false))
+		require.False(t, advice.IsUrgent(write, &wire.Response{CrossRegion: true}, false))
+	}
 }

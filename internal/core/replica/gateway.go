@@ -29,15 +29,17 @@ func (h *Host) beginGateway() error {
 // tickGateway asks for the leaders whose notices are missing. That also reaches the nodes with a newer configuration, if the
 // gateway's file lacks the leaders, and starts the search for a relay, if a link has failed.
 func (h *Host) tickGateway() {
-	if h.Now >= h.startup.sendTime {
-		h.startup.sendTime = h.Now + timing.LocalResendInterval
-		for group := range h.Leaders {
-			if !h.HasLeader(group) {
-				h.requestLeaderNotice(group)
-			}
+	isRequestDue, hasLeader := h.noticeTimer.TryFire(h.Now, timing.LocalResendInterval), false
+	for group := range h.Leaders {
+		if h.HasLeader(group) {
+			hasLeader = true
+		} else if isRequestDue {
+			h.requestLeaderNotice(group)
 		}
 	}
-	h.updatePace()
+	if h.updatePace(); h.options.Pacer != nil {
+		h.options.Pacer.SetServing(hasLeader && !h.isDraining())
+	}
 	h.router.OfferResends()
 	h.Recovery.RunSlice(h.Now, recoveryShare)
 }

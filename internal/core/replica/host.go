@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/background"
 	"woodhaven.example/escrowdb/internal/core/coordinator"
@@ -34,6 +35,8 @@ type Host struct {
 	isGateway         bool
 	// requestCount is the number of clients' requests, apart from those for the status.
 	requestCount uint64
+	// noticeTimer limits a gateway's requests for leader notices.
+	noticeTimer timing.Timer
 
 	disk       *disk
 	startup    startup

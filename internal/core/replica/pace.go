@@ -9,20 +9,25 @@ import (
 
 // updatePace lets the round interval follow the load, and tells the Pacer of the node's clients.
 func (h *Host) updatePace() {
-	if h.Tuning.LoadedRoundInterval == 0 {
-		return
-	}
 	load, isDue := h.load.FinishPeriod(h.Now)
 	if !isDue {
 		return
 	}
-	if h.outbox.HasBusyFanOut() {
-		load = 1 // The envelopes of many shards cost CPU time, but add few bytes to the entries.
+	state := pace.NodeState{
+		IsLeader:  slices.ContainsFunc(h.shards, func(hosted *shard.Replica) bool { return hosted != nil && hosted.GetLeader() != nil }),
+		IsGateway: h.isGateway, SettingsDigest: uint32(h.membership.settingsDigest),
 	}
-	if h.Load = load; h.options.Pacer != nil {
-		isLeader := slices.ContainsFunc(h.shards, func(hosted *shard.Replica) bool { return hosted != nil && hosted.GetLeader() != nil })
-		h.options.Pacer.SetNodeState(pace.NodeState{
-			RoundInterval: h.GetRoundInterval(), IsLeader: isLeader, SpareFollowers: h.outbox.ListSpareFollowers(),
-		})
+	if h.Tuning.LoadedRoundInterval != 0 {
+		if h.Load = load; h.outbox.HasBusyFanOut() {
+			h.Load = 1 // The envelopes of many shards cost CPU time, but add few bytes to the entries.
+		}
+		state.RoundInterval = h.GetRoundInterval()
 	}
+	if h.options.Pacer == nil {
+		return
+	}
+	if h.options.SampleUtilization != nil {
+		state.Utilization = h.options.SampleUtilization()
+	}
+	h.options.Pacer.SetNodeState(state)
 }

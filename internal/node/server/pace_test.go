@@ -25,7 +25,7 @@ type pacedStream struct {
 }
 
 func (s *pacedStream) Send(message *pb.ResultBatch) error {
-	s.advice = pace.Advice{BatchInterval: time.Duration(message.BatchIntervalUs) * time.Microsecond, Redirect: message.Redirect}
+	s.advice = pace.Advice{BatchInterval: time.Duration(message.BatchIntervalUs) * time.Microsecond, PrefersGateways: message.PrefersGateways}
 	return s.singleBatchStream.Send(message)
 }
 
@@ -55,15 +55,15 @@ func executePacedBatch(t *testing.T, pacer *pace.Pacer, acceptsPace bool, steps 
 	}
 }
 
-func newTestPacer(spareFollowers ...string) *pace.Pacer {
+func newTestPacer() *pace.Pacer {
 	pacer := new(pace.Pacer)
-	pacer.SetNodeState(pace.NodeState{RoundInterval: testPace, IsLeader: true, SpareFollowers: spareFollowers})
+	pacer.SetNodeState(pace.NodeState{RoundInterval: testPace, IsLeader: true})
 	return pacer
 }
 
 func TestReadsOnAPacedStreamJoinTheNextAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		expectedDelays := []time.Duration{0, 0, pace.GetAnswerTimeout(testPace), 0, 0}
+		expectedDelays := []time.Duration{0, 0, 2 * testPace, 0, 0}
 		executePacedBatch(t, newTestPacer(), true, [][]int{{0}, {3, 1}, {4}, {2}, {5}}, func(step int, delay time.Duration, advice pace.Advice) {
 			require.Equal(t, expectedDelays[step], delay, "step %d", step)
 			require.Equal(t, pace.Advice{BatchInterval: testPace}, advice)
@@ -80,14 +80,15 @@ func TestPaceAppliesOnlyToStreamsThatAcceptIt(t *testing.T) {
 	})
 }
 
-func TestRedirectIsSentOncePerBatch(t *testing.T) {
+func TestLoadedLeaderAsksForGatewaysAlsoWithoutAcceptPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer, busyStreams := newTestPacer("us-2"), make([]pace.Stream, 100)
-		for index := range 100 * len(busyStreams) {
-			pacer.ObserveBatch(&busyStreams[index/100], math.MaxInt64)
+		pacer := new(pace.Pacer)
+		for range 10 {
+			pacer.SetNodeState(pace.NodeState{RoundInterval: testPace, IsLeader: true, Utilization: 1})
 		}
-		executePacedBatch(t, pacer, true, [][]int{{0}, {3, 4, 5, 1}, {2}}, func(step int, _ time.Duration, advice pace.Advice) {
-			require.Equal(t, []string{"us-2", "", ""}[step], advice.Redirect)
+		pacer.ObserveBatch(new(pace.Stream), 100, math.MaxInt64)
+		executePacedBatch(t, pacer, false, [][]int{{0}, {1}, {2}, {3}, {4}, {5}}, func(_ int, _ time.Duration, advice pace.Advice) {
+			require.Equal(t, pace.Advice{PrefersGateways: true}, advice)
 		})
 	})
 }

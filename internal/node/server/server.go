@@ -43,7 +43,7 @@ type Options struct {
 	NodeTLS *tls.Config
 	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
 	ApplyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
-	// Pacer advises the Execute streams that accept the node's pace. Nil asks for nothing.
+	// Pacer advises the clients of the Execute streams. Nil asks for nothing.
 	Pacer *pace.Pacer
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger

@@ -46,14 +46,14 @@ type completion struct {
 // The receiver validates a batch and submits it in one call. The backend's callback only appends to completions. The
 // sender takes all completions at once, so results coalesce while it is busy. With a Batch-Interval it also
 // waits that long after a message, unless every operation is complete: results then take no more messages than the
-// requests did. On a stream that the node paces, only results that are not urgent wait (pace.IsUrgent).
+// requests did. On a stream that the node paces, only results that are not urgent wait (pace.Advice.IsUrgent).
 //
 // An operation counts as in flight until its result is sent. At the limit the receiver stops reading, and HTTP/2 flow
 // control blocks the client, which also bounds the memory held for a client that does not read its results.
 type executeStream struct {
 	service *service
 	stream  pb.Ledger_ExecuteServer
-	// advice is the node's for the last batch. It stays nil without Accept-Pace.
+	// advice is the node's for the last batch. Without Accept-Pace, it has no BatchInterval.
 	advice atomic.Pointer[pace.Advice]
 
 	mutex         sync.Mutex
@@ -76,6 +76,11 @@ type executeStream struct {
 func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 	e := &executeStream{service: s, stream: stream}
 	e.senderReady.L, e.receiverReady.L = &e.mutex, &e.mutex
+	e.advice.Store(new(pace.Advice))
+	if s.pacer != nil {
+		s.pacer.AddStreams(1)
+		defer s.pacer.AddStreams(-1)
+	}
 	defer context.AfterFunc(s.stopping, func() {
 		e.closeInput(status.Error(codes.Unavailable, "the node is stopping; retry on another node with the same ID"))
 	})()
@@ -119,24 +124,25 @@ func (e *executeStream) receiveBatches() error {
 		if err := e.reserveCapacity(len(message.batch.Operations)); err != nil {
 			return err
 		}
+		advice := new(pace.Advice)
+		if e.service.pacer != nil {
+			if *advice = e.service.pacer.ObserveBatch(&activity, len(message.batch.Operations), startTime); !options.acceptsPace {
+				advice.BatchInterval = 0
+			}
+			e.advice.Store(advice)
+		}
 		if len(message.batch.Operations) == 0 {
 			e.scheduleProbeAnswer()
 			continue
 		}
-		isPaced := false
-		if options.acceptsPace && e.service.pacer != nil {
-			advice := e.service.pacer.ObserveBatch(&activity, startTime)
-			isPaced = advice.BatchInterval > 0
-			e.advice.Store(&advice)
-		}
 		requests, tags, rejections := e.service.convertBatch(&message.batch, options)
 		if len(rejections) > 0 {
-			e.appendCompletions(isPaced, rejections...)
+			e.appendCompletions(advice.BatchInterval > 0, rejections...)
 		}
 		if len(requests) > 0 {
 			var hasResult atomic.Bool
 			e.service.backend.Submit(requests, e.service.startTime.Add(startTime), func(index int, response *wire.Response) {
-				isUrgent := isPaced && pace.IsUrgent(requests[index], response, !hasResult.Swap(true))
+				isUrgent := advice.IsUrgent(requests[index], response, !hasResult.Swap(true))
 				e.appendCompletions(isUrgent, completion{tag: tags[index], request: requests[index], response: response, startTime: startTime})
 			})
 		}
@@ -226,7 +232,6 @@ func (e *executeStream) sendResults() error {
 	interval := getCallOptions(ctx).batchInterval
 	var completions []completion
 	var nextSendTime time.Time
-	var sentAdvice *pace.Advice
 	for {
 		var err error
 		if completions, err = e.exchangeCompletions(completions, nextSendTime); err != nil {
@@ -235,15 +240,8 @@ func (e *executeStream) sendResults() error {
 		e.service.metrics.observeCompletions(completions, e.service.getUptime())
 		e.service.finishStreamTimings(completions)
 		renderer.retryDelay = e.service.queue.getRetryDelay()
-		var advice pace.Advice
-		// A redirect is sent once, so that a late result does not renew it.
-		if latest := e.advice.Load(); latest != nil {
-			if advice = *latest; latest == sentAdvice {
-				advice.Redirect = ""
-			}
-			sentAdvice = latest
-		}
-		nextSendTime = time.Now().Add(max(interval, pace.GetAnswerTimeout(advice.BatchInterval)))
+		advice := e.advice.Load()
+		nextSendTime = time.Now().Add(max(interval, advice.GetAnswerTimeout()))
 		for range e.unansweredProbeCount.Swap(0) {
 			if err := e.sendMessage(&pb.ResultBatch{}, advice); err != nil {
 				return err
@@ -259,8 +257,9 @@ func (e *executeStream) sendResults() error {
 	}
 }
 
-func (e *executeStream) sendMessage(message *pb.ResultBatch, advice pace.Advice) error {
-	message.BatchIntervalUs, message.Redirect = uint32(advice.BatchInterval.Microseconds()), advice.Redirect
+func (e *executeStream) sendMessage(message *pb.ResultBatch, advice *pace.Advice) error {
+	message.BatchIntervalUs, message.PrefersGateways, message.NotServing = uint32(advice.BatchInterval.Microseconds()), advice.PrefersGateways, advice.IsNotServing
+	message.LoadPercent, message.StreamCount, message.SettingsDigest = uint32(100*advice.Utilization), uint32(advice.StreamCount), advice.SettingsDigest
 	if tracker, isTracker := e.service.backend.(LeaderTracker); isTracker {
 		message.LeaderVersion = tracker.GetLeaderVersion()
 	}

@@ -35,6 +35,9 @@ type processor struct {
 	busyUntil, totalTime time.Duration
 	// periodTime is the work in the quota period that ends at periodEnd.
 	periodEnd, periodTime time.Duration
+	// utilization is the busy fraction before sampleTime, when totalTime was sampledTotal.
+	utilization              float64
+	sampleTime, sampledTotal time.Duration
 	// freezes lists the times from the end of a quota to the end of its period, in order.
 	freezes []timeRange
 }
@@ -77,6 +80,19 @@ func (p *processor) getBusyShare(now time.Duration) float64 {
 		return 0
 	}
 	return float64(p.totalTime) / float64(now-p.startTime)
+}
+
+// sampleUtilization implements replica.Options.SampleUtilization. As in production, its result is one period old.
+func (n *node) sampleUtilization() float64 {
+	p := n.processor
+	if p == nil {
+		return n.s.sampleUtilization()
+	}
+	previous := p.utilization
+	if elapsed := n.s.now - p.sampleTime; elapsed >= quotaPeriod {
+		p.utilization, p.sampleTime, p.sampledTotal = float64(p.totalTime-p.sampledTotal)/float64(elapsed), n.s.now, p.totalTime
+	}
+	return previous
 }
 
 // runAfterWork calls run once the node has done work of the given cost, which is at once without a processor.

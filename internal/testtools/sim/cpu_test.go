@@ -52,10 +52,9 @@ func TestUnaryWritesBypassTheProxies(t *testing.T) {
 	require.Less(t, result.Metrics.LocalP50Millis, 12.0)
 }
 
-func TestManyClientsAreRedirected(t *testing.T) {
+func TestManyClientsArePacedByTheLeadersLoad(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	result := runWithCPUCosts(t, 8000, 16)
-	require.Positive(t, result.Counters["sim_redirects"])
 	require.Less(t, result.Metrics.LocalP99Millis, 40.0)
 }

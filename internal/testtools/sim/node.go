@@ -137,7 +137,7 @@ func (n *node) startProcess() {
 		Cluster: n.cluster, OnCluster: n.storeCluster, Node: n.id, FS: n.disk, Scheduler: p, Network: p, Clock: p,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.logger.With("node", n.name),
 		Tuning: s.scenario.tuning, Archive: p.getArchive(), Pacer: &p.pacer, SkipWitnessCheck: s.options.SkipWitnessCheck,
-		RecreationDelay: s.recreationDelay, GetResources: getAmpleResources, SampleUtilization: s.sampleUtilization,
+		RecreationDelay: s.recreationDelay, GetResources: getAmpleResources, SampleUtilization: n.sampleUtilization,
 	})
 	if err != nil {
 		p.handleError(err)

@@ -31,13 +31,13 @@ func (s *simulation) drawHopDelay() time.Duration {
 // executeStream models both ends of one SDK client's stream to one node, with the production rules of package pace.
 type executeStream struct {
 	*process
-	clientIndex int
 
 	// The client's end.
-	unsent                      []streamOperation
-	batchInterval, nextSendTime time.Duration
-	redirect                    *node
-	redirectUntil               time.Duration
+	unsent        []streamOperation
+	batchInterval time.Duration
+	// A write may be sent from nextSendTime, and a batch of reads from nextReadTime. sendCount counts the batches.
+	nextSendTime, nextReadTime time.Duration
+	sendCount                  int
 
 	// The node's end.
 	activity      pace.Stream
@@ -54,26 +54,37 @@ type streamOperation struct {
 
 func (p *process) getStream(clientIndex int) *executeStream {
 	for len(p.streams) <= clientIndex {
-		p.streams = append(p.streams, &executeStream{process: p, clientIndex: len(p.streams), batchInterval: sdk.DefaultBatchInterval})
+		p.streams = append(p.streams, &executeStream{process: p})
 	}
 	return p.streams[clientIndex]
 }
 
-// sendOnStream sends request through a random client.
+// sendOnStream sends request through a random client. The clients are spread evenly over a region's gateways.
 func (p *process) sendOnStream(request *wire.Request, done responseHandler) {
-	s := p.s
-	stream := p.getStream(s.random.IntN(s.options.ClientCount))
-	if s.now < stream.redirectUntil {
-		stream = stream.redirect.process.getStream(stream.clientIndex)
+	s, clientCount := p.s, p.s.options.ClientCount
+	if p.isGateway() {
+		clientCount = max(1, clientCount/len(s.regions[p.id.Region()].gateways))
 	}
-	if stream.unsent = append(stream.unsent, streamOperation{request, done}); len(stream.unsent) == 1 {
-		s.scheduleAfter(max(0, stream.nextSendTime-s.now)+s.random.drawUniform(s.scenario.batchDelay), stream.sendBatch)
+	stream := p.getStream(s.random.IntN(clientCount))
+	stream.unsent = append(stream.unsent, streamOperation{request, done})
+	sendTime, sendCount := stream.nextSendTime, stream.sendCount
+	if !request.IsWrite() {
+		sendTime = max(sendTime, stream.nextReadTime)
+	}
+	if len(stream.unsent) == 1 || p.isGateway() {
+		s.scheduleAfter(max(0, sendTime-s.now)+s.random.drawUniform(s.scenario.batchDelay), func() {
+			if stream.sendCount == sendCount {
+				stream.sendBatch()
+			}
+		})
 	}
 }
 
 func (e *executeStream) sendBatch() {
 	batch := e.unsent
-	e.unsent, e.nextSendTime = nil, e.s.now+e.batchInterval
+	if e.unsent, e.nextSendTime, e.sendCount = nil, e.s.now+max(e.batchInterval, sdk.DefaultBatchInterval), e.sendCount+1; e.isGateway() {
+		e.nextReadTime = e.s.now + timing.GetGatewayReadInterval(e.batchInterval)
+	}
 	e.s.scheduleAfter(e.s.drawHopDelay(), func() {
 		e.runAfterWork(packetCost+time.Duration(len(batch))*streamOperationCost, func() { e.receiveBatch(batch) })
 	})
@@ -81,15 +92,15 @@ func (e *executeStream) sendBatch() {
 
 func (e *executeStream) receiveBatch(batch []streamOperation) {
 	e.s.counters["sim_batches"]++
-	e.advice, e.inFlightCount = e.pacer.ObserveBatch(&e.activity, e.s.now), e.inFlightCount+len(batch)
+	e.advice, e.inFlightCount = e.pacer.ObserveBatch(&e.activity, len(batch), e.s.now), e.inFlightCount+len(batch)
 	isFirst := true
 	for _, operation := range batch {
 		e.submitRequest(operation.request, func(response *wire.Response) {
 			e.completed = append(e.completed, func() { operation.done(response) })
-			if pace.IsUrgent(operation.request, response, isFirst) || len(e.completed) == e.inFlightCount {
+			if e.advice.IsUrgent(operation.request, response, isFirst) || len(e.completed) == e.inFlightCount {
 				e.scheduleAnswer(e.s.now)
 			} else if len(e.completed) == 1 {
-				e.scheduleAnswer(e.answerTime + pace.GetAnswerTimeout(e.advice.BatchInterval))
+				e.scheduleAnswer(e.answerTime + max(e.advice.GetAnswerTimeout(), sdk.DefaultBatchInterval))
 			}
 			isFirst = false
 		})
@@ -105,22 +116,12 @@ func (e *executeStream) scheduleAnswer(sendTime time.Duration) {
 		}
 		s.counters["sim_answers"]++
 		completed, advice := e.completed, e.advice
-		e.completed, e.inFlightCount, e.answerTime, e.advice.Redirect = nil, e.inFlightCount-len(completed), s.now, ""
+		e.completed, e.inFlightCount, e.answerTime = nil, e.inFlightCount-len(completed), s.now
 		s.scheduleAfter(e.processor.addWork(s.now, packetCost)+s.drawHopDelay(), func() {
-			e.followAdvice(advice)
+			e.batchInterval = advice.BatchInterval
 			for _, deliver := range completed {
 				deliver()
 			}
 		})
 	})
-}
-
-func (e *executeStream) followAdvice(advice pace.Advice) {
-	e.batchInterval = advice.BatchInterval
-	for _, target := range e.s.regions[e.id.Region()].servers {
-		if target.name == advice.Redirect {
-			e.redirect, e.redirectUntil = target, e.s.now+timing.RedirectDuration
-			e.s.counters["sim_redirects"]++
-		}
-	}
 }

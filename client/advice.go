@@ -1,0 +1,60 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
+)
+
+// nodeAdvice is what a node has said about itself in its last message.
+type nodeAdvice struct {
+	paceMicroseconds, loadPercent, streamCount atomic.Uint32
+	isNotServing                               atomic.Bool
+	// These belong to the stream's receiver.
+	leaderVersion, settingsDigest uint32
+}
+
+// adoptAdvice takes the fields of batch other than its results.
+func (n *node) adoptAdvice(batch *pb.ResultBatch) {
+	n.paceMicroseconds.Store(batch.GetBatchIntervalUs())
+	n.loadPercent.Store(min(batch.GetLoadPercent(), 100))
+	n.streamCount.Store(min(batch.GetStreamCount(), maxStreamCount))
+	n.isNotServing.Store(batch.GetNotServing())
+	route := &n.client.route
+	if batch.GetPrefersGateways() {
+		route.isAdvised.Store(true)
+	}
+	// Through a gateway, the client needs no leaders, and so polls no status that would also bring the settings.
+	isStale := batch.GetLeaderVersion() != n.leaderVersion
+	if route.isActive.Load() {
+		isStale = batch.GetSettingsDigest() != n.settingsDigest
+	}
+	if n.leaderVersion, n.settingsDigest = batch.GetLeaderVersion(), batch.GetSettingsDigest(); isStale {
+		n.client.leaderSource.Store(n)
+		n.client.staleLeaders.notify()
+	}
+}
+
+// maxStreamCount bounds the delays that the client derives from a node's count.
+const maxStreamCount = 2000
+
+func (a *nodeAdvice) getLoad() int { return int(a.loadPercent.Load()) }
+
+func (a *nodeAdvice) getPace() time.Duration {
+	return min(time.Duration(a.paceMicroseconds.Load())*time.Microsecond, MaxBatchInterval)
+}
+
+// getBatchInterval returns the minimum time between two batches.
+func (n *node) getBatchInterval() time.Duration {
+	return max(n.client.options.BatchInterval, n.getPace())
+}
+
+// getReadInterval is getBatchInterval for a batch that has only reads.
+func (n *node) getReadInterval() time.Duration {
+	if !n.isGateway {
+		return 0
+	}
+	return timing.GetGatewayReadInterval(n.getPace())
+}

@@ -1,0 +1,186 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/client/clienttest"
+)
+
+// fleetStreamCount makes a gateway look as if it had many clients.
+const fleetStreamCount = 30
+
+// gatewayRegion has a leader and its gateways. Each confirms a write with its own name as the ID.
+type gatewayRegion struct {
+	t           *testing.T
+	leader      *clienttest.Node
+	gateways    []*clienttest.Node
+	endpoints   *client.Endpoints
+	statusCount atomic.Int64
+}
+
+func startGatewayRegion(t *testing.T, gatewayCount int, advice *pb.ResultBatch) *gatewayRegion {
+	r := &gatewayRegion{t: t}
+	nodes := make([]*clienttest.Node, 1+gatewayCount)
+	var addresses atomic.Pointer[[]*pb.NodeAddress]
+	for index := range nodes {
+		name := fmt.Sprintf("us-%d", index+1)
+		nodes[index] = &clienttest.Node{Name: name, IsGateway: index > 0}
+		nodes[index].HandleOperation = func(_ *batch, request *operation) *result {
+			if request.GetDeposit().GetAccountId() == "us.slow" {
+				return nil
+			}
+			return clienttest.NewWriteResult(&pb.WriteResponse{Id: name, Status: client.Confirmed})
+		}
+		nodes[index].HandleUnary = func(context.Context, any) (any, error) {
+			r.statusCount.Add(1)
+			return &pb.NodeStatus{ShardLeaders: []string{"us-1"}, Nodes: *addresses.Load()}, nil
+		}
+		if index > 0 {
+			nodes[index].Advice.Store(advice)
+		}
+	}
+	r.leader, r.gateways, r.endpoints = nodes[0], nodes[1:], clienttest.StartNodes(t, "us", nodes...)
+	var listed []*pb.NodeAddress
+	for _, node := range r.endpoints.Regions["us"].Nodes {
+		listed = append(listed, &pb.NodeAddress{Name: node.Name, GrpcAddress: node.GRPC, Gateway: node.Gateway})
+	}
+	addresses.Store(&listed)
+	return r
+}
+
+func (r *gatewayRegion) openClient(options client.Options) *client.Client {
+	options.Timeout = testTimeout
+	ledger, err := client.New(r.endpoints, options)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { require.NoError(r.t, ledger.Close()) })
+	return ledger
+}
+
+// findServingNode returns the node that confirms a write of ledger.
+func (r *gatewayRegion) findServingNode(ledger *client.Client) *clienttest.Node {
+	response, err := ledger.Deposit(r.t.Context(), "us.a", 1)
+	require.NoError(r.t, err)
+	nodes := append([]*clienttest.Node{r.leader}, r.gateways...)
+	return nodes[slices.IndexFunc(nodes, func(node *clienttest.Node) bool { return node.Name == response.GetId() })]
+}
+
+// waitForGatewayPair waits until the only client has streams to two gateways and no other node, and returns its primary.
+func (r *gatewayRegion) waitForGatewayPair(ledger *client.Client) (primary *clienttest.Node) {
+	waitUntil(r.t, func() bool {
+		streamCount, probeCount := 0, 0
+		for _, gateway := range r.gateways {
+			streamCount, probeCount = streamCount+gateway.GetStreamCount(), probeCount+int(min(gateway.GetProbeCount(), 1))
+		}
+		primary = r.findServingNode(ledger)
+		return primary.IsGateway && streamCount == 2 && probeCount >= 2 && r.leader.GetStreamCount() == 0
+	})
+	return primary
+}
+
+func TestSingleClientGoesToTheLeaderUntilThatAsksForGateways(t *testing.T) {
+	t.Parallel()
+	r := startGatewayRegion(t, 4, nil)
+	ledger := r.openClient(client.Options{})
+	waitUntil(t, func() bool { return r.findServingNode(ledger) == r.leader })
+	r.leader.Advice.Store(&pb.ResultBatch{PrefersGateways: true})
+	r.waitForGatewayPair(ledger)
+
+	r.leader.Advice.Store(nil)
+	require.Never(t, func() bool { return r.leader.GetStreamCount() > 0 }, 300*time.Millisecond, 10*time.Millisecond,
+		"the leader's relief must not bring the client back")
+}
+
+func TestClientDiscoversGatewaysThatItsEndpointsLack(t *testing.T) {
+	t.Parallel()
+	r := startGatewayRegion(t, 3, nil)
+	r.leader.Advice.Store(&pb.ResultBatch{PrefersGateways: true})
+	leader := r.endpoints.Regions["us"].Nodes[0]
+	r.endpoints.Regions["us"] = client.RegionEndpoints{Nodes: []client.NodeEndpoint{leader, {Name: "us-down", GRPC: leader.GRPC}}}
+	r.waitForGatewayPair(r.openClient(client.Options{}))
+}
+
+func TestClientOfAFleetNeverConnectsToALeader(t *testing.T) {
+	t.Parallel()
+	r := startGatewayRegion(t, 4, &pb.ResultBatch{StreamCount: fleetStreamCount})
+	ledger := r.openClient(client.Options{SilenceTimeout: testTimeout})
+	r.waitForGatewayPair(ledger)
+	require.Zero(t, r.leader.GetProbeCount())
+
+	for _, gateway := range r.gateways {
+		gateway.Advice.Store(&pb.ResultBatch{StreamCount: fleetStreamCount, SettingsDigest: 1})
+	}
+	waitUntil(t, func() bool { return r.findServingNode(ledger).IsGateway && r.statusCount.Load() > 0 })
+}
+
+func TestHeavyClientLeavesTheGatewaysAndIgnoresTheAdvice(t *testing.T) {
+	t.Parallel()
+	r := startGatewayRegion(t, 2, &pb.ResultBatch{StreamCount: fleetStreamCount})
+	r.leader.Advice.Store(&pb.ResultBatch{PrefersGateways: true})
+	ledger := r.openClient(client.Options{})
+	r.waitForGatewayPair(ledger)
+	usesLeader := func() bool {
+		results, _ := submitAndWait(t.Context(), ledger, newDeposits(6000), client.SubmitOptions{})
+		return results[0].GetWrite().GetId() == r.leader.Name
+	}
+	waitUntil(t, usesLeader)
+	for range 5 {
+		require.True(t, usesLeader())
+	}
+}
+
+func TestClientLeavesAGatewayThatIsLostDrainingOrLoaded(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(gateway *clienttest.Node){
+		"lost":     (*clienttest.Node).Stop,
+		"draining": func(gateway *clienttest.Node) { gateway.Advice.Store(&pb.ResultBatch{NotServing: true}) },
+		"loaded":   func(gateway *clienttest.Node) { gateway.Advice.Store(&pb.ResultBatch{LoadPercent: 90}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startGatewayRegion(t, 3, &pb.ResultBatch{StreamCount: fleetStreamCount})
+			ledger := r.openClient(client.Options{})
+			primary := r.waitForGatewayPair(ledger)
+			disturb(primary)
+			waitUntil(t, func() bool { next := r.findServingNode(ledger); return next != primary && next.IsGateway })
+		})
+	}
+}
+
+func TestClientUsesTheLeaderWithoutAnyGateway(t *testing.T) {
+	t.Parallel()
+	r := startGatewayRegion(t, 2, &pb.ResultBatch{StreamCount: fleetStreamCount})
+	ledger := r.openClient(client.Options{})
+	r.waitForGatewayPair(ledger)
+	for _, gateway := range r.gateways {
+		gateway.Stop()
+	}
+	require.Same(t, r.leader, r.findServingNode(ledger))
+}
+
+func TestWriteIsRepeatedEarlyOnlyIfItsGatewayIsStalled(t *testing.T) {
+	t.Parallel()
+	r := startGatewayRegion(t, 2, &pb.ResultBatch{StreamCount: fleetStreamCount})
+	// Neither timeout can cause the repetition.
+	ledger := r.openClient(client.Options{SilenceTimeout: time.Hour, AttemptTimeout: time.Hour})
+	primary := r.waitForGatewayPair(ledger)
+	probeCount := primary.GetProbeCount()
+	go func() { _, _ = ledger.Deposit(t.Context(), "us.slow", 1) }()
+	waitUntil(t, func() bool { return primary.GetProbeCount() > probeCount || r.findStandby(primary).GetProbeCount() > 1 })
+
+	primary = r.findServingNode(ledger)
+	defer primary.Pause()()
+	require.Same(t, r.findStandby(primary), r.findServingNode(ledger))
+}
+
+func (r *gatewayRegion) findStandby(primary *clienttest.Node) *clienttest.Node {
+	return r.gateways[1-slices.Index(r.gateways, primary)]
+}
