@@ -245,7 +245,8 @@ func (s *http2Session) writeRequestLocked(call *http2Call) {
 		go call.finishCall(newErrorResult(codes.InvalidArgument, err))
 		return
 	}
-	s.fieldBuffer = append(fields, s.commonFields...)
+	s.fieldBuffer = fields
+	s.fieldBuffer = append(s.fieldBuffer, s.commonFields...)
 	if call.consistencyToken != "" {
 		s.fieldBuffer = append(s.fieldBuffer, hpack.HeaderField{Name: "consistency-token", Value: call.consistencyToken, Sensitive: true})
 	}
