@@ -57,6 +57,11 @@ type Outbox struct {
 	announcementTime time.Duration
 	// reviewTime is when the routes are next checked.
 	reviewTime time.Duration
+
+	// busyGateways lists the gateways that set the interval of turn.Pacing.RoundGrid.
+	busyGateways []*peer
+	// flushTime is that of the last Flush.
+	flushTime time.Duration
 }
 
 // peer is the state for one other node.
@@ -66,6 +71,10 @@ type peer struct {
 	express    expressLane
 	route      route
 	proxy      proxyState
+	// isGatewayLink is the result of Outbox.isGatewayLink. Such a peer has a batchSource, or on a gateway a batchTimer.
+	isGatewayLink bool
+	batchSource   batchSource
+	batchTimer    batchTimer
 }
 
 type outboxLane struct {
@@ -79,6 +88,8 @@ type outboxLane struct {
 	content  contentKind
 	// lastSendTime is 0 if the next envelope must not wait.
 	lastSendTime time.Duration
+	// openTime is when the lane last became pending.
+	openTime     time.Duration
 	messageCount int
 
 	// forwarded holds the envelopes whose next hop is the peer, the first of them since forwardTime.
@@ -128,7 +139,7 @@ func (o *Outbox) TakeLocal() *wire.Envelope {
 func (o *Outbox) getPeer(node config.NodeID) *peer {
 	found := o.peers[node]
 	if found == nil {
-		found = &peer{node: node, route: newRoute(o.turn.Node, node, o.turn.ShardCount)}
+		found = &peer{node: node, isGatewayLink: o.isGatewayLink(node), route: newRoute(o.turn.Node, node, o.turn.ShardCount)}
 		found.live.peer, found.bulk.peer, found.bulk.isBulk, found.bulk.isAlwaysDirect = found, found, true, !o.isRemote(node)
 		o.peers[node] = found
 	}
@@ -146,7 +157,7 @@ func (o *Outbox) isRemote(node config.NodeID) bool { return node.Region() != o.t
 
 func (o *Outbox) markPending(lane *outboxLane, content contentKind) {
 	if lane.content = max(lane.content, content); !lane.isPending {
-		lane.isPending, o.pending = true, append(o.pending, lane)
+		lane.isPending, lane.openTime, o.pending = true, o.turn.Now, append(o.pending, lane)
 	}
 }
 
@@ -185,19 +196,24 @@ func (o *Outbox) openLeaderEnvelope(group int, content contentKind) *wire.Envelo
 	return nil
 }
 
-// SendReply answers the call with the given ID.
+// SendReply answers the call with the given ID. On a gateway link, the reply waits for those of the next commit.
 func (o *Outbox) SendReply(to config.NodeID, id uint64, response *wire.Response) *wire.Reply {
-	envelope := o.GetEnvelope(to, false)
+	content := urgentContent
+	if to != o.turn.Node && o.getPeer(to).isGatewayLink {
+		content = backgroundContent
+	}
+	envelope := o.openEnvelope(to, false, content)
 	envelope.Replies = append(envelope.Replies, o.NewReply(id, response))
 	return envelope.Replies[len(envelope.Replies)-1]
 }
 
 // Flush sends the envelopes that are due. fillHeader sets the fields that describe the sender.
 func (o *Outbox) Flush(fillHeader func(to config.NodeID, bulk bool, envelope *wire.Envelope)) {
-	o.fillHeader = fillHeader
+	o.fillHeader, o.flushTime = fillHeader, o.turn.Now
 	if elapsed := o.turn.Now - o.periodStart; elapsed >= spacingPeriod {
 		o.periodStart = o.turn.Now
 		o.updateSpacing()
+		o.updateRoundGrid()
 		o.updateProxies(elapsed)
 	}
 	o.checkProxies()
@@ -237,6 +253,8 @@ func (o *Outbox) getSendTime(lane *outboxLane) time.Duration {
 	switch {
 	case lane.isBulk || lane.lastSendTime == 0 || len(lane.envelope.RaftMessages) > 0:
 		return 0
+	case lane.peer.isGatewayLink:
+		return o.getGatewaySendTime(lane)
 	case o.isRemote(lane.peer.node):
 		return lane.lastSendTime + o.turn.Tuning.RemoteSpacing
 	case lane.content == backgroundContent:
@@ -295,6 +313,9 @@ func (o *Outbox) describeSender(lane *outboxLane, envelope *wire.Envelope) {
 // sealEnvelope completes the envelope of lane for encoding.
 func (o *Outbox) sealEnvelope(lane *outboxLane) {
 	o.describeSender(lane, &lane.envelope)
+	if lane.peer.isGatewayLink && !lane.isBulk {
+		lane.envelope.BatchSchedule = o.newBatchSchedule(lane.peer)
+	}
 	if route := &lane.peer.route; route.isActive && !lane.isBulk {
 		lane.envelope.RouteStatus = route.takeStatus(o.chooseProxy(lane.peer), lane.content > ackContent, o.turn.Now)
 	}
@@ -302,7 +323,7 @@ func (o *Outbox) sealEnvelope(lane *outboxLane) {
 
 func (o *Outbox) resetEnvelope(lane *outboxLane) {
 	lane.envelope, lane.content, lane.lastSendTime = wire.Envelope{}, noContent, o.turn.Now
-	if !o.isRemote(lane.peer.node) {
+	if !o.isRemote(lane.peer.node) && !lane.peer.isGatewayLink {
 		if lane.messageCount++; lane.messageCount == 1 {
 			o.used = append(o.used, lane)
 		}

@@ -116,9 +116,14 @@ type Pacing struct {
 	Tuning Tuning
 	// Load is from 0, for an idle node, to 1, for one that must save packets. It stays 0 without Tuning.LoadedRoundInterval.
 	Load float64
+	// RoundGrid has the times at which the node's Raft rounds start, while it is active. Busy gateways send for those times.
+	RoundGrid Grid
 }
 
 // GetRoundInterval returns the least time between two Raft rounds of a shard at the current Load.
 func (p *Pacing) GetRoundInterval() time.Duration {
+	if ExperimentRound != 0 {
+		return ExperimentRound
+	}
 	return p.Tuning.RoundInterval + time.Duration(p.Load*float64(p.Tuning.LoadedRoundInterval-p.Tuning.RoundInterval))
 }

@@ -1,0 +1,181 @@
+package outbox
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	gatewayTestStep = 50 * time.Microsecond
+	testCommitTime  = 3 * time.Millisecond
+)
+
+// gatewayRegion has a leader on node 0, which commits the writes of each round after testCommitTime and answers reads at once.
+// Each node's clock has its own origin, and each gateway its own distance from the leader.
+type gatewayRegion struct {
+	t      *testing.T
+	random *rand.Rand
+	now    time.Duration
+	leader *gatewayTestNode
+	// nodes is indexed by node, and gateways is its tail.
+	nodes, gateways []*gatewayTestNode
+	events          map[time.Duration][]func()
+	queued          []queuedWrite
+	roundTime       time.Duration
+	// extraDelay is added to the leader's envelopes.
+	extraDelay time.Duration
+	result     gatewayResult
+}
+
+type queuedWrite struct {
+	from        config.NodeID
+	arrivalTime time.Duration
+}
+
+type gatewayResult struct {
+	batchCount, answerCount, callCount, replyCount int
+	// missedCount counts the writes that waited more than half an interval for their round.
+	writeCount, missedCount int
+	roundWait               time.Duration
+}
+
+type gatewayTestNode struct {
+	*Outbox
+	region                 *gatewayRegion
+	clockOrigin, linkDelay time.Duration
+}
+
+func newGatewayRegion(t *testing.T, gatewayCount int) *gatewayRegion {
+	settings := configtest.NewCluster(1, config.ReplicaCount+gatewayCount, config.ReplicaCount, "us")
+	for index := range gatewayCount {
+		settings.Regions[0].Nodes[config.ReplicaCount+index].Gateway = true
+	}
+	r := &gatewayRegion{t: t, random: rand.New(rand.NewPCG(1, 2)), events: map[time.Duration][]func(){}}
+	for id := range settings.IterateNodes() {
+		node := &gatewayTestNode{region: r, clockOrigin: time.Second + r.drawDuration(time.Hour), linkDelay: r.drawDuration(time.Millisecond)}
+		node.Outbox = New(NewEnvironment(turn.NewContext(settings, id, turn.NewSingleCoreTuning(), nil, slog.New(slog.DiscardHandler))), node)
+		r.nodes = append(r.nodes, node)
+	}
+	r.leader, r.gateways = r.nodes[0], r.nodes[config.ReplicaCount:]
+	return r
+}
+
+func (r *gatewayRegion) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(1+r.random.Int64N(int64(limit/gatewayTestStep))) * gatewayTestStep
+}
+
+func (r *gatewayRegion) scheduleEvent(delay time.Duration, run func()) {
+	r.events[r.now+delay] = append(r.events[r.now+delay], run)
+}
+
+func (n *gatewayTestNode) Send(to config.NodeID, _ bool, payload []byte) {
+	r, target := n.region, n.region.nodes[to.Index()]
+	delay := r.drawDuration(400 * time.Microsecond)
+	if n == r.leader {
+		r.result.answerCount++
+		delay += target.linkDelay + r.extraDelay
+	} else {
+		r.result.batchCount++
+		delay += n.linkDelay
+	}
+	r.scheduleEvent(delay, func() {
+		envelope := new(wire.Envelope)
+		require.NoError(r.t, envelope.UnmarshalVT(payload))
+		target.ObserveEnvelope(n.turn.Node, envelope)
+		r.result.replyCount += len(envelope.Replies)
+		for _, call := range envelope.Calls {
+			if call.Request.IsWrite() {
+				r.queued = append(r.queued, queuedWrite{n.turn.Node, r.now})
+			} else {
+				target.SendReply(n.turn.Node, 0, nil)
+			}
+		}
+	})
+}
+
+func (r *gatewayRegion) startRound() {
+	writes := r.queued
+	r.queued, r.roundTime = nil, r.leader.turn.Now
+	for _, write := range writes {
+		wait := r.now - write.arrivalTime
+		if r.result.writeCount, r.result.roundWait = r.result.writeCount+1, r.result.roundWait+wait; wait > maxBatchInterval/2 {
+			r.result.missedCount++
+		}
+	}
+	r.scheduleEvent(testCommitTime, func() {
+		for _, write := range writes {
+			envelope := r.leader.GetWriteEnvelope(write.from)
+			envelope.Replies = append(envelope.Replies, new(wire.Reply))
+		}
+	})
+}
+
+// runFor has each gateway make requestRate calls per second, half of them writes.
+func (r *gatewayRegion) runFor(duration time.Duration, requestRate float64) gatewayResult {
+	r.result = gatewayResult{}
+	for range duration / gatewayTestStep {
+		r.now += gatewayTestStep
+		for _, node := range r.nodes {
+			node.turn.Now = node.clockOrigin + r.now
+		}
+		for _, run := range r.events[r.now] {
+			run()
+		}
+		delete(r.events, r.now)
+		for _, gateway := range r.gateways {
+			if r.random.Float64() < requestRate*gatewayTestStep.Seconds() {
+				operation := []wire.Operation{wire.Operation_OPEN, wire.Operation_GET_ACCOUNT}[r.random.IntN(2)]
+				envelope := gateway.GetWriteEnvelope(r.leader.turn.Node)
+				envelope.Calls = append(envelope.Calls, &wire.Call{Request: &wire.Request{Operation: operation}})
+				r.result.callCount++
+			}
+		}
+		if grid := r.leader.turn.RoundGrid; !grid.IsActive() || r.leader.turn.Now >= grid.GetNext(r.roundTime) {
+			r.startRound()
+		}
+		for _, node := range r.nodes {
+			node.Flush(func(config.NodeID, bool, *wire.Envelope) {})
+		}
+	}
+	return r.result
+}
+
+func TestBusyGatewaysExchangeOneBatchPerRound(t *testing.T) {
+	const gatewayCount, duration = 16, 2 * time.Second
+	r := newGatewayRegion(t, gatewayCount)
+	r.runFor(2*time.Second, 500)
+	result, roundCount := r.runFor(duration, 500), int(duration/maxBatchInterval)
+	require.LessOrEqual(t, result.batchCount, gatewayCount*(roundCount+1))
+	require.Less(t, result.answerCount, result.batchCount*11/10)
+	require.InEpsilon(t, result.callCount, result.replyCount, 0.01)
+	require.Less(t, result.roundWait/time.Duration(result.writeCount), time.Millisecond, "an unrelated phase would wait half an interval")
+	require.Less(t, result.missedCount, result.writeCount/10)
+}
+
+func TestDelayedRepliesDoNotShiftTheBatches(t *testing.T) {
+	r := newGatewayRegion(t, 16)
+	r.runFor(2*time.Second, 500)
+	r.extraDelay = 2 * time.Millisecond
+	result := r.runFor(5*maxBatchInterval, 500)
+	require.Less(t, result.missedCount, result.writeCount/4)
+}
+
+func TestIdleGatewaySendsAtOnce(t *testing.T) {
+	r := newGatewayRegion(t, 16)
+	r.runFor(time.Second, 500)
+	require.True(t, r.leader.turn.RoundGrid.IsActive())
+	r.runFor(time.Second, 0)
+	require.False(t, r.leader.turn.RoundGrid.IsActive())
+	envelope := r.gateways[0].GetWriteEnvelope(r.leader.turn.Node)
+	envelope.Calls = append(envelope.Calls, &wire.Call{Request: &wire.Request{Operation: wire.Operation_OPEN}})
+	require.Equal(t, 1, r.runFor(gatewayTestStep, 0).batchCount)
+}
