@@ -68,7 +68,7 @@ func (x MirrorChunk_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MirrorChunk_Action.Descriptor instead.
 func (MirrorChunk_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Envelope holds everything that one node sends to another in one turn of its event loop, up to a size limit.
@@ -133,7 +133,9 @@ type Envelope struct {
 	RouteStatus      *RouteStatus       `protobuf:"bytes,28,opt,name=route_status,json=routeStatus,proto3" json:"route_status,omitempty"`
 	ProxiedEnvelopes []*ProxiedEnvelope `protobuf:"bytes,27,rep,name=proxied_envelopes,json=proxiedEnvelopes,proto3" json:"proxied_envelopes,omitempty"`
 	// If set, the envelope has no other field. Cluster version 5.
-	RelayFrame    *RelayFrame `protobuf:"bytes,120,opt,name=relay_frame,json=relayFrame,proto3" json:"relay_frame,omitempty"`
+	RelayFrame *RelayFrame `protobuf:"bytes,120,opt,name=relay_frame,json=relayFrame,proto3" json:"relay_frame,omitempty"`
+	// For a gateway, which may send at once without it. Cluster version 6.
+	BatchSchedule *BatchSchedule `protobuf:"bytes,29,opt,name=batch_schedule,json=batchSchedule,proto3" json:"batch_schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,76 @@ func (x *Envelope) GetRelayFrame() *RelayFrame {
 	return nil
 }
 
+func (x *Envelope) GetBatchSchedule() *BatchSchedule {
+	if x != nil {
+		return x.BatchSchedule
+	}
+	return nil
+}
+
+// BatchSchedule tells a gateway when to send its calls: at send_time plus delay, and then once per interval. The gateway takes
+// the envelope's arrival for send_time. Times are in nanoseconds.
+type BatchSchedule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's monotonic time.
+	SendTime      int64  `protobuf:"varint,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	Delay         uint32 `protobuf:"varint,2,opt,name=delay,proto3" json:"delay,omitempty"`
+	Interval      uint32 `protobuf:"varint,3,opt,name=interval,proto3" json:"interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchSchedule) Reset() {
+	*x = BatchSchedule{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchSchedule) ProtoMessage() {}
+
+func (x *BatchSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchSchedule.ProtoReflect.Descriptor instead.
+func (*BatchSchedule) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BatchSchedule) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *BatchSchedule) GetDelay() uint32 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *BatchSchedule) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
 // RelayFrame carries an envelope around a failed link between two nodes, or tests a path between them.
 type RelayFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +565,7 @@ type RelayFrame struct {
 
 func (x *RelayFrame) Reset() {
 	*x = RelayFrame{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +577,7 @@ func (x *RelayFrame) String() string {
 func (*RelayFrame) ProtoMessage() {}
 
 func (x *RelayFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +590,7 @@ func (x *RelayFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayFrame.ProtoReflect.Descriptor instead.
 func (*RelayFrame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RelayFrame) GetPath() []uint32 {
@@ -575,7 +647,7 @@ type ProxiedEnvelope struct {
 
 func (x *ProxiedEnvelope) Reset() {
 	*x = ProxiedEnvelope{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +659,7 @@ func (x *ProxiedEnvelope) String() string {
 func (*ProxiedEnvelope) ProtoMessage() {}
 
 func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +672,7 @@ func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxiedEnvelope.ProtoReflect.Descriptor instead.
 func (*ProxiedEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProxiedEnvelope) GetSource() uint32 {
@@ -670,7 +742,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +754,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +767,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RouteStatus) GetSequence() uint64 {
@@ -755,7 +827,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +839,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +852,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClockExchange) GetSendTime() uint64 {
@@ -817,7 +889,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +901,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +914,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fragment) GetFieldHash() uint64 {
@@ -889,7 +961,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +973,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +986,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -982,7 +1054,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1066,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1079,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -1140,7 +1212,7 @@ type LogEndReport struct {
 
 func (x *LogEndReport) Reset() {
 	*x = LogEndReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1224,7 @@ func (x *LogEndReport) String() string {
 func (*LogEndReport) ProtoMessage() {}
 
 func (x *LogEndReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1237,7 @@ func (x *LogEndReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEndReport.ProtoReflect.Descriptor instead.
 func (*LogEndReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogEndReport) GetNonce() uint64 {
@@ -1197,7 +1269,7 @@ type SpeedReport struct {
 
 func (x *SpeedReport) Reset() {
 	*x = SpeedReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1281,7 @@ func (x *SpeedReport) String() string {
 func (*SpeedReport) ProtoMessage() {}
 
 func (x *SpeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1294,7 @@ func (x *SpeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpeedReport.ProtoReflect.Descriptor instead.
 func (*SpeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpeedReport) GetApplyCost() uint32 {
@@ -1267,7 +1339,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1351,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1364,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -1373,7 +1445,7 @@ type SegmentUpload struct {
 
 func (x *SegmentUpload) Reset() {
 	*x = SegmentUpload{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1457,7 @@ func (x *SegmentUpload) String() string {
 func (*SegmentUpload) ProtoMessage() {}
 
 func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1470,7 @@ func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentUpload.ProtoReflect.Descriptor instead.
 func (*SegmentUpload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SegmentUpload) GetShard() uint32 {
@@ -1479,7 +1551,7 @@ type MirrorChunk struct {
 
 func (x *MirrorChunk) Reset() {
 	*x = MirrorChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1563,7 @@ func (x *MirrorChunk) String() string {
 func (*MirrorChunk) ProtoMessage() {}
 
 func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1576,7 @@ func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorChunk.ProtoReflect.Descriptor instead.
 func (*MirrorChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MirrorChunk) GetAction() MirrorChunk_Action {
@@ -1594,7 +1666,7 @@ type FilterChunk struct {
 
 func (x *FilterChunk) Reset() {
 	*x = FilterChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1678,7 @@ func (x *FilterChunk) String() string {
 func (*FilterChunk) ProtoMessage() {}
 
 func (x *FilterChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1691,7 @@ func (x *FilterChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterChunk.ProtoReflect.Descriptor instead.
 func (*FilterChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FilterChunk) GetIsReply() bool {
@@ -1677,7 +1749,7 @@ type StreamChunk struct {
 
 func (x *StreamChunk) Reset() {
 	*x = StreamChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1761,7 @@ func (x *StreamChunk) String() string {
 func (*StreamChunk) ProtoMessage() {}
 
 func (x *StreamChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1774,7 @@ func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
 func (*StreamChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamChunk) GetOrigin() uint32 {
@@ -1747,7 +1819,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1831,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1844,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1825,7 +1897,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1909,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1922,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1905,7 +1977,7 @@ type CallTimes struct {
 
 func (x *CallTimes) Reset() {
 	*x = CallTimes{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +1989,7 @@ func (x *CallTimes) String() string {
 func (*CallTimes) ProtoMessage() {}
 
 func (x *CallTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2002,7 @@ func (x *CallTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTimes.ProtoReflect.Descriptor instead.
 func (*CallTimes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CallTimes) GetCallSent() int64 {
@@ -1987,7 +2059,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2071,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2084,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2049,7 +2121,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2133,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2146,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -2113,7 +2185,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2197,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2210,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -2197,7 +2269,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2281,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2294,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -2271,7 +2343,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2355,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2368,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -2355,7 +2427,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2439,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2452,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -2444,7 +2516,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2528,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2541,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2561,7 +2633,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2645,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2658,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -2620,7 +2692,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2704,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2717,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -2692,7 +2764,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2776,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2789,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2837,7 +2909,7 @@ type BalanceQuery struct {
 
 func (x *BalanceQuery) Reset() {
 	*x = BalanceQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2921,7 @@ func (x *BalanceQuery) String() string {
 func (*BalanceQuery) ProtoMessage() {}
 
 func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2934,7 @@ func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
 func (*BalanceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BalanceQuery) GetId() uint64 {
@@ -2899,7 +2971,7 @@ type BalanceAnswer struct {
 
 func (x *BalanceAnswer) Reset() {
 	*x = BalanceAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2983,7 @@ func (x *BalanceAnswer) String() string {
 func (*BalanceAnswer) ProtoMessage() {}
 
 func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +2996,7 @@ func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
 func (*BalanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BalanceAnswer) GetId() uint64 {
@@ -2991,7 +3063,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3075,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3088,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -3146,7 +3218,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3230,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3243,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -3256,7 +3328,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3340,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3353,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3343,7 +3415,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3427,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3440,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -3431,7 +3503,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3515,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3528,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -3487,7 +3559,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3571,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3584,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -3555,7 +3627,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3639,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3652,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -3612,7 +3684,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3696,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3709,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -3684,7 +3756,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3768,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3781,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -3744,7 +3816,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x97\x14\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xdc\x14\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -3797,7 +3869,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\froute_status\x18\x1c \x01(\v2\x1a.escrowdb.wire.RouteStatusR\vrouteStatus\x12K\n" +
 	"\x11proxied_envelopes\x18\x1b \x03(\v2\x1e.escrowdb.wire.ProxiedEnvelopeR\x10proxiedEnvelopes\x12:\n" +
 	"\vrelay_frame\x18x \x01(\v2\x19.escrowdb.wire.RelayFrameR\n" +
-	"relayFrame\"\x8f\x01\n" +
+	"relayFrame\x12C\n" +
+	"\x0ebatch_schedule\x18\x1d \x01(\v2\x1c.escrowdb.wire.BatchScheduleR\rbatchSchedule\"^\n" +
+	"\rBatchSchedule\x12\x1b\n" +
+	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
+	"\x05delay\x18\x02 \x01(\rR\x05delay\x12\x1a\n" +
+	"\binterval\x18\x03 \x01(\rR\binterval\"\x8f\x01\n" +
 	"\n" +
 	"RelayFrame\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\rR\x04path\x12\x18\n" +
@@ -4108,142 +4185,144 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
-	(*RelayFrame)(nil),            // 2: escrowdb.wire.RelayFrame
-	(*ProxiedEnvelope)(nil),       // 3: escrowdb.wire.ProxiedEnvelope
-	(*RouteStatus)(nil),           // 4: escrowdb.wire.RouteStatus
-	(*ClockExchange)(nil),         // 5: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),              // 6: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),           // 7: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),           // 8: escrowdb.wire.RaftMessage
-	(*LogEndReport)(nil),          // 9: escrowdb.wire.LogEndReport
-	(*SpeedReport)(nil),           // 10: escrowdb.wire.SpeedReport
-	(*LogChunk)(nil),              // 11: escrowdb.wire.LogChunk
-	(*SegmentUpload)(nil),         // 12: escrowdb.wire.SegmentUpload
-	(*MirrorChunk)(nil),           // 13: escrowdb.wire.MirrorChunk
-	(*FilterChunk)(nil),           // 14: escrowdb.wire.FilterChunk
-	(*StreamChunk)(nil),           // 15: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),            // 16: escrowdb.wire.BlockRange
-	(*Call)(nil),                  // 17: escrowdb.wire.Call
-	(*CallTimes)(nil),             // 18: escrowdb.wire.CallTimes
-	(*Reply)(nil),                 // 19: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 20: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 21: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 22: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 23: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 24: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 25: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 26: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 27: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 28: escrowdb.wire.RegionMessage
-	(*BalanceQuery)(nil),          // 29: escrowdb.wire.BalanceQuery
-	(*BalanceAnswer)(nil),         // 30: escrowdb.wire.BalanceAnswer
-	(*LinkStatus)(nil),            // 31: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 32: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 33: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 34: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 35: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 36: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 37: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 38: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 39: escrowdb.wire.RollbackNotice
-	(*DiskPosition)(nil),          // 40: escrowdb.wire.DiskPosition
-	(*PlacementSummary)(nil),      // 41: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 42: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 43: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 44: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 45: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 46: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 47: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 48: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 49: escrowdb.wire.Request
-	(*Response)(nil),              // 50: escrowdb.wire.Response
-	(*Cursor)(nil),                // 51: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 52: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 53: escrowdb.wire.WitnessRecord
+	(*BatchSchedule)(nil),         // 2: escrowdb.wire.BatchSchedule
+	(*RelayFrame)(nil),            // 3: escrowdb.wire.RelayFrame
+	(*ProxiedEnvelope)(nil),       // 4: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),           // 5: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),         // 6: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),              // 7: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),           // 8: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),           // 9: escrowdb.wire.RaftMessage
+	(*LogEndReport)(nil),          // 10: escrowdb.wire.LogEndReport
+	(*SpeedReport)(nil),           // 11: escrowdb.wire.SpeedReport
+	(*LogChunk)(nil),              // 12: escrowdb.wire.LogChunk
+	(*SegmentUpload)(nil),         // 13: escrowdb.wire.SegmentUpload
+	(*MirrorChunk)(nil),           // 14: escrowdb.wire.MirrorChunk
+	(*FilterChunk)(nil),           // 15: escrowdb.wire.FilterChunk
+	(*StreamChunk)(nil),           // 16: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 17: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 18: escrowdb.wire.Call
+	(*CallTimes)(nil),             // 19: escrowdb.wire.CallTimes
+	(*Reply)(nil),                 // 20: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 21: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 22: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 23: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 24: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 25: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 26: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 27: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 28: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 29: escrowdb.wire.RegionMessage
+	(*BalanceQuery)(nil),          // 30: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 31: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 32: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 33: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 34: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 35: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 36: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 37: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 38: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 39: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 40: escrowdb.wire.RollbackNotice
+	(*DiskPosition)(nil),          // 41: escrowdb.wire.DiskPosition
+	(*PlacementSummary)(nil),      // 42: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 43: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 44: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 45: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 46: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 47: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 48: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 49: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 50: escrowdb.wire.Request
+	(*Response)(nil),              // 51: escrowdb.wire.Response
+	(*Cursor)(nil),                // 52: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 53: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 54: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	40, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	5,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	8,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	17, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	19, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	20, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	21, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	22, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	23, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	24, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	25, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	27, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	28, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	11, // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	11, // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	37, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	38, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	39, // 17: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	7,  // 18: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	41, // 19: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	41, // 20: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	42, // 21: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	43, // 22: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	6,  // 23: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	16, // 24: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	16, // 25: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	12, // 26: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	33, // 27: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	44, // 28: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	45, // 29: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	4,  // 30: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	3,  // 31: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	2,  // 32: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	46, // 33: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	47, // 34: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	10, // 35: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	9,  // 36: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	48, // 37: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	15, // 38: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	48, // 39: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	14, // 40: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	13, // 41: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
-	0,  // 42: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	49, // 43: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	18, // 44: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	50, // 45: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	18, // 46: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	51, // 47: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	51, // 48: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	52, // 49: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	26, // 50: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	52, // 51: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	52, // 52: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	31, // 53: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	34, // 54: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	35, // 55: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	36, // 56: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	17, // 57: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	19, // 58: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	29, // 59: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	30, // 60: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	34, // 61: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	51, // 62: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	32, // 63: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	51, // 64: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	51, // 65: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	51, // 66: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	51, // 67: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	32, // 68: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	51, // 69: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	40, // 70: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	53, // 71: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	53, // 72: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	41, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	6,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	9,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	18, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	20, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	21, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	22, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	23, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	24, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	25, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	26, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	28, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	29, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	12, // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	12, // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	38, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	39, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	40, // 17: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	8,  // 18: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	42, // 19: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	42, // 20: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	43, // 21: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	44, // 22: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	7,  // 23: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	17, // 24: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	17, // 25: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	13, // 26: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	34, // 27: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	45, // 28: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	46, // 29: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	5,  // 30: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	4,  // 31: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	3,  // 32: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	2,  // 33: escrowdb.wire.Envelope.batch_schedule:type_name -> escrowdb.wire.BatchSchedule
+	47, // 34: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	48, // 35: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	11, // 36: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
+	10, // 37: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	49, // 38: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	16, // 39: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	49, // 40: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	15, // 41: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	14, // 42: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 43: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	50, // 44: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	19, // 45: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	51, // 46: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	19, // 47: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	52, // 48: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	52, // 49: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	53, // 50: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	27, // 51: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	53, // 52: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	53, // 53: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	32, // 54: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	35, // 55: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	36, // 56: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	37, // 57: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	18, // 58: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	20, // 59: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	30, // 60: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	31, // 61: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	35, // 62: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	52, // 63: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	33, // 64: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	52, // 65: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	52, // 66: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	52, // 67: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	52, // 68: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	33, // 69: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	52, // 70: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	41, // 71: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	54, // 72: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	54, // 73: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4255,15 +4334,15 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_wire_peer_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
