@@ -1,5 +1,7 @@
 # Moving leadership to the fastest replica
 
+[slow-machines.md](slow-machines.md) has replaced the measure and the rules of this entry.
+
 ## Problem
 
 One-core machines differ in speed by up to 2x, which one is slow changes over minutes, and one or two slow leaders make most late

@@ -50,7 +50,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"storage/archive ledger/accounts",
 		"ledger/netchange",
 		"ledger/postings",
-		"cut pace stream storage walltime",
+		"cut pace stream storage lateness walltime",
 		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan servertiming rawio timing token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {

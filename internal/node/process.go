@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/metrics"
 	"syscall"
+	"time"
 )
 
 // rusageBlockSize is the unit of Rusage.Oublock on Linux.
@@ -27,4 +28,11 @@ func addProcessCounters(counters map[string]uint64, ballast []byte) {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(samples)
 	counters["heap_bytes"] = samples[0].Value.Uint64() - uint64(len(ballast))
+}
+
+// readCPUTime returns the time that all threads of the process have run.
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -101,7 +101,6 @@ func (g *Group) Tick(now time.Duration) {
 	g.now = now
 	g.announceID()
 	g.sendLogEndQueries()
-	g.speed.observeTick(now)
 	g.Node.IncrementCounter("replica_ticks")
 	// A transfer ends with a checkpoint of its own, which consecutive regular ones would starve.
 	if g.transfer.snapshot != nil {

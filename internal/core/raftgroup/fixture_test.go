@@ -42,7 +42,9 @@ type testNode struct {
 
 	isLeading, isIsolated, isStalled, isStopping, isUnreadyToLead, isBacklogged bool
 	// otherLedCount is the number of other groups that the node leads.
-	otherLedCount int
+	otherLedCount             int
+	lateness                  *wire.Lateness
+	hasStartedBackoff, isBusy bool
 	// syncTime is the duration of a sync. syncingWrites run at syncEnd.
 	syncTime, syncEnd time.Duration
 	syncingWrites     []func()
@@ -75,7 +77,6 @@ func (n *testNode) restart() {
 	n.isLeading, n.pendingWrites, n.outbox = false, nil, map[config.NodeID]*wire.Envelope{}
 	n.group, err = Start(Options{
 		Self: n.id, Placement: testPlacement, JoinVersions: testJoinVersions, CheckpointBytes: 1000, Node: n,
-		SpeedPeriod:  time.Second,
 		RebuildCount: n.rebuildCount, Random: rand.New(rand.NewPCG(1, uint64(n.id))), Logger: slog.New(slog.DiscardHandler),
 		OnLeadership: func(leading bool) { n.isLeading = leading },
 	}, stored, n, n.cluster.now)
@@ -166,6 +167,18 @@ func (n *testNode) CountLedGroups(node config.NodeID) int {
 		return peer.otherLedCount + 1
 	}
 	return peer.otherLedCount
+}
+
+func (n *testNode) GetLateness(node config.NodeID) *wire.Lateness {
+	return n.cluster.nodes[node].lateness
+}
+func (n *testNode) StartBackoff() { n.hasStartedBackoff = true }
+
+func (n *testNode) GetAvoidableStallShare() (share float64, isBusy bool) {
+	if !n.lateness.GetIsSlow() {
+		return 0, false
+	}
+	return float64(n.lateness.LateShare), n.isBusy
 }
 
 func (n *testNode) CanLead(node config.NodeID) bool {

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -56,8 +57,15 @@ type Node interface {
 	IsStopping() bool
 	// CanLead reports whether another node is healthy enough to take over leadership.
 	CanLead(node config.NodeID) bool
-	// CountLedGroups returns the number of groups that a node of the region leads, apart from those that it is handing over.
+	// CountLedGroups returns the number of groups that a node of the region leads, as if this node's handovers had ended.
 	CountLedGroups(node config.NodeID) int
+	// GetLateness returns the last report of a node of the region, which may be this one, or nil.
+	GetLateness(node config.NodeID) *wire.Lateness
+	// GetAvoidableStallShare returns the share of the time that this node loses to a slow machine. It is 0 if the machine is not
+	// slow, or if another would be as slow under the same load. isBusy means that the node's load may be the cause.
+	GetAvoidableStallShare() (share float64, isBusy bool)
+	// StartBackoff is called when this node hands over a group because it is late.
+	StartBackoff()
 	// IncrementCounter adds 1 to a named counter.
 	IncrementCounter(name string)
 	// Fail stops the node.
@@ -80,11 +88,9 @@ type Options struct {
 	RebuildCount uint64
 	// CheckpointBytes is the volume of applied entries between checkpoints.
 	CheckpointBytes int
-	// SpeedPeriod is the unit of time in which the replicas' speeds are compared. With 0, no leader moves for speed.
-	SpeedPeriod time.Duration
-	Node        Node
-	Random      *rand.Rand
-	Logger      *slog.Logger
+	Node            Node
+	Random          *rand.Rand
+	Logger          *slog.Logger
 	// OnLeadership is called with true once this replica leads and has applied all entries of earlier terms, and with
 	// false when that ends. In between, applied entries are exactly those that Propose accepted, in order.
 	OnLeadership func(leading bool)
@@ -118,7 +124,8 @@ type Group struct {
 	pacedCopy     pacedCopy
 	membership    membershipState
 	announcements announcements
-	speed         speedTracker
+	warmUp        warmUpReports
+	handover      handover
 
 	snapshotReceivers snapshotReceivers
 	// uncertainTail is nil unless IsTailUncertain.
@@ -131,7 +138,7 @@ func Start(options Options, stored *Stored, machine StateMachine, now time.Durat
 		Options: options, machine: machine, now: now, applied: stored.checkpoint.GetIndex(),
 		id:                newRaftID(options.Self, options.Node.GetIncarnation(options.Self), options.JoinVersion+options.RebuildCount),
 		announcements:     announcements{ids: map[config.NodeID]uint64{}},
-		speed:             speedTracker{period: options.SpeedPeriod, periodStart: now},
+		warmUp:            warmUpReports{endTimes: map[config.NodeID]time.Duration{}},
 		snapshotReceivers: snapshotReceivers{},
 	}
 	var err error
@@ -166,8 +173,8 @@ func (g *Group) Receive(encoded *wire.RaftMessage) {
 	if encoded.To != g.id || g.isBlockedByUncertainTail(encoded) {
 		return
 	}
-	if encoded.Speed != nil {
-		g.speed.receiveReport(getNodeID(encoded.From), encoded.Speed, g.now)
+	if encoded.FollowerReport != nil {
+		g.warmUp.receiveReport(getNodeID(encoded.From), encoded.FollowerReport, g.now)
 	}
 	message := decodeMessage(encoded)
 	// A heartbeat commits only what this replica has acknowledged. Raft would panic.
@@ -221,7 +228,7 @@ func (g *Group) setState(state raft.SoftState) {
 	if state.RaftState == raft.StateLeader {
 		g.Node.IncrementCounter("terms_won")
 	}
-	g.state, g.heartbeats, g.speed.isReportDue = state, heartbeatFilter{}, true
+	g.state, g.heartbeats, g.warmUp.timer = state, heartbeatFilter{}, timing.Timer{}
 	clear(g.snapshotReceivers)
 }
 
@@ -260,8 +267,6 @@ func canPrecedeSync(messageType raftpb.MessageType) bool {
 
 func (g *Group) setLeading(leading bool) {
 	g.leading, g.reads, g.membership = leading, readQueue{}, membershipState{}
-	g.speed.discardCommits()
-	g.speed.declinesHandback = g.speed.declinesHandback && !leading
 	g.Logger.Info("leadership changed", "leading", leading, "term", g.GetTerm())
 	g.OnLeadership(leading)
 }
@@ -284,7 +289,7 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 	}
 	encoded := encodeMessage(g.Group, message)
 	if message.GetTo() == g.state.Lead {
-		encoded.Speed = g.speed.takeReport()
+		encoded.FollowerReport = g.warmUp.takeReport(g.now)
 	}
 	envelope.RaftMessages = append(envelope.RaftMessages, encoded)
 }

@@ -13,19 +13,8 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
-const (
-	// slowDiskTimeout is how long a leader's disk may trail both followers before it hands over. Meanwhile the
-	// followers commit without it, so a short lag costs less than a handover. A node stops serving after 1 s in one sync.
-	slowDiskTimeout = 600 * time.Millisecond
-	// preferredLeaderDelay is how long the preferred leader must have been eligible to lead before it gets leadership back.
-	preferredLeaderDelay = 2 * time.Second
-	// lateLeaderDelay replaces it after a gap of lateHeartbeatGap between two heartbeats, if the leader's node leads two groups more. That
-	// node is becoming saturated, and then no longer sees any follower as eligible.
-	lateLeaderDelay  = 300 * time.Millisecond
-	lateHeartbeatGap = heartbeatInterval * 5 / 4
-	// catchUpRound is the time that a replica has to reach one commit index. An entry waits for two syncs, of under 1 s each unless the disk is stalled.
-	catchUpRound = 3 * time.Second
-)
+// catchUpRound is the time that a replica has to reach one commit index. An entry waits for two syncs, of under 1 s each unless the disk is stalled.
+const catchUpRound = 3 * time.Second
 
 // membershipState is a leader's volatile state for supervising its followers.
 type membershipState struct {
@@ -43,6 +32,8 @@ type membershipState struct {
 	slowFor, preferredFor time.Duration
 	// balanceTime is that of the last balanceLeadership.
 	balanceTime time.Duration
+	// postponementEnd is set by PostponeHandback.
+	postponementEnd time.Duration
 }
 
 func (g *Group) isVoter(id uint64) bool { return slices.Contains(g.log.members.Voters, id) }
@@ -137,75 +128,5 @@ func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
 	return nil
 }
 
-// balanceLeadership hands leadership to the first eligible replica of the placement if this one is ineligible or departs, and
-// otherwise back to the preferred leader once that has been eligible for a while, or to a spare node or a faster replica.
-func (g *Group) balanceLeadership(caughtUp []uint64) {
-	state := &g.membership
-	if state.slowFor += heartbeatInterval; slices.Contains(caughtUp, g.id) && !g.machine.IsBacklogged() {
-		state.slowFor = 0
-	}
-	state.currentFollowers = slices.DeleteFunc(slices.Clone(g.Placement), func(node config.NodeID) bool {
-		id := g.getCurrentID(node)
-		return id == g.id || !g.isVoter(id) || !slices.Contains(caughtUp, id) || !g.Node.CanLead(node)
-	})
-	isWarmingUp := func(node config.NodeID) bool { return g.speed.getReport(node, g.now).isWarmingUp }
-	successors := slices.DeleteFunc(slices.Clone(state.currentFollowers), isWarmingUp)
-	if g.isHandbackDeclined() && len(successors) > 1 && successors[0] == g.Placement[0] {
-		successors = append(successors[1:], successors[0])
-	}
-	if state.preferredFor += heartbeatInterval; !slices.Contains(successors, g.Placement[0]) || g.isHandbackDeclined() {
-		state.preferredFor = 0
-	}
-	isLate := g.now-state.balanceTime > lateHeartbeatGap
-	state.balanceTime = g.now
-	isHandbackDue := state.preferredFor > preferredLeaderDelay ||
-		isLate && state.preferredFor > lateLeaderDelay && g.Node.CountLedGroups(g.Self) > g.Node.CountLedGroups(g.Placement[0])+1
-	mustYield := state.slowFor > slowDiskTimeout || g.Node.IsStopping() || !slices.Contains(g.Placement, g.Self) && g.hasPlacedVoters()
-	if mustYield && len(successors) == 0 {
-		successors = state.currentFollowers
-	}
-	switch {
-	case len(successors) == 0:
-	case mustYield || isHandbackDue:
-		g.Logger.Info("handing over leadership", "to_preferred_leader", !mustYield, "disk_lag", state.slowFor.String())
-		g.startHandover(successors[0])
-	case !g.IsHandingOver():
-		if index := slices.IndexFunc(successors, g.isSpareNode); index >= 0 && state.preferredFor == 0 {
-			g.Logger.Info("handing over leadership to a node that leads no group")
-			g.startHandover(successors[index])
-		} else {
-			g.moveToFasterReplica(successors)
-		}
-	}
-}
-
-// isSpareNode reports whether node leads no group, while an election has added this one to another group of this node. The
-// preferred leader is excluded, since its handback has further conditions.
-func (g *Group) isSpareNode(node config.NodeID) bool {
-	return g.Self != g.Placement[0] && node != g.Placement[0] && g.Node.CountLedGroups(node) == 0 && g.Node.CountLedGroups(g.Self) > 1
-}
-
-func (g *Group) startHandover(successor config.NodeID) {
-	g.membership.preferredFor, g.membership.slowFor = 0, 0
-	g.Node.IncrementCounter("leadership_handovers")
-	g.raft.TransferLeader(g.getCurrentID(successor))
-}
-
 // ListCurrentFollowers returns a leader's voting followers that had caught up at the last heartbeat, in the order of the placement.
 func (g *Group) ListCurrentFollowers() []config.NodeID { return g.membership.currentFollowers }
-
-// IsHandingOver reports whether this replica leads, and has begun to hand over.
-func (g *Group) IsHandingOver() bool { return g.raft.BasicStatus().LeadTransferee != raft.None }
-
-// PostponeHandback restarts the waits after which a leader yields to the preferred one, or to a faster replica.
-func (g *Group) PostponeHandback() {
-	g.membership.preferredFor = 0
-	g.speed.discardCommits()
-}
-
-// SetWarmingUp tells the leader whether this replica is still filling a cache that a leader needs. It is then the successor only of a
-// leader that must yield and has no other.
-func (g *Group) SetWarmingUp(isWarmingUp bool) {
-	g.speed.isReportDue = g.speed.isReportDue || isWarmingUp != g.speed.isWarmingUp
-	g.speed.isWarmingUp = isWarmingUp
-}

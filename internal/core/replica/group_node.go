@@ -16,6 +16,7 @@ const leaderEligibilityTimeout = 100 * time.Millisecond
 
 // groupNode implements raftgroup.Node for all Raft groups of a node.
 type groupNode struct {
+	*latenessTable
 	clock       *turn.Clock
 	topology    *turn.Topology
 	diagnostics *turn.Diagnostics
@@ -78,10 +79,12 @@ func (n *groupNode) IsPlacementCurrent() bool {
 
 func (n *groupNode) CountLedGroups(node config.NodeID) (count int) {
 	for group, leader := range n.topology.Leaders {
-		if leader.Term == 0 || leader.Node != node {
-			continue
+		if leader.Term != 0 && leader.Node == n.topology.Node {
+			if local := n.findGroup(group); local != nil {
+				leader.Node = local.GetSuccessor()
+			}
 		}
-		if local := n.findGroup(group); local == nil || !local.IsHandingOver() {
+		if leader.Term != 0 && leader.Node == node {
 			count++
 		}
 	}

@@ -109,6 +109,7 @@ func NewHost(options Options) (*Host, error) {
 	h.groupNode = &groupNode{
 		clock: &h.Clock, topology: &h.Topology, diagnostics: &h.Diagnostics, counters: h.Counters,
 		outbox: h.outbox, disk: h.disk, load: &h.load, membership: &h.membership, findGroup: h.findGroup,
+		latenessTable: newLatenessTable(&h.Topology, h.Tuning.LatenessPeriod, h.Now),
 	}
 	if h.isGateway {
 		return h, h.beginGateway()
@@ -196,6 +197,9 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 	}
 	if from.Region() == h.Region {
 		h.groupNode.observeEligibility(from, envelope.CanLead)
+		if envelope.Lateness != nil {
+			h.groupNode.received[from] = envelope.Lateness
+		}
 	}
 	h.outbox.ObserveEnvelope(from, envelope)
 	h.dispatchEnvelope(from, envelope)
@@ -217,6 +221,7 @@ func (h *Host) Tick() {
 		return
 	}
 	h.Now = h.options.Clock.Elapsed()
+	h.measureLateness()
 	h.router.Tick()
 	h.fragments.DropExpired(h.Now)
 	if h.disk.stalled {
@@ -365,6 +370,7 @@ func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) 
 	}
 	if !bulk {
 		h.WallTime.FillEnvelope(to, envelope, h.Now)
+		envelope.Lateness = h.groupNode.takeReport(to)
 	}
 	envelope.CanLead = h.header.canLead
 	if !h.startup.check.IsAwaitingAnswer(to) {

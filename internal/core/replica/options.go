@@ -61,6 +61,8 @@ type Options struct {
 	// SampleUtilization returns the busy fraction of the CPU before its previous call, and must not block. Without it, backfill
 	// gets no idle time.
 	SampleUtilization func() float64
+	// ReadCPUTime returns what the process has used, and is called at every tick. Without it, the node's own work counts as a stall.
+	ReadCPUTime func() time.Duration
 	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.
 	SkipWitnessCheck bool
 }

@@ -32,7 +32,6 @@ type leaderGroup interface {
 	proposal.Log
 	credit.Log
 	replication.FollowerLister
-	ObserveCommit(isLate bool)
 	PostponeHandback()
 }
 
@@ -122,7 +121,9 @@ func (l *Leader) observeApplied() {
 	commitLatency := l.proposer.FinishEntry()
 	l.turn.Counters["stage_commit_microseconds"] += uint64(commitLatency.Microseconds())
 	l.turn.Counters["stage_commit_count"]++
-	l.group.ObserveCommit(commitLatency > l.turn.GetRoundInterval()+lateCommitMargin)
+	if commitLatency > l.turn.GetRoundInterval()+lateCommitMargin {
+		l.turn.Counters["late_commits"]++
+	}
 	writeResults, grantResults := l.ledger.GetResults()
 	for index := range writeResults {
 		if index%accounts.PrefetchBatchSize == 0 {

@@ -104,9 +104,7 @@ func (s *Replica) Apply(entry []byte) error {
 	if err := s.Ledger.Apply(entry); err != nil {
 		return err
 	}
-	duration := s.turn.ApplyTimer.FinishEntry(len(entry))
-	s.group.ObserveApply(len(entry), duration)
-	s.turn.Counters["apply_nanoseconds"] += uint64(duration)
+	s.turn.Counters["apply_nanoseconds"] += uint64(s.turn.ApplyTimer.FinishEntry())
 	s.turn.Counters["entry_bytes_applied"] += uint64(len(entry))
 	if s.getComparisonRound() != round {
 		s.publishFingerprint()
@@ -158,7 +156,6 @@ func (s *Replica) Tick() {
 		s.group.StartCheckpoint()
 	}
 	s.sums.Tick()
-	s.group.ObserveTickWait(s.turn.TickWait)
 	s.group.SetStallExpected(s.sums.IsBusyWithNetChanges())
 	s.group.SetWarmingUp(s.sums.IsRebuilding() || s.services.Directory.IsFilling())
 	if s.leader != nil {

@@ -51,7 +51,6 @@ func TestScenarios(t *testing.T) {
 }
 
 func (s *leaderScenario) ListCurrentFollowers() []config.NodeID { return nil }
-func (s *leaderScenario) ObserveCommit(bool)                    {}
 func (s *leaderScenario) PostponeHandback()                     {}
 
 func (s *leaderScenario) startTerm() {

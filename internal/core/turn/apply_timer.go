@@ -8,8 +8,6 @@ import "time"
 type ApplyTimer struct {
 	// ReadClock returns the monotonic time.
 	ReadClock func() time.Duration
-	// Simulate, if set, returns the duration for an entry of byteCount, in place of the clock.
-	Simulate func(byteCount int) time.Duration
 
 	startTime time.Duration
 }
@@ -24,10 +22,5 @@ func (t *ApplyTimer) readClock() time.Duration {
 // StartEntry is called before an entry is applied.
 func (t *ApplyTimer) StartEntry() { t.startTime = t.readClock() }
 
-// FinishEntry returns the duration for the entry of byteCount that has been applied since StartEntry.
-func (t *ApplyTimer) FinishEntry(byteCount int) time.Duration {
-	if t.Simulate != nil {
-		return t.Simulate(byteCount)
-	}
-	return t.readClock() - t.startTime
-}
+// FinishEntry returns the time since StartEntry.
+func (t *ApplyTimer) FinishEntry() time.Duration { return t.readClock() - t.startTime }

@@ -36,8 +36,8 @@ type Tuning struct {
 	// BusyRoundInterval is the mean time between rounds at or below which a leader is busy. It also limits how long a
 	// request's message waits for a Raft message to share, and scales the timeouts of proxies.
 	BusyRoundInterval time.Duration
-	// SpeedPeriod is the unit of time in which a shard's leader compares its speed with its followers'.
-	SpeedPeriod time.Duration
+	// LatenessPeriod is the unit of time in which a node measures whether its machine is slow.
+	LatenessPeriod time.Duration
 	// EnvelopeSize is the size above which an envelope is split. Each part adds less than 128 bytes to it.
 	EnvelopeSize int
 	// NetChangeThreshold is the lag, in bytes of one origin's stream on one shard, from which a returning peer is sent a net
@@ -96,7 +96,7 @@ func (t Tuning) ApplyDefaults(shardCount int) Tuning {
 	t.BusyRoundInterval = cmp.Or(t.BusyRoundInterval, 7*time.Millisecond)
 	// A round takes a message to and from every other shard, so this bounds their rate whatever the number of shards.
 	t.CreditRoundInterval = cmp.Or(t.CreditRoundInterval, time.Duration(5*shardCount)*t.SpacingPerPeer)
-	t.SpeedPeriod = cmp.Or(t.SpeedPeriod, time.Second)
+	t.LatenessPeriod = cmp.Or(t.LatenessPeriod, 250*time.Millisecond)
 	t.EnvelopeSize = cmp.Or(t.EnvelopeSize, 4<<20)
 	t.NetChangeThreshold = cmp.Or(t.NetChangeThreshold, 512<<10)
 	t.CutSize = cmp.Or(t.CutSize, 2<<20)

@@ -27,7 +27,7 @@ type Context struct {
 	// ends a partition or an election. Backfill also covers the copy of a history to a new replica.
 	Background, HistoryReads, Backfill, Recovery background.Budget
 	ApplyTimer                                   ApplyTimer
-	// TickWait is how long the current tick was due while the event loop was between turns, and so waiting for the CPU.
+	// TickWait is the time since the current tick was due.
 	TickWait time.Duration
 }
 

@@ -17,6 +17,21 @@ var ignoreStaleDisk = substitution{
 
 // scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
 var scenarioBugs = []plantedBug{
+	{"hand_back_to_slow_node", "", []substitution{
+		{"core/raftgroup/leader_choice.go", "return g.isAvoided(preferred) && ", "return false && "},
+	}},
+	{"slow_leader_needs_idle_successor", "", []substitution{
+		{"core/raftgroup/leader_choice.go", "|| isBusy && ", "|| (isBusy || true) && "},
+	}},
+	{"move_leaders_in_overload", "", []substitution{
+		{"core/replica/lateness.go", " || t.meter.IsBusy() && t.isLatenessCommon()", ""},
+	}},
+	{"move_between_equally_slow_nodes", "", []substitution{
+		{"core/lateness/meter.go", "share >= 2*other+slowShare", "share > other"},
+	}},
+	{"count_own_work_as_stall", "", []substitution{
+		{"core/lateness/meter.go", "2*cpuTime < elapsed", "true"},
+	}},
 	{"hold_pages_mix_states", "", []substitution{
 		{"core/ledger/listing/holds.go", "hold.Last.Previous >= newest", "false"},
 	}},

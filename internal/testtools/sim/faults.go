@@ -78,7 +78,7 @@ func newInjector(s *simulation) *injector {
 			failRun("unknown fault %q, expected one of %v", name, ListFaults())
 		}
 	}
-	s.shortenSpeedPeriod()
+	s.shortenLatenessPeriod()
 	i, share := &injector{s: s}, drawElement(s.random, 0.4, 1)
 	for len(i.kinds) == 0 && slices.ContainsFunc(s.options.Faults, func(name string) bool { return name != archiveFault }) {
 		for index := range faultKinds {

@@ -53,68 +53,6 @@ func (r *scriptedRun) isLocalToMovedShard(sample *paymentSample) bool {
 		ids.GetShard(r.traffic.getAccountID(sample.Account), r.cluster.ShardCount) == movedShard
 }
 
-// throttledMachine is frozen for the rest of each period in which its packets have used the quota.
-type throttledMachine struct {
-	*node
-	slowdown, periodEnd, usedTime time.Duration
-}
-
-func (m *throttledMachine) setSlowdown(slowdown time.Duration) {
-	const entryByteCost = time.Microsecond
-	m.slowdown = slowdown
-	m.process.setApplyCost(slowdown*entryByteCost, true)
-}
-
-func (m *throttledMachine) chargePacket() {
-	const packetCost, period, quota = 200 * time.Microsecond, 100 * time.Millisecond, 18 * time.Millisecond
-	if m.s.now >= m.periodEnd {
-		m.periodEnd, m.usedTime = m.s.now+period, 0
-	}
-	m.process.nextCost += m.slowdown * packetCost
-	if m.usedTime += m.slowdown * packetCost; m.usedTime > quota {
-		m.pausedUntil = max(m.pausedUntil, m.periodEnd)
-	}
-}
-
-func TestSlowLeaderMovesOnceAndItsShardRecovers(t *testing.T) {
-	skipUnlessLongTestsFit(t)
-	run := startSingleCoreLoad(t)
-	machines := map[*node]*throttledMachine{}
-	for _, target := range run.regions[regionUS].servers {
-		machines[target] = &throttledMachine{node: target}
-		machines[target].setSlowdown(1)
-	}
-	run.network.observe = func(sent message) {
-		for _, end := range [...]*node{sent.from, sent.to} {
-			if machine := machines[end]; machine != nil {
-				machine.chargePacket()
-			}
-		}
-	}
-	handoverCount := run.sumCounter("leadership_handovers")
-	run.runRoutedLoad(6 * time.Second)
-	require.Equal(t, handoverCount, run.sumCounter("leadership_handovers"), "a healthy cluster does not move")
-
-	slowed, slowTime := run.getMovedShardLeader(), run.now-run.loadStart
-	machines[slowed].setSlowdown(2)
-	run.runRoutedLoad(16 * time.Second)
-	require.Equal(t, handoverCount+1, run.sumCounter("leadership_handovers"))
-	require.EqualValues(t, 1, slowed.process.host.GetCounter("speed_handovers"))
-	require.NotSame(t, slowed, run.getMovedShardLeader())
-
-	run.finishRun()
-	getShare := func(start, end time.Duration) float64 {
-		share := run.getOnTimeShare(func(sample *paymentSample) bool {
-			return run.isLocalToMovedShard(sample) && sample.sentAt >= slowTime+start && sample.sentAt < slowTime+end
-		})
-		t.Logf("on time from %v to %v after the slowdown: %.3f", start, end, share)
-		return share
-	}
-	require.Greater(t, getShare(-5*time.Second, 0), 0.98)
-	require.Less(t, getShare(0, 3*time.Second), 0.9)
-	require.Greater(t, getShare(6*time.Second, 16*time.Second), 0.98)
-}
-
 func TestPlannedHandoverDelaysFewPayments(t *testing.T) {
 	run := startSingleCoreLoad(t)
 	run.runRoutedLoad(time.Second)

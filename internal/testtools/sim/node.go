@@ -88,6 +88,7 @@ type process struct {
 	taskCounts   [storage.LaneCount]uint64
 	wonTermCount uint64
 	pacer        pace.Pacer
+	meter        tickMeter
 	// streams is indexed by client.
 	streams []*executeStream
 	// acceptedCluster is the last configuration that the operator has sent to this process, or nil.
@@ -137,7 +138,7 @@ func (n *node) startProcess() {
 		Cluster: n.cluster, OnCluster: n.storeCluster, Node: n.id, FS: n.disk, Scheduler: p, Network: p, Clock: p,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.logger.With("node", n.name),
 		Tuning: s.scenario.tuning, Archive: p.getArchive(), Pacer: &p.pacer, SkipWitnessCheck: s.options.SkipWitnessCheck,
-		RecreationDelay: s.recreationDelay, GetResources: getAmpleResources, SampleUtilization: n.sampleUtilization,
+		RecreationDelay: s.recreationDelay, GetResources: getAmpleResources, SampleUtilization: n.sampleUtilization, ReadCPUTime: p.meter.getCPUTime,
 	})
 	if err != nil {
 		p.handleError(err)
@@ -273,6 +274,7 @@ func (p *process) runTick() {
 	if p.acceptedCluster != nil {
 		p.host.SetCluster(p.acceptedCluster)
 	}
+	p.host.SetTickWait(p.measureTick())
 	p.host.Tick()
 }
 
@@ -292,7 +294,7 @@ func (p *process) runBatch() {
 		return
 	}
 	if p.nextCost > 0 {
-		p.pausedUntil, p.nextCost = p.s.now+p.nextCost, 0
+		p.pausedUntil, p.meter.cpuTime, p.nextCost = p.s.now+p.nextCost, p.meter.cpuTime+p.nextCost, 0
 	}
 	batch := p.inputs
 	p.inputs = p.spareInputs[:0]

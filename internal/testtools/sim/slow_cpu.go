@@ -2,40 +2,44 @@ package sim
 
 import "time"
 
-// applyByteCost is the time in which a machine of normal speed applies one byte of an entry.
-const applyByteCost = 40 * time.Nanosecond
+// processShare is the part of a one-core machine's work that its node's process does. The kernel and the tunnel do the rest.
+const processShare = 0.6
 
-// setApplyCost makes the process report byteCost for each byte that it applies. With isCharged it is paused that long too.
-func (p *process) setApplyCost(byteCost time.Duration, isCharged bool) {
-	p.host.ApplyTimer.Simulate = func(byteCount int) time.Duration {
-		duration := time.Duration(byteCount) * byteCost
-		if isCharged {
-			p.nextCost += duration
-		}
-		return duration
-	}
+// tickMeter derives what the production driver measures at each tick.
+type tickMeter struct {
+	// tickTime is that of the last tick, since the start of the process.
+	tickTime time.Duration
+	cpuTime  time.Duration
+	// executedTime is the part of processor.totalTime that has run.
+	executedTime time.Duration
 }
 
-// slowDownCPU slows one process. The drawn traffic is light, so it takes a large factor to make a leader move.
+func (m *tickMeter) getCPUTime() time.Duration { return m.cpuTime }
+
+// measureTick returns the time since the current tick was due.
+func (p *process) measureTick() time.Duration {
+	meter, elapsed := &p.meter, p.Elapsed()-p.meter.tickTime
+	delay := max(0, elapsed-p.s.scenario.tickInterval-p.s.scenario.batchDelay)
+	if meter.tickTime += elapsed; p.processor != nil {
+		executed := min(p.processor.totalTime-meter.executedTime, elapsed-delay)
+		meter.executedTime += executed
+		meter.cpuTime += time.Duration(processShare * float64(executed))
+	}
+	return delay
+}
+
+// slowDownCPU gives one machine a busy host.
 func (i *injector) slowDownCPU() {
-	target, duration, slowdown := i.drawNode(), 500*time.Millisecond+i.drawDuration(), drawLogUniform[time.Duration](i.s.random, 30, 300)
-	slowed := target.process
-	if slowed == nil {
-		return
-	}
-	i.s.logger.Info("slow CPU", "node", target.name, "duration", duration, "slowdown", int(slowdown))
-	for _, peer := range i.s.regions[target.id.Region()].nodes {
-		if p := peer.process; p != nil && p.host.ApplyTimer.Simulate == nil {
-			p.setApplyCost(applyByteCost, false)
-		}
-	}
-	slowed.setApplyCost(slowdown*applyByteCost, true)
-	i.undoAfter(duration, func() { slowed.setApplyCost(applyByteCost, false) })
+	target, duration, isActive := i.drawNode(), 500*time.Millisecond+i.drawDuration(), true
+	lostShare := drawLostShare(i.s.random)
+	i.s.logger.Info("slow CPU", "node", target.name, "duration", duration, "lost_share", lostShare)
+	target.repeatStalls(i.s.random, lostShare, func() bool { return isActive })
+	i.undoAfter(duration, func() { isActive = false })
 }
 
-// shortenSpeedPeriod lets a leader move within one fault of a drawn scenario. It must precede startCluster.
-func (s *simulation) shortenSpeedPeriod() {
+// shortenLatenessPeriod lets a leader move within one fault of a drawn scenario. It must precede startCluster.
+func (s *simulation) shortenLatenessPeriod() {
 	if s.options.Workload == nil {
-		s.scenario.tuning.SpeedPeriod = 100 * time.Millisecond
+		s.scenario.tuning.LatenessPeriod = 100 * time.Millisecond
 	}
 }

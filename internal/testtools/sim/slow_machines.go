@@ -16,6 +16,10 @@ const (
 	leaderPollInterval = 5 * time.Millisecond
 )
 
+func drawLostShare(random source) float64 {
+	return minLostShare + random.Float64()*(maxLostShare-minLostShare)
+}
+
 // stallMachine stops the node's core, and so its event loop and its packets, for duration.
 func (n *node) stallMachine(duration time.Duration) {
 	n.pausedUntil = max(n.pausedUntil, n.s.now+duration)
@@ -48,7 +52,7 @@ func (s *simulation) startSlowMachines() {
 func (n *node) startHostPhase(random source, isSlow bool) {
 	s, duration := n.s, minSlowDuration+random.drawUniform(maxSlowDuration-minSlowDuration)
 	if isSlow {
-		lostShare, endTime := minLostShare+random.Float64()*(maxLostShare-minLostShare), s.now+duration
+		lostShare, endTime := drawLostShare(random), s.now+duration
 		s.logger.Info("slow machine", "node", n.name, "lost_share", lostShare, "duration", duration)
 		s.counters["sim_slow_phases"]++
 		n.repeatStalls(random, lostShare, func() bool { return s.client.isLoading && s.now < endTime })
