@@ -56,6 +56,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+      - alert: EscrowDBSlowNode
+        expr: avg_over_time(escrowdb_slow[5m]) > 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The machine of {{ $labels.instance }} keeps stalling, for at least a tenth of the time."
       - alert: EscrowDBGroupUnderReplicated
         expr: escrowdb_replica_voters < 3 and escrowdb_replica_is_leader == 1
         for: 30m

@@ -18,6 +18,8 @@ tests:
       - {series: 'escrowdb_disk_damages_total{region="bad"}', values: 1x90}
       - {series: 'escrowdb_quarantined_disks{region="good"}', values: 0x90}
       - {series: 'escrowdb_quarantined_disks{region="bad"}', values: 1x90}
+      - {series: 'escrowdb_slow{region="good"}', values: 0x77 1 0x11}
+      - {series: 'escrowdb_slow{region="bad"}', values: 1x77 0 1x11}
       - {series: 'escrowdb_alarms{region="good"}', values: 0x90}
       - {series: 'escrowdb_alarms{region="bad"}', values: 1x90}
       - {series: 'escrowdb_audits_completed_total{region="good"}', values: 0+1x90}
@@ -67,6 +69,7 @@ tests:
           - {labels: '{alertname="EscrowDBAuditMissing", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBRegionNotReady", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBNodeDown", region="bad"}', value: 1}
+          - {labels: '{alertname="EscrowDBSlowNode", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBGroupUnderReplicated", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBRecreationBlocked", region="bad"}', value: 1}
           - {labels: '{alertname="EscrowDBFrequentElections", region="bad"}', value: 1}

@@ -72,6 +72,10 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 		if result.status.GetReady() {
 			state = "ready"
 		}
+		if result.status.GetSlow() {
+			state += ", slow"
+			problems.addRow(result.Name, fmt.Sprintf("the machine is slow: its timers or syncs are overdue %.0f%% of the time", 100*result.status.GetLateShare()))
+		}
 		if result.status.GetClosed() {
 			state += ", closed"
 			problems.addRow(result.Name, fmt.Sprintf("region %s is closed after a restore: run `escrowdb replay`, then `escrowdb open %[1]s`", result.Region))

@@ -29,6 +29,7 @@ type backend struct {
 	resources       resourceMonitor
 	// unavailableReason is non-nil while there is no host.
 	unavailableReason atomic.Pointer[string]
+	stalls            server.StallLog
 	leaderVersion     atomic.Uint32
 	clockLag          atomic.Int64
 

@@ -17,6 +17,8 @@ const (
 	// window has stalls of slowShare. It recovers below recoveryShare. So no single stall makes it slow, however long.
 	recentPeriodCount, stalledPeriodCount    = 8, 4
 	minPeriodShare, slowShare, recoveryShare = 0.05, 0.03, 0.02
+	// From a late share of harmfulShare, a slow machine delays the commits that wait for it as a follower too.
+	harmfulShare = 0.1
 	// From busyCPUShare of a core, the work for a process's packets can exhaust the CPU quota of a one-core machine. Its host then
 	// freezes the machine for less than maxQuotaShare of the time.
 	busyCPUShare, maxQuotaShare = 0.35, 0.25
@@ -42,8 +44,9 @@ type Tick struct {
 // reporting its lateness as a leader for a backoff, and leadership settles on the best replica instead of rotating.
 type Meter struct {
 	period time.Duration
-	// tickTime and cpuTime are those of the last tick.
+	// tickTime, cpuTime and tickStall are those of the last tick.
 	tickTime, cpuTime time.Duration
+	tickStall         time.Duration
 	current           sample
 	// window holds the last complete periods, the oldest first.
 	window [windowPeriodCount]sample
@@ -84,11 +87,13 @@ func NewMeter(period, now time.Duration) *Meter { return &Meter{period: period, 
 func (m *Meter) ObserveTick(now time.Duration, tick Tick) (hasEndedPeriod bool) {
 	elapsed, cpuTime := now-m.tickTime, tick.CPUTime-m.cpuTime
 	lateTime := min(elapsed, max(0, tick.Delay-tickTolerance, tick.SyncAge-syncTolerance))
-	m.tickTime, m.cpuTime = now, tick.CPUTime
+	m.tickTime, m.cpuTime, m.tickStall = now, tick.CPUTime, 0
 	m.current.duration += elapsed
 	m.current.cpuTime += min(cpuTime, elapsed)
 	if m.current.lateTime += lateTime; 2*cpuTime < elapsed {
-		m.current.stallTime += lateTime
+		if m.current.stallTime += lateTime; tick.Delay > tickTolerance {
+			m.tickStall = tick.Delay
+		}
 	}
 	if m.current.duration < m.period {
 		return false
@@ -111,6 +116,9 @@ func (m *Meter) summarizeStalledPeriods() (count int, mean shares) {
 	}
 	return len(stalled), computeMean(stalled)
 }
+
+// GetTickStall returns the delay of the last tick if a stall has caused it, and otherwise 0.
+func (m *Meter) GetTickStall() time.Duration { return m.tickStall }
 
 // GetStallShare returns the share of the time that the node has lost to its machine.
 func (m *Meter) GetStallShare() float64 { return m.mean.stall }
@@ -157,6 +165,11 @@ func PredictShare(report *wire.Lateness) float64 {
 
 // IsAvoided reports whether the node of report should lead only if no other can. report may be nil.
 func IsAvoided(report *wire.Lateness) bool { return report.GetIsSlow() || report.GetLeaderShare() > 0 }
+
+// IsHarmful reports whether the node of report is slow enough to tell an operator. report may be nil.
+func IsHarmful(report *wire.Lateness) bool {
+	return report.GetIsSlow() && report.GetLateShare() >= harmfulShare
+}
 
 // IsClearlyWorse reports whether share exceeds other by more than the noise between equal machines.
 func IsClearlyWorse(share, other float64) bool { return share >= 2*other+slowShare }

@@ -41,6 +41,11 @@ func (h *Host) measureLateness() {
 	if h.groupNode.meter.ObserveTick(h.Now, tick) {
 		h.groupNode.updateReport()
 	}
+	if stall := h.groupNode.meter.GetTickStall(); stall > 0 {
+		if h.Counters["stall_microseconds"] += uint64(stall.Microseconds()); h.options.OnStall != nil {
+			h.options.OnStall(stall)
+		}
+	}
 }
 
 func (t *latenessTable) updateReport() {

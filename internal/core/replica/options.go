@@ -63,6 +63,8 @@ type Options struct {
 	SampleUtilization func() float64
 	// ReadCPUTime returns what the process has used, and is called at every tick. Without it, the node's own work counts as a stall.
 	ReadCPUTime func() time.Duration
+	// OnStall, if set, is called at a tick that is overdue by duration because the process did not run.
+	OnStall func(duration time.Duration)
 	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.
 	SkipWitnessCheck bool
 }

@@ -8,6 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/lateness"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/recreation"
 )
@@ -24,6 +25,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
 		RevokedCertificates: h.Cluster.RevokedCertificates,
 	}
+	status.Slow, status.LateShare = lateness.IsHarmful(h.groupNode.own), float64(h.groupNode.own.GetLateShare())
 	status.Version = &pb.NodeVersion{
 		Release: version.GetRelease(), MinVersion: h.supportedVersions.Min, MaxVersion: h.supportedVersions.Max,
 		ClusterVersion: h.ClusterVersion,

@@ -203,8 +203,9 @@ func TestHeadersReachBackendAndResponseToken(t *testing.T) {
 
 func TestOperationalEndpointsNeedNoToken(t *testing.T) {
 	backend := &fixedBackend{response: &wire.Response{Status: &pb.NodeStatus{
-		Ready:    true,
-		Serving:  true,
+		Ready:   true,
+		Serving: true,
+		Slow:    true, LateShare: 0.25,
 		Counters: map[string]uint64{"grants": 3, "cpu_microseconds": 1_500_000, "apply_nanoseconds": 250_000_000},
 		Replicas: []*pb.ReplicaStatus{{Group: "shard-0", Role: "leader"}, {Group: "coordinator", Term: 4}},
 		Peers:    []*pb.PeerRegionStatus{{Region: "eu", Link: "unreachable"}},
@@ -221,7 +222,7 @@ func TestOperationalEndpointsNeedNoToken(t *testing.T) {
 	requireResponse("/readyz", 200)
 	requireResponse("/openapi.json", 200, `"402"`, `"opening_balance"`, `"bearer"`, tokenHeader)
 	requireResponse("/metrics", 200, "go_goroutines", "escrowdb_ready 1", "escrowdb_grants_total 3", "escrowdb_cpu_seconds_total 1.5",
-		"escrowdb_apply_seconds_total 0.25",
+		"escrowdb_apply_seconds_total 0.25", "escrowdb_slow 1", "escrowdb_late_ratio 0.25",
 		`escrowdb_replica_is_leader{group="shard-0"} 1`, `escrowdb_replica_term{group="coordinator"} 4`,
 		`escrowdb_peer_reachable{peer_region="eu"} 0`)
 	backend.setResponse(&wire.Response{Status: &pb.NodeStatus{Serving: true}}) // One shard has no leader.

@@ -47,6 +47,8 @@ type requestMetrics struct {
 	histograms atomic.Pointer[map[requestClass]*latencyHistogram]
 	// rejections counts, by gRPC status code, the requests that did not reach the backend.
 	rejections [codes.Unauthenticated + 1]atomic.Uint64
+	// stalls may be nil.
+	stalls *StallLog
 }
 
 func newRequestMetrics() *requestMetrics {
@@ -67,11 +69,14 @@ func (m *requestMetrics) getHistogram(class requestClass) *latencyHistogram {
 	}
 }
 
+// observeRequests records requests that were read latency ago, and have just completed.
 func (m *requestMetrics) observeRequests(class requestClass, latency time.Duration, count int) {
 	histogram := m.getHistogram(class)
-	bucket, _ := slices.BinarySearch(latencyBounds[:], latency.Seconds())
-	histogram.counts[bucket].Add(uint64(count))
-	histogram.sumNanoseconds.Add(int64(latency) * int64(count))
+	for wait, count := range m.stalls.iterateWaits(time.Now().Add(-latency), count) {
+		bucket, _ := slices.BinarySearch(latencyBounds[:], (wait + latency).Seconds())
+		histogram.counts[bucket].Add(uint64(count))
+		histogram.sumNanoseconds.Add(int64(wait+latency) * int64(count))
+	}
 }
 
 // observeCompletions records the operations of a stream that completed at endTime.
@@ -131,7 +136,7 @@ func (m *requestMetrics) iterateSeries() iter.Seq[requestSeries] {
 
 var (
 	latencyDescriptor = prometheus.NewDesc("escrowdb_request_duration_seconds",
-		"Time from a client request's arrival to its result.", []string{"operation", "outcome", "cross_region"}, nil)
+		"Time from a client request's arrival to its result, with an estimate of its wait during a stall of the machine.", []string{"operation", "outcome", "cross_region"}, nil)
 	rejectionDescriptor = prometheus.NewDesc("escrowdb_requests_rejected_total",
 		"Client requests that were not executed.", []string{"reason"}, nil)
 	rejectionReasons = map[codes.Code]string{

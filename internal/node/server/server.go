@@ -45,6 +45,8 @@ type Options struct {
 	ApplyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
 	// Pacer advises the clients of the Execute streams. Nil asks for nothing.
 	Pacer *pace.Pacer
+	// Stalls, if set, corrects the latencies in the metrics.
+	Stalls *StallLog
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -84,6 +86,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		pacer:        o.Pacer,
 	}
 	service.slowRequests.logger = o.Logger
+	service.metrics.stalls = o.Stalls
 	service.cluster.Store(o.Cluster)
 	service.converter.running = &service.cluster
 	service.reportClient.Store(newReportClient(o.NodeTLS))

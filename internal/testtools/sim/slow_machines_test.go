@@ -81,11 +81,14 @@ func TestSlowLeaderHandsOverWithinTwoSeconds(t *testing.T) {
 			movedCount := run.sumCounter("leadership_handovers") - handoverCount
 			require.LessOrEqual(t, movedCount, uint64(3))
 			run.runLoad(6 * time.Second)
+			require.True(t, slowed.getStatus().GetSlow())
+			require.InDelta(t, 0.3, slowed.getStatus().GetLateShare(), 0.1)
 			require.Equal(t, handoverCount+movedCount, run.sumCounter("leadership_handovers"), "leadership must not return")
 			run.finishRun()
 			require.Greater(t, run.getLocalShare(startTime+2*time.Second, run.now), 0.99-test.lateShare)
 			require.Zero(t, run.sumCounter("timeouts"))
 			run.runFor(30 * time.Second)
+			require.False(t, slowed.getStatus().GetSlow())
 			require.True(t, slices.Equal(leaders, run.listLeaders()), "the preferred leaders return after the backoff")
 		})
 	}

@@ -6,7 +6,7 @@ import {createElement, getElement, getInput, getRegionColor, updateChildren} fro
 import {describeStaleness, formatDuration, formatNumber, formatPercent} from './format.js';
 import {takeTokenFromUrl} from './location.js';
 import {PaymentView} from './payment.js';
-import {describeLag, describeReadiness, getRegionState, listFailedWitnesses, listSilentNodes, stateSeverities} from './regions.js';
+import {describeLag, describeReadiness, describeSlowNodes, getRegionState, listFailedWitnesses, listSilentNodes, stateSeverities} from './regions.js';
 import {computeQuantile, computeRate, computeSample, computeSum, listRegions, outcomes} from './samples.js';
 import {renderHotAccounts, renderRegionRates, renderShards} from './tables.js';
 import {renderTopology} from './topology.js';
@@ -46,17 +46,19 @@ function renderHealth(report) {
   const readyCount = report.nodes.filter((node) => node.report?.status.ready).length;
   const peers = report.nodes.flatMap((node) => node.report?.status.peers ?? []);
   const [regions, silentNodes, failedWitnesses] = [listRegions(report), listSilentNodes(report), listFailedWitnesses(report)];
+  const slowNodes = describeSlowNodes(report.nodes);
   const outages = [...Map.groupBy(regions, (region) => getRegionState(report, region))]
     .filter(([state]) => stateSeverities[state] === 'bad').map(([state, names]) => `${state} in ${names.join(', ')}`);
   if (outages.length > 0) setHealth(outages.join('; '), 'bad');
   else if (alarms.length > 0) setHealth('Alarm', 'bad');
   else if (peers.some((peer) => peer.link === 'unreachable')) setHealth('Partitioned', 'warning');
   else if (readyCount < report.nodes.length || failedWitnesses.length > 0 || peers.some((peer) => peer.link !== 'direct')) setHealth('Degraded', 'warning');
+  else if (slowNodes.length > 0) setHealth('Slow node', 'warning');
   else if (regions.some((region) => describeLag(report, region))) setHealth('Lagging', 'warning');
   else setHealth('Healthy', 'good');
   getElement('summary').textContent = describeReadiness(report.nodes);
   const unreadyNodes = report.nodes.filter((node) => node.report && !node.report.status.ready).map((node) => node.name);
-  getElement('failed-nodes').textContent = Object.entries({'No answer': [...silentNodes, ...failedWitnesses], 'Not ready': unreadyNodes})
+  getElement('failed-nodes').textContent = Object.entries({'No answer': [...silentNodes, ...failedWitnesses], 'Not ready': unreadyNodes, 'Slow': slowNodes})
     .filter(([, names]) => names.length > 0).map(([state, names]) => `${state}: ${names.join(', ')}.`).join(' ');
   getElement('dashboard').classList.toggle('incomplete', silentNodes.length > 0);
   Object.assign(getElement('figures-note'), silentNodes.length > 0

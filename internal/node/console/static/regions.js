@@ -5,12 +5,12 @@ import {listNodes, listRegions} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
 /** @typedef {import('./samples.js').Replica & {node: string}} PlacedReplica */
-/** @typedef {'Ready' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
+/** @typedef {'Ready' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
 
 export const replicaCount = 3;
 /** @type {Record<RegionState, 'good' | 'warning' | 'bad'>} */
 export const stateSeverities = {
-  'Ready': 'good', 'Degraded': 'warning', 'Closed after a restore': 'bad', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad',
+  'Ready': 'good', 'Slow node': 'warning', 'Degraded': 'warning', 'Closed after a restore': 'bad', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad',
 };
 const nonVotingRoles = ['learner', 'recovering'];
 /** An idle region's lag reaches 1 s, and connected regions converge within 5 s. */
@@ -39,6 +39,10 @@ export function describeReadiness(nodes) {
 /** @type {(report: ClusterReport) => string[]} */
 export const listSilentNodes = (report) => report.nodes.filter((node) => !node.report).map((node) => node.name);
 
+/** @type {(nodes: import('./samples.js').NodeRow[]) => string[]} texts such as "us-1 (48% of the time)" */
+export const describeSlowNodes = (nodes) => nodes.flatMap(({name, report}) =>
+  (report?.status.slow ? `${name} (${Math.round(100 * (report.status.late_share ?? 0))}% of the time)` : []));
+
 /**
  * A witness has no API. It has failed if nodes of its region answer, and none of them is connected to it.
  * @type {(report: ClusterReport) => string[]}
@@ -58,7 +62,8 @@ export const isClosed = (report, region) => listNodes(report, region).some((node
 export function getRegionState(report, region) {
   const [nodes, readyCount] = [listNodes(report, region), countReadyNodes(report, region)];
   if (readyCount > 0 && isClosed(report, region)) return 'Closed after a restore';
-  if (readyCount > 0) return readyCount === nodes.length ? 'Ready' : 'Degraded';
+  if (readyCount > 0 && readyCount < nodes.length) return 'Degraded';
+  if (readyCount > 0) return describeSlowNodes(nodes).length > 0 ? 'Slow node' : 'Ready';
   if (!nodes.some((node) => node.report)) return 'No answer';
   const groups = groupReplicas(report, region);
   const voterCounts = listGroups(report).map((name) => groups.get(name)?.filter(({role}) => !nonVotingRoles.includes(role)).length ?? 0);
