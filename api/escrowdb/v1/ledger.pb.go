@@ -5559,7 +5559,11 @@ type NodeStatus struct {
 	// The serial numbers of the node certificates that a client must refuse.
 	RevokedCertificates []string `protobuf:"bytes,50,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// The node has no replicas, and batches its clients' requests to the leaders. While it drains, it is neither ready nor serving.
-	Gateway       bool `protobuf:"varint,81,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Gateway bool `protobuf:"varint,81,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// The share of the last 6 s in which the node's timers or syncs were overdue.
+	LateShare float64 `protobuf:"fixed64,160,opt,name=late_share,json=lateShare,proto3" json:"late_share,omitempty"`
+	// The node's machine stalls repeatedly, and late_share is at least 0.1.
+	Slow          bool `protobuf:"varint,161,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5723,6 +5727,20 @@ func (x *NodeStatus) GetRevokedCertificates() []string {
 func (x *NodeStatus) GetGateway() bool {
 	if x != nil {
 		return x.Gateway
+	}
+	return false
+}
+
+func (x *NodeStatus) GetLateShare() float64 {
+	if x != nil {
+		return x.LateShare
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -7027,7 +7045,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb6\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xeb\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -7050,7 +7068,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x19 \x01(\v2\x18.escrowdb.v1.NodeVersionR\aversion\x12\x16\n" +
 	"\x06closed\x18\x1a \x01(\bR\x06closed\x121\n" +
 	"\x14revoked_certificates\x182 \x03(\tR\x13revokedCertificates\x12\x18\n" +
-	"\agateway\x18Q \x01(\bR\agateway\x1a;\n" +
+	"\agateway\x18Q \x01(\bR\agateway\x12\x1e\n" +
+	"\n" +
+	"late_share\x18\xa0\x01 \x01(\x01R\tlateShare\x12\x13\n" +
+	"\x04slow\x18\xa1\x01 \x01(\bR\x04slow\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\a\n" +
