@@ -68,7 +68,7 @@ func (x MirrorChunk_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MirrorChunk_Action.Descriptor instead.
 func (MirrorChunk_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Envelope holds everything that one node sends to another in one turn of its event loop, up to a size limit.
@@ -81,7 +81,9 @@ type Envelope struct {
 	// Accompanies wall_time in some envelopes.
 	Clock *ClockExchange `protobuf:"bytes,26,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The sender is healthy enough to take over leadership.
-	CanLead      bool           `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	CanLead bool `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	// In a few envelopes per second, within a region. Cluster version 6.
+	Lateness     *Lateness      `protobuf:"bytes,160,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	RaftMessages []*RaftMessage `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	Calls        []*Call        `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies      []*Reply       `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -196,6 +198,13 @@ func (x *Envelope) GetCanLead() bool {
 		return x.CanLead
 	}
 	return false
+}
+
+func (x *Envelope) GetLateness() *Lateness {
+	if x != nil {
+		return x.Lateness
+	}
+	return nil
 }
 
 func (x *Envelope) GetRaftMessages() []*RaftMessage {
@@ -548,6 +557,79 @@ func (x *BatchSchedule) GetInterval() uint32 {
 	return 0
 }
 
+// Lateness describes the sender's machine over the last seconds.
+type Lateness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of the time in which its timers or syncs were overdue.
+	LateShare float32 `protobuf:"fixed32,1,opt,name=late_share,json=lateShare,proto3" json:"late_share,omitempty"`
+	// It stalls repeatedly, and not through the work of its process.
+	IsSlow bool `protobuf:"varint,2,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// If it has recently given up leadership because it was late, its late share at that time.
+	LeaderShare float32 `protobuf:"fixed32,3,opt,name=leader_share,json=leaderShare,proto3" json:"leader_share,omitempty"`
+	// It leads a group whose preferred leader is slow, or has a leader_share.
+	IsSubstitute  bool `protobuf:"varint,4,opt,name=is_substitute,json=isSubstitute,proto3" json:"is_substitute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lateness) Reset() {
+	*x = Lateness{}
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lateness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lateness) ProtoMessage() {}
+
+func (x *Lateness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lateness.ProtoReflect.Descriptor instead.
+func (*Lateness) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lateness) GetLateShare() float32 {
+	if x != nil {
+		return x.LateShare
+	}
+	return 0
+}
+
+func (x *Lateness) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+func (x *Lateness) GetLeaderShare() float32 {
+	if x != nil {
+		return x.LeaderShare
+	}
+	return 0
+}
+
+func (x *Lateness) GetIsSubstitute() bool {
+	if x != nil {
+		return x.IsSubstitute
+	}
+	return false
+}
+
 // RelayFrame carries an envelope around a failed link between two nodes, or tests a path between them.
 type RelayFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -565,7 +647,7 @@ type RelayFrame struct {
 
 func (x *RelayFrame) Reset() {
 	*x = RelayFrame{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +659,7 @@ func (x *RelayFrame) String() string {
 func (*RelayFrame) ProtoMessage() {}
 
 func (x *RelayFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +672,7 @@ func (x *RelayFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayFrame.ProtoReflect.Descriptor instead.
 func (*RelayFrame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayFrame) GetPath() []uint32 {
@@ -647,7 +729,7 @@ type ProxiedEnvelope struct {
 
 func (x *ProxiedEnvelope) Reset() {
 	*x = ProxiedEnvelope{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +741,7 @@ func (x *ProxiedEnvelope) String() string {
 func (*ProxiedEnvelope) ProtoMessage() {}
 
 func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +754,7 @@ func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxiedEnvelope.ProtoReflect.Descriptor instead.
 func (*ProxiedEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProxiedEnvelope) GetSource() uint32 {
@@ -742,7 +824,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +836,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +849,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RouteStatus) GetSequence() uint64 {
@@ -827,7 +909,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +921,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +934,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClockExchange) GetSendTime() uint64 {
@@ -889,7 +971,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +983,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +996,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fragment) GetFieldHash() uint64 {
@@ -961,7 +1043,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1055,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1068,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -1043,7 +1125,7 @@ type RaftMessage struct {
 	// The message is not for Raft. It only says that from replaces the earlier Raft IDs of its node.
 	IsAnnouncement bool `protobuf:"varint,14,opt,name=is_announcement,json=isAnnouncement,proto3" json:"is_announcement,omitempty"`
 	// Accompanies a follower's message to its leader about once a second.
-	Speed *SpeedReport `protobuf:"bytes,15,opt,name=speed,proto3" json:"speed,omitempty"`
+	FollowerReport *FollowerReport `protobuf:"bytes,15,opt,name=follower_report,json=followerReport,proto3" json:"follower_report,omitempty"`
 	// A nonce. The message is not for Raft, and asks for a log_end_report. Cluster version 5.
 	LogEndQuery uint64 `protobuf:"fixed64,16,opt,name=log_end_query,json=logEndQuery,proto3" json:"log_end_query,omitempty"`
 	// The message is not for Raft. term is the sender's, and log_term and index are those of its last entry. Cluster version 5.
@@ -1054,7 +1136,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1148,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1161,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -1180,9 +1262,9 @@ func (x *RaftMessage) GetIsAnnouncement() bool {
 	return false
 }
 
-func (x *RaftMessage) GetSpeed() *SpeedReport {
+func (x *RaftMessage) GetFollowerReport() *FollowerReport {
 	if x != nil {
-		return x.Speed
+		return x.FollowerReport
 	}
 	return nil
 }
@@ -1212,7 +1294,7 @@ type LogEndReport struct {
 
 func (x *LogEndReport) Reset() {
 	*x = LogEndReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1306,7 @@ func (x *LogEndReport) String() string {
 func (*LogEndReport) ProtoMessage() {}
 
 func (x *LogEndReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1319,7 @@ func (x *LogEndReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEndReport.ProtoReflect.Descriptor instead.
 func (*LogEndReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogEndReport) GetNonce() uint64 {
@@ -1254,34 +1336,30 @@ func (x *LogEndReport) GetIsVoter() bool {
 	return false
 }
 
-// SpeedReport lets a leader compare its machine with a follower's.
-type SpeedReport struct {
+// FollowerReport tells a leader whether a follower is a good successor.
+type FollowerReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The recent time to apply one KiB of entries, in nanoseconds, or 0 if it is unknown.
-	ApplyCost uint32 `protobuf:"varint,1,opt,name=apply_cost,json=applyCost,proto3" json:"apply_cost,omitempty"`
-	// The follower has handed over because it was slow, and the group has not been idle since.
-	DeclinesHandback bool `protobuf:"varint,2,opt,name=declines_handback,json=declinesHandback,proto3" json:"declines_handback,omitempty"`
 	// The follower is still filling a cache that a leader needs.
 	IsWarmingUp   bool `protobuf:"varint,9,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SpeedReport) Reset() {
-	*x = SpeedReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+func (x *FollowerReport) Reset() {
+	*x = FollowerReport{}
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SpeedReport) String() string {
+func (x *FollowerReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SpeedReport) ProtoMessage() {}
+func (*FollowerReport) ProtoMessage() {}
 
-func (x *SpeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+func (x *FollowerReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,26 +1370,12 @@ func (x *SpeedReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SpeedReport.ProtoReflect.Descriptor instead.
-func (*SpeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+// Deprecated: Use FollowerReport.ProtoReflect.Descriptor instead.
+func (*FollowerReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *SpeedReport) GetApplyCost() uint32 {
-	if x != nil {
-		return x.ApplyCost
-	}
-	return 0
-}
-
-func (x *SpeedReport) GetDeclinesHandback() bool {
-	if x != nil {
-		return x.DeclinesHandback
-	}
-	return false
-}
-
-func (x *SpeedReport) GetIsWarmingUp() bool {
+func (x *FollowerReport) GetIsWarmingUp() bool {
 	if x != nil {
 		return x.IsWarmingUp
 	}
@@ -1339,7 +1403,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1415,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1428,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -1445,7 +1509,7 @@ type SegmentUpload struct {
 
 func (x *SegmentUpload) Reset() {
 	*x = SegmentUpload{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1521,7 @@ func (x *SegmentUpload) String() string {
 func (*SegmentUpload) ProtoMessage() {}
 
 func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1534,7 @@ func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentUpload.ProtoReflect.Descriptor instead.
 func (*SegmentUpload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentUpload) GetShard() uint32 {
@@ -1551,7 +1615,7 @@ type MirrorChunk struct {
 
 func (x *MirrorChunk) Reset() {
 	*x = MirrorChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1627,7 @@ func (x *MirrorChunk) String() string {
 func (*MirrorChunk) ProtoMessage() {}
 
 func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1640,7 @@ func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorChunk.ProtoReflect.Descriptor instead.
 func (*MirrorChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MirrorChunk) GetAction() MirrorChunk_Action {
@@ -1666,7 +1730,7 @@ type FilterChunk struct {
 
 func (x *FilterChunk) Reset() {
 	*x = FilterChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1742,7 @@ func (x *FilterChunk) String() string {
 func (*FilterChunk) ProtoMessage() {}
 
 func (x *FilterChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1755,7 @@ func (x *FilterChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterChunk.ProtoReflect.Descriptor instead.
 func (*FilterChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FilterChunk) GetIsReply() bool {
@@ -1749,7 +1813,7 @@ type StreamChunk struct {
 
 func (x *StreamChunk) Reset() {
 	*x = StreamChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1825,7 @@ func (x *StreamChunk) String() string {
 func (*StreamChunk) ProtoMessage() {}
 
 func (x *StreamChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1838,7 @@ func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
 func (*StreamChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamChunk) GetOrigin() uint32 {
@@ -1819,7 +1883,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1895,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1908,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1897,7 +1961,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1973,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +1986,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1977,7 +2041,7 @@ type CallTimes struct {
 
 func (x *CallTimes) Reset() {
 	*x = CallTimes{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2053,7 @@ func (x *CallTimes) String() string {
 func (*CallTimes) ProtoMessage() {}
 
 func (x *CallTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2066,7 @@ func (x *CallTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTimes.ProtoReflect.Descriptor instead.
 func (*CallTimes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CallTimes) GetCallSent() int64 {
@@ -2059,7 +2123,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2135,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2148,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2121,7 +2185,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2197,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2210,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -2185,7 +2249,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2261,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2274,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -2269,7 +2333,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2345,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2358,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -2343,7 +2407,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2419,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2432,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -2427,7 +2491,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2503,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2516,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -2516,7 +2580,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2592,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2605,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2633,7 +2697,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2709,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2722,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -2692,7 +2756,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2768,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2781,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -2764,7 +2828,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2840,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2853,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2909,7 +2973,7 @@ type BalanceQuery struct {
 
 func (x *BalanceQuery) Reset() {
 	*x = BalanceQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2985,7 @@ func (x *BalanceQuery) String() string {
 func (*BalanceQuery) ProtoMessage() {}
 
 func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +2998,7 @@ func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
 func (*BalanceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BalanceQuery) GetId() uint64 {
@@ -2971,7 +3035,7 @@ type BalanceAnswer struct {
 
 func (x *BalanceAnswer) Reset() {
 	*x = BalanceAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3047,7 @@ func (x *BalanceAnswer) String() string {
 func (*BalanceAnswer) ProtoMessage() {}
 
 func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3060,7 @@ func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
 func (*BalanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BalanceAnswer) GetId() uint64 {
@@ -3063,7 +3127,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3139,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3152,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -3218,7 +3282,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3294,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3307,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -3328,7 +3392,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3404,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3417,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3415,7 +3479,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3491,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3504,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -3503,7 +3567,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3579,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3592,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -3559,7 +3623,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3635,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3648,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -3627,7 +3691,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3703,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3716,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -3684,7 +3748,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3760,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3773,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -3756,7 +3820,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3832,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3845,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -3816,12 +3880,13 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xdc\x14\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x92\x15\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
 	"\x05clock\x18\x1a \x01(\v2\x1c.escrowdb.wire.ClockExchangeR\x05clock\x12\x19\n" +
-	"\bcan_lead\x18\x03 \x01(\bR\acanLead\x12?\n" +
+	"\bcan_lead\x18\x03 \x01(\bR\acanLead\x124\n" +
+	"\blateness\x18\xa0\x01 \x01(\v2\x17.escrowdb.wire.LatenessR\blateness\x12?\n" +
 	"\rraft_messages\x18\x04 \x03(\v2\x1a.escrowdb.wire.RaftMessageR\fraftMessages\x12)\n" +
 	"\x05calls\x18\x05 \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\x06 \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12(\n" +
@@ -3874,7 +3939,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rBatchSchedule\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05delay\x18\x02 \x01(\rR\x05delay\x12\x1a\n" +
-	"\binterval\x18\x03 \x01(\rR\binterval\"\x8f\x01\n" +
+	"\binterval\x18\x03 \x01(\rR\binterval\"\x8a\x01\n" +
+	"\bLateness\x12\x1d\n" +
+	"\n" +
+	"late_share\x18\x01 \x01(\x02R\tlateShare\x12\x17\n" +
+	"\ais_slow\x18\x02 \x01(\bR\x06isSlow\x12!\n" +
+	"\fleader_share\x18\x03 \x01(\x02R\vleaderShare\x12#\n" +
+	"\ris_substitute\x18\x04 \x01(\bR\fisSubstitute\"\x8f\x01\n" +
 	"\n" +
 	"RelayFrame\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\rR\x04path\x12\x18\n" +
@@ -3914,7 +3985,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\rR\x06window\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12%\n" +
-	"\x0esnapshot_index\x18\x05 \x01(\x04R\rsnapshotIndex\"\xba\x04\n" +
+	"\x0esnapshot_index\x18\x05 \x01(\x04R\rsnapshotIndex\"\xd0\x04\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -3931,18 +4002,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vreject_hint\x18\f \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\r \x01(\fR\acontext\x12'\n" +
-	"\x0fis_announcement\x18\x0e \x01(\bR\x0eisAnnouncement\x120\n" +
-	"\x05speed\x18\x0f \x01(\v2\x1a.escrowdb.wire.SpeedReportR\x05speed\x12\"\n" +
+	"\x0fis_announcement\x18\x0e \x01(\bR\x0eisAnnouncement\x12F\n" +
+	"\x0ffollower_report\x18\x0f \x01(\v2\x1d.escrowdb.wire.FollowerReportR\x0efollowerReport\x12\"\n" +
 	"\rlog_end_query\x18\x10 \x01(\x06R\vlogEndQuery\x12A\n" +
 	"\x0elog_end_report\x18\x11 \x01(\v2\x1b.escrowdb.wire.LogEndReportR\flogEndReport\"?\n" +
 	"\fLogEndReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x19\n" +
-	"\bis_voter\x18\x02 \x01(\bR\aisVoter\"}\n" +
-	"\vSpeedReport\x12\x1d\n" +
-	"\n" +
-	"apply_cost\x18\x01 \x01(\rR\tapplyCost\x12+\n" +
-	"\x11declines_handback\x18\x02 \x01(\bR\x10declinesHandback\x12\"\n" +
-	"\ris_warming_up\x18\t \x01(\bR\visWarmingUp\"\xee\x01\n" +
+	"\bis_voter\x18\x02 \x01(\bR\aisVoter\"@\n" +
+	"\x0eFollowerReport\x12\"\n" +
+	"\ris_warming_up\x18\t \x01(\bR\visWarmingUpJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xee\x01\n" +
 	"\bLogChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\rR\x03log\x12%\n" +
@@ -4185,144 +4253,146 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
 	(*BatchSchedule)(nil),         // 2: escrowdb.wire.BatchSchedule
-	(*RelayFrame)(nil),            // 3: escrowdb.wire.RelayFrame
-	(*ProxiedEnvelope)(nil),       // 4: escrowdb.wire.ProxiedEnvelope
-	(*RouteStatus)(nil),           // 5: escrowdb.wire.RouteStatus
-	(*ClockExchange)(nil),         // 6: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),              // 7: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),           // 8: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),           // 9: escrowdb.wire.RaftMessage
-	(*LogEndReport)(nil),          // 10: escrowdb.wire.LogEndReport
-	(*SpeedReport)(nil),           // 11: escrowdb.wire.SpeedReport
-	(*LogChunk)(nil),              // 12: escrowdb.wire.LogChunk
-	(*SegmentUpload)(nil),         // 13: escrowdb.wire.SegmentUpload
-	(*MirrorChunk)(nil),           // 14: escrowdb.wire.MirrorChunk
-	(*FilterChunk)(nil),           // 15: escrowdb.wire.FilterChunk
-	(*StreamChunk)(nil),           // 16: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),            // 17: escrowdb.wire.BlockRange
-	(*Call)(nil),                  // 18: escrowdb.wire.Call
-	(*CallTimes)(nil),             // 19: escrowdb.wire.CallTimes
-	(*Reply)(nil),                 // 20: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 21: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 22: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 23: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 24: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 25: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 26: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 27: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 28: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 29: escrowdb.wire.RegionMessage
-	(*BalanceQuery)(nil),          // 30: escrowdb.wire.BalanceQuery
-	(*BalanceAnswer)(nil),         // 31: escrowdb.wire.BalanceAnswer
-	(*LinkStatus)(nil),            // 32: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 33: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 34: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 35: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 36: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 37: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 38: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 39: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 40: escrowdb.wire.RollbackNotice
-	(*DiskPosition)(nil),          // 41: escrowdb.wire.DiskPosition
-	(*PlacementSummary)(nil),      // 42: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 43: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 44: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 45: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 46: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 47: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 48: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 49: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 50: escrowdb.wire.Request
-	(*Response)(nil),              // 51: escrowdb.wire.Response
-	(*Cursor)(nil),                // 52: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 53: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 54: escrowdb.wire.WitnessRecord
+	(*Lateness)(nil),              // 3: escrowdb.wire.Lateness
+	(*RelayFrame)(nil),            // 4: escrowdb.wire.RelayFrame
+	(*ProxiedEnvelope)(nil),       // 5: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),           // 6: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),         // 7: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),              // 8: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),           // 9: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),           // 10: escrowdb.wire.RaftMessage
+	(*LogEndReport)(nil),          // 11: escrowdb.wire.LogEndReport
+	(*FollowerReport)(nil),        // 12: escrowdb.wire.FollowerReport
+	(*LogChunk)(nil),              // 13: escrowdb.wire.LogChunk
+	(*SegmentUpload)(nil),         // 14: escrowdb.wire.SegmentUpload
+	(*MirrorChunk)(nil),           // 15: escrowdb.wire.MirrorChunk
+	(*FilterChunk)(nil),           // 16: escrowdb.wire.FilterChunk
+	(*StreamChunk)(nil),           // 17: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 18: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 19: escrowdb.wire.Call
+	(*CallTimes)(nil),             // 20: escrowdb.wire.CallTimes
+	(*Reply)(nil),                 // 21: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 22: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 23: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 24: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 25: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 26: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 27: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 28: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 29: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 30: escrowdb.wire.RegionMessage
+	(*BalanceQuery)(nil),          // 31: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 32: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 33: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 34: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 35: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 36: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 37: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 38: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 39: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 40: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 41: escrowdb.wire.RollbackNotice
+	(*DiskPosition)(nil),          // 42: escrowdb.wire.DiskPosition
+	(*PlacementSummary)(nil),      // 43: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 44: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 45: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 46: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 47: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 48: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 49: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 50: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 51: escrowdb.wire.Request
+	(*Response)(nil),              // 52: escrowdb.wire.Response
+	(*Cursor)(nil),                // 53: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 54: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 55: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	41, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	6,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	9,  // 2: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	18, // 3: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	20, // 4: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	21, // 5: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	22, // 6: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	23, // 7: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	24, // 8: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	25, // 9: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	26, // 10: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	28, // 11: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	29, // 12: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	12, // 13: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	12, // 14: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	38, // 15: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	39, // 16: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	40, // 17: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	8,  // 18: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	42, // 19: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	42, // 20: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	43, // 21: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	44, // 22: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	7,  // 23: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	17, // 24: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	17, // 25: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	13, // 26: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	34, // 27: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	45, // 28: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	46, // 29: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	5,  // 30: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	4,  // 31: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	3,  // 32: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	2,  // 33: escrowdb.wire.Envelope.batch_schedule:type_name -> escrowdb.wire.BatchSchedule
-	47, // 34: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	48, // 35: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	11, // 36: escrowdb.wire.RaftMessage.speed:type_name -> escrowdb.wire.SpeedReport
-	10, // 37: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	49, // 38: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	16, // 39: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	49, // 40: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	15, // 41: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	14, // 42: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
-	0,  // 43: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	50, // 44: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	19, // 45: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	51, // 46: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	19, // 47: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	52, // 48: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	52, // 49: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	53, // 50: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	27, // 51: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	53, // 52: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	53, // 53: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	32, // 54: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	35, // 55: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	36, // 56: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	37, // 57: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	18, // 58: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	20, // 59: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	30, // 60: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	31, // 61: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	35, // 62: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	52, // 63: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	33, // 64: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	52, // 65: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	52, // 66: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	52, // 67: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	52, // 68: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	33, // 69: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	52, // 70: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	41, // 71: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	54, // 72: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	54, // 73: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	42, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	7,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	3,  // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	10, // 3: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	19, // 4: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	21, // 5: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	22, // 6: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	23, // 7: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	24, // 8: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	25, // 9: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	26, // 10: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	27, // 11: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	29, // 12: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	30, // 13: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	13, // 14: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	13, // 15: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	39, // 16: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	40, // 17: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	41, // 18: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	9,  // 19: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	43, // 20: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	43, // 21: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	44, // 22: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	45, // 23: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	8,  // 24: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	18, // 25: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	18, // 26: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	14, // 27: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	35, // 28: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	46, // 29: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	47, // 30: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	6,  // 31: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	5,  // 32: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	4,  // 33: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	2,  // 34: escrowdb.wire.Envelope.batch_schedule:type_name -> escrowdb.wire.BatchSchedule
+	48, // 35: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	49, // 36: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	12, // 37: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
+	11, // 38: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	50, // 39: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	17, // 40: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	50, // 41: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	16, // 42: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	15, // 43: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 44: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	51, // 45: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	20, // 46: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	52, // 47: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	20, // 48: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	53, // 49: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	53, // 50: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	54, // 51: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	28, // 52: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	54, // 53: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	54, // 54: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	33, // 55: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	36, // 56: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	37, // 57: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	38, // 58: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	19, // 59: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	21, // 60: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	31, // 61: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	32, // 62: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	36, // 63: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	53, // 64: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	34, // 65: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	53, // 66: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	53, // 67: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	53, // 68: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	53, // 69: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	34, // 70: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	53, // 71: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	42, // 72: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	55, // 73: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	55, // 74: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4334,15 +4404,15 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[31].OneofWrappers = []any{}
-	file_internal_wire_peer_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
