@@ -31,7 +31,7 @@ openapiOptions:
           headers:
             - name: Consistency-Token
               type: STRING
-              description: The consistency_token of an earlier write. A read waits until it reflects that write.
+              description: The consistency tokens of earlier responses, separated by commas. A read waits until it reflects their writes.
             - name: Request-Timeout
               type: STRING
               description: A duration such as 500ms. Default 2s, at most 60s.

@@ -98,7 +98,7 @@ type Client struct {
 	endpoints *Endpoints
 	revoked   *revocationSet
 	nodes     atomic.Pointer[[]*node]
-	token     sessionToken
+	token     tokenStore
 	retries   retryQueue
 	route     gatewayRoute
 	// acceptsPace means that a node may raise options.BatchInterval for its stream.
@@ -121,10 +121,6 @@ type Client struct {
 	clusterVersion atomic.Uint32
 	versionLock    chan struct{}
 	versionTime    time.Time
-	// regionCount is 0 until checkTokenCluster has got it from a node.
-	regionCount atomic.Int64
-	// hasRequestedRegionCount means that a request for it has ended. No other is sent while no node is responsive.
-	hasRequestedRegionCount atomic.Bool
 	// failureCallbackCount is the number of running callbacks that report an error.
 	failureCallbackCount atomic.Int64
 

@@ -200,6 +200,15 @@ func TestSubmitRejectsBadInput(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrInvalid)
 }
 
+// formatVector returns the token of format 1 whose components are testTimestamp plus the nonzero offsets.
+func formatVector(offsets ...uint64) string {
+	var vector token.Vector
+	for region, offset := range offsets {
+		vector[region] = min(offset, 1)*testTimestamp + offset
+	}
+	return vector.String()
+}
+
 func TestConsistencyToken(t *testing.T) {
 	// A write returns its ID as its token, and a read returns the token that it carried as the account's ID.
 	newEchoNode := func() *clienttest.Node {
@@ -223,7 +232,7 @@ func TestConsistencyToken(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, audit.GetDigest())
 	}
-	first, second := token.Format([]uint64{5, 1}), token.Format([]uint64{3, 0, 9})
+	first, second := formatVector(5, 1), formatVector(3, 0, 9)
 	ledger := openClient(t, client.Options{}, newEchoNode())
 	tokenless := openClient(t, client.Options{DisableConsistencyToken: true}, newEchoNode())
 	for _, writer := range []*client.Client{ledger, tokenless} {
@@ -232,12 +241,12 @@ func TestConsistencyToken(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	requireSent(ledger, token.Format([]uint64{5, 1, 9}))
+	requireSent(ledger, formatVector(5, 1, 9))
 	requireSent(ledger, second, client.WithConsistencyToken(second))
 	requireSent(ledger, "", client.WithConsistencyToken(""))
 	requireSent(tokenless, "")
-	require.NoError(t, ledger.MergeConsistencyToken(token.Format([]uint64{1, 8})))
-	require.Equal(t, token.Format([]uint64{5, 8, 9}), ledger.GetConsistencyToken())
+	require.NoError(t, ledger.MergeConsistencyToken(formatVector(1, 8)))
+	require.Equal(t, formatVector(5, 8, 9), ledger.GetConsistencyToken())
 	require.ErrorIs(t, ledger.MergeConsistencyToken("garbage"), client.ErrInvalid)
 
 	// Calls that share a wake-up of the sender keep their own tokens.

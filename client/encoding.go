@@ -30,7 +30,9 @@ const (
 	batchOperationsField = 1
 	batchTokenField      = 2
 	batchTimeoutField    = 3
+	batchSeparateField   = 4
 	operationTagField    = 1
+	operationTokenField  = 15
 )
 
 // encodeOperation encodes request at the start of buffer, and returns the encoding and the rest of buffer.
@@ -72,15 +74,24 @@ func validateSize(size int) error {
 // encodedBatch is an OperationBatch in wire format. The empty value is the probe.
 type encodedBatch []byte
 
+// getEncodedSize returns the size of body and appendedToken in a batch.
+func (o *operation) getEncodedSize() int {
+	if o.appendedToken == "" {
+		return len(o.body)
+	}
+	return len(o.body) + protowire.SizeTag(operationTokenField) + protowire.SizeBytes(len(o.appendedToken))
+}
+
 // countBatch returns how many leading attempts fit in one message, and the size of their bodies.
 func countBatch(attempts []attempt) (count, bodySize int) {
 	token := attempts[0].operation.getToken()
 	for _, next := range attempts[:min(len(attempts), MaxBatchOperations)] {
-		if next.operation.getToken() != token || bodySize+len(next.operation.body) > maxBatchBytes {
+		size := next.operation.getEncodedSize()
+		if next.operation.getToken() != token || count > 0 && bodySize+size > maxBatchBytes {
 			break
 		}
 		count++
-		bodySize += len(next.operation.body)
+		bodySize += size
 	}
 	return count, bodySize
 }
@@ -91,15 +102,19 @@ func encodeBatch(attempts []attempt, bodySize int, token string, timeout time.Du
 	const maxFramingSize = 16
 	batch := make([]byte, 0, bodySize+len(token)+(len(attempts)+1)*maxFramingSize)
 	for _, next := range attempts {
-		size := len(next.operation.body) + protowire.SizeTag(operationTagField) + protowire.SizeVarint(next.tag)
+		size := next.operation.getEncodedSize() + protowire.SizeTag(operationTagField) + protowire.SizeVarint(next.tag)
 		batch = protowire.AppendTag(batch, batchOperationsField, protowire.BytesType)
 		batch = protowire.AppendVarint(batch, uint64(size))
 		batch = append(batch, next.operation.body...)
+		if text := next.operation.appendedToken; text != "" {
+			batch = protowire.AppendString(protowire.AppendTag(batch, operationTokenField, protowire.BytesType), text)
+		}
 		batch = protowire.AppendTag(batch, operationTagField, protowire.VarintType)
 		batch = protowire.AppendVarint(batch, next.tag)
 	}
 	batch = protowire.AppendTag(batch, batchTokenField, protowire.BytesType)
 	batch = protowire.AppendString(batch, token)
+	batch = protowire.AppendVarint(protowire.AppendTag(batch, batchSeparateField, protowire.VarintType), 1)
 	batch = protowire.AppendTag(batch, batchTimeoutField, protowire.VarintType)
 	// A timeout_ms of 0 would select the server's default.
 	return protowire.AppendVarint(batch, uint64(max(timeout.Milliseconds(), 1)))

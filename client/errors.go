@@ -86,11 +86,29 @@ type attemptError struct {
 	message string
 	// retryDelay is the least wait before a retry that the node asked for.
 	retryDelay time.Duration
+	details    *pb.ErrorDetails
 }
+
+// GetErrorDetails returns what a node has reported about the cause of err, such as the replacement for a lost consistency token. The
+// result is nil if there is nothing; its getters accept that.
+func GetErrorDetails(err error) *pb.ErrorDetails {
+	if failure, found := errors.AsType[*attemptError](err); found {
+		return failure.details
+	} else if failure, found := errors.AsType[*lastAttemptError](err); found {
+		return failure.attempt.details
+	}
+	return nil
+}
+
+// lastAttemptError has the text and the details of the attempt that ends a call. It matches none of the errors that rule out an
+// execution, since an earlier attempt may have had one.
+type lastAttemptError struct{ attempt *attemptError }
+
+func (e *lastAttemptError) Error() string { return e.attempt.Error() }
 
 func newAttemptError(node string, err error) *attemptError {
 	converted := status.Convert(err)
-	failure := &attemptError{node: node, code: converted.Code(), message: converted.Message()}
+	failure := &attemptError{node: node, code: converted.Code(), message: converted.Message(), details: pb.FindErrorDetails(err)}
 	for _, detail := range converted.Details() {
 		if info, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo {
 			failure.retryDelay = info.GetRetryDelay().AsDuration()

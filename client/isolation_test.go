@@ -22,29 +22,28 @@ import (
 func TestOnlyConfirmedWritesEnterTheClientsToken(t *testing.T) {
 	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
 		if o.GetWithdraw() != nil {
-			return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Refused, ConsistencyToken: token.Format([]uint64{0, 9})})
+			return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Refused, ConsistencyToken: token.Vector{0, testTimestamp + 9}.String()})
 		}
 		if o.GetGetPayment().GetPaymentId() == "us.refused" {
-			return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: client.Refused, ConsistencyToken: token.Format([]uint64{0, 9})}}}
+			return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: client.Refused, ConsistencyToken: token.Vector{0, testTimestamp + 9}.String()}}}
 		}
-		requested, _ := token.Parse(b.GetConsistencyToken())
-		merged := token.Format(token.Merge(requested, []uint64{5}))
+		merged := token.Vector{testTimestamp + 5}.String()
 		if o.GetGetPayment() != nil {
 			return &result{Response: &pb.Result_Payment{Payment: &pb.Payment{Status: client.Confirmed, ConsistencyToken: merged}}}
 		}
 		return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Confirmed, ConsistencyToken: merged})
 	}})
-	response, err := ledger.Deposit(t.Context(), "us.a", 1, client.WithConsistencyToken(token.Format([]uint64{0, 7})))
+	response, err := ledger.Deposit(t.Context(), "us.a", 1, client.WithConsistencyToken(token.Vector{0, testTimestamp + 7}.String()))
 	require.NoError(t, err)
-	require.Equal(t, token.Format([]uint64{5, 7}), response.GetConsistencyToken())
-	require.Equal(t, token.Format([]uint64{5}), ledger.GetConsistencyToken())
-	_, err = ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(token.Format([]uint64{0, 7})))
+	require.Equal(t, token.Vector{testTimestamp + 5, testTimestamp + 7}.String(), response.GetConsistencyToken())
+	require.Equal(t, token.Vector{testTimestamp + 5}.String(), ledger.GetConsistencyToken())
+	_, err = ledger.GetPayment(t.Context(), "us.a", "us.k", client.WithConsistencyToken(token.Vector{0, testTimestamp + 7}.String()))
 	require.NoError(t, err)
 	_, err = ledger.GetPayment(t.Context(), "us.a", "us.refused")
 	require.NoError(t, err)
 	_, err = ledger.Withdraw(t.Context(), "us.a", 1)
 	require.ErrorIs(t, err, client.ErrRefused)
-	require.Equal(t, token.Format([]uint64{5}), ledger.GetConsistencyToken())
+	require.Equal(t, token.Vector{testTimestamp + 5}.String(), ledger.GetConsistencyToken())
 }
 
 func TestBlockedReadsLeaveRoomForWrites(t *testing.T) {

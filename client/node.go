@@ -227,7 +227,7 @@ func (n *node) getFailure(result *pb.Result) *attemptError {
 	case *pb.Result_Error:
 		return &attemptError{
 			node: n.name, code: codes.Code(response.Error.GetCode()), message: response.Error.GetMessage(),
-			retryDelay: time.Duration(response.Error.GetRetryAfterMs()) * time.Millisecond,
+			retryDelay: time.Duration(response.Error.GetRetryAfterMs()) * time.Millisecond, details: response.Error.GetDetails(),
 		}
 	default:
 		return nil

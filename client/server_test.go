@@ -15,7 +15,7 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// confirmingBackend confirms every request at timestamp 7, except for one conflicting payment ID.
+// confirmingBackend confirms every request at testTimestamp, except for one conflicting payment ID.
 type confirmingBackend struct{}
 
 func (confirmingBackend) Submit(requests []*wire.Request, _ time.Time, done func(int, *wire.Response)) {
@@ -23,7 +23,7 @@ func (confirmingBackend) Submit(requests []*wire.Request, _ time.Time, done func
 		if request.GetPaymentId() == "us.used" {
 			done(index, &wire.Response{Code: wire.Code_CONFLICT})
 		} else {
-			done(index, &wire.Response{Timestamp: 7})
+			done(index, &wire.Response{Timestamp: testTimestamp})
 		}
 	}
 }
@@ -51,7 +51,7 @@ func TestClientAgainstTheAPIServer(t *testing.T) {
 	ledger := connect(secret)
 	_, errs := submitAndWait(t.Context(), ledger, newDeposits(server.MaxStreamOperations+1), client.SubmitOptions{})
 	require.NoError(t, errors.Join(errs...))
-	require.Equal(t, token.Format([]uint64{7}), ledger.GetConsistencyToken())
+	require.Equal(t, token.Vector{testTimestamp}.String(), ledger.GetConsistencyToken())
 	_, err = ledger.Deposit(t.Context(), "us.a", 1, client.WithID("us.used"))
 	require.ErrorIs(t, err, client.ErrConflict)
 	_, err = ledger.Deposit(t.Context(), "us.a", -1)

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/token"
 )
 
 // SubmitOptions applies to all operations of one [Client.Submit].
@@ -30,10 +28,6 @@ type call struct {
 	startTime, deadline time.Time
 	token               tokenChoice
 	done                func(index int, result *pb.Result, err error)
-	// mergeCount is mergeState.count at startTime.
-	mergeCount uint64
-	// clientComponents is the client's token at the start of a write's repetition.
-	clientComponents []uint64
 }
 
 func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Time) (*call, error) {
@@ -44,9 +38,10 @@ func (c *Client) newCall(ctx context.Context, options SubmitOptions, now time.Ti
 	case !hasDeadline:
 		deadline = now.Add(c.options.Timeout)
 	}
-	_, err := parseToken(options.ConsistencyToken)
-	choice := tokenChoice{isFixed: options.OmitClientToken || options.ConsistencyToken != "", text: options.ConsistencyToken}
-	return &call{ctx: ctx, startTime: now, deadline: deadline, token: choice, mergeCount: c.token.merges.count.Load()}, err
+	var buffer tokenBuffer
+	_, err := parseToken(options.ConsistencyToken, &buffer)
+	isFixed := options.OmitClientToken || options.ConsistencyToken != "" || c.options.DisableConsistencyToken
+	return &call{ctx: ctx, startTime: now, deadline: deadline, token: tokenChoice{isFixed, options.ConsistencyToken}}, err
 }
 
 // checkExpiry returns the reason to stop working on the call, or nil.
@@ -61,7 +56,7 @@ func (c *call) checkExpiry(now time.Time) error {
 //
 // At any time it has one owner: a node's table, the retry queue, or the goroutine that removed it from one of those
 // under their lock. Only the owner changes or completes it, so its callback runs exactly once. A node's sender may
-// still read call and body after that, which are immutable.
+// still read call, body and the tokens after that, which are immutable.
 type operation struct {
 	call *call
 	// body is the encoded Operation, which every attempt sends unchanged.
@@ -71,6 +66,9 @@ type operation struct {
 	accountID string
 	// writeID is the idempotency key of a write, and empty for a read.
 	writeID string
+	// token is the one that the caller has chosen. It is sent as batchToken, or as appendedToken after body; see assignToken.
+	token, batchToken tokenChoice
+	appendedToken     string
 
 	failureCount int
 	lastError    *attemptError
@@ -84,6 +82,8 @@ type operation struct {
 }
 
 // Submit starts operations and returns without waiting. It is the core of the blocking methods, for bulk use.
+//
+// An operation's own ConsistencyToken is sent instead of the client's.
 //
 // A payment with an empty ID gets a minted one, written into the caller's message. Submit
 // keeps no reference to the messages. The operations are independent, and execute in any order.
@@ -123,6 +123,10 @@ func (c *Client) Submit(
 		state := &states[index]
 		if state.body, bodies, err = encodeOperation(request, bodies); err != nil {
 			c.completeOperation(state, nil, fmt.Errorf("%w: operations[%d]: %w", ErrInvalid, index, err))
+			continue
+		}
+		if err := c.assignToken(state, request); err != nil {
+			c.completeOperation(state, nil, err)
 			continue
 		}
 		if !c.hasVersion4() && needsVersion4(request) {
@@ -216,51 +220,29 @@ func (c *Client) dispatchOperations(operations []*operation, now time.Time) {
 // handleResult completes an operation with a node's answer, or schedules its retry.
 func (c *Client) handleResult(pending *operation, source *node, result *pb.Result) {
 	if failure := source.getFailure(result); failure != nil {
-		if failure.isRetryable() && !strings.HasPrefix(failure.message, ids.UnknownOutcomePrefix) {
+		if failure.isRetryable() && failure.details.GetCause() != pb.ErrorCause_awaiting_replay {
 			c.retryOperations([]*operation{pending}, source, failure)
 		} else {
 			c.rejectOperation(pending, failure)
 		}
 		return
 	}
-	if err := c.recordToken(pending, result); errors.Is(err, errTokenNeedsNode) || errors.Is(err, errClientTokenNeedsNode) {
-		c.repeatWithCallToken(pending, errors.Is(err, errClientTokenNeedsNode))
-		return
-	} else if errors.Is(err, errLookupRepeated) {
-		return
-	} else if err != nil {
+	if err := c.recordToken(pending, result); err != nil {
 		// Confirming the write without its token could give a stale read later.
 		c.abandonOperation(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
 		return
 	}
-	c.completeWithResult(pending, cmp.Or(pending.call.token.lookupResult, result))
-}
-
-func (c *Client) completeWithResult(pending *operation, result *pb.Result) {
 	result.Tag = pending.callerTag
 	c.completeOperation(pending, result, nil)
 }
 
 // rejectOperation completes an operation with a final error.
 func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
-	// A node rejects every read with the client's token too, so that needs to cover no write.
-	if pending.call.token.sendsClientToken && errors.Is(failure, ErrInvalid) {
-		c.repeatWithCallToken(pending, false)
-		return
-	}
-	// The node has rejected the client's token, which the caller has not asked to send. The next read with it reports that.
-	if pending.call.token.paymentToken != "" && (errors.Is(failure, ErrInvalid) || token.FindReplacement(failure.message) != "") {
-		c.deferLookupToken(pending, failure.message)
-		return
-	}
-	c.token.replaceLostToken(failure, pending.call.token)
-	isDecidedWrite := pending.call.token.sendsClientToken || pending.call.token.isCheckedByNode
+	c.replaceRejectedToken(failure, pending.token)
 	// A node of an earlier release has no other code for a write that a restore may have kept.
-	isRestoredWrite := pending.writeID != "" && errors.Is(failure, ErrRestored) && (pending.failureCount > 0 || token.FindReplacement(failure.message) == "")
-	isRejectedRetry := pending.failureCount > 0 && (errors.Is(failure, ErrUnauthorized) || pending.writeID != "" && failure.isTokenRejection())
-	if failure.isRetryable() || isDecidedWrite || isRestoredWrite || isRejectedRetry {
-		// An earlier attempt may have been executed, so the error must not match one that rules that out.
-		c.abandonOperation(pending, errors.New(failure.Error()))
+	isRestoredWrite := pending.writeID != "" && errors.Is(failure, ErrRestored)
+	if failure.isRetryable() || isRestoredWrite || pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized) {
+		c.abandonOperation(pending, &lastAttemptError{failure})
 		return
 	}
 	c.completeOperation(pending, nil, failure)

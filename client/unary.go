@@ -99,7 +99,7 @@ func convertFinalFailure(request proto.Message, failure *attemptError, failureCo
 	switch request.(type) {
 	case *pb.ReplayWritesRequest, *pb.PlacementHint:
 		if failureCount > 0 {
-			return newNoAnswerError("", errors.New(failure.Error()))
+			return newNoAnswerError("", &lastAttemptError{failure})
 		}
 	}
 	return failure
@@ -170,7 +170,7 @@ func callUnary[Request proto.Message, Response any](
 		}
 		lastNode, lastError = target, newAttemptError(target.name, err)
 		if !lastError.isRetryable() {
-			c.token.replaceLostToken(lastError, current.token)
+			c.replaceRejectedToken(lastError, current.token)
 			return nil, convertFinalFailure(request, lastError, failureCount)
 		}
 		if lastError.code == codes.Unavailable {

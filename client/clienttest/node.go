@@ -181,6 +181,12 @@ func NewWriteResult(response *pb.WriteResponse) *pb.Result {
 	return &pb.Result{Response: &pb.Result_Write{Write: response}}
 }
 
+// NewDetailedError returns the error of a unary call with details.
+func NewDetailedError(code codes.Code, message string, details *pb.ErrorDetails) error {
+	detailed, err := status.New(code, message).WithDetails(details)
+	return cmp.Or(err, detailed.Err())
+}
+
 // NewErrorResult returns the result of a failed operation.
 func NewErrorResult(code codes.Code, message string) *pb.Result {
 	return &pb.Result{Response: &pb.Result_Error{Error: &pb.OperationError{Code: int32(code), Message: message}}}

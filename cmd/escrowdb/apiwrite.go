@@ -112,7 +112,7 @@ func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteRespons
 	table := outputTable{{"ID", "STATUS", "REASON", "CONSISTENCY TOKEN"}}
 	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 		table.addRow(unknown.ID, "unknown", "", "")
-		if strings.Contains(fmt.Sprint(unknown.Cause), ids.UnknownOutcomePrefix) {
+		if client.GetErrorDetails(err).GetCause() == pb.ErrorCause_awaiting_replay {
 			retryAdvice = "complete the replay first, and then " + retryAdvice +
 				"\nIf this ID was first sent after the restore, the write was not executed, and may use another ID with --id"
 		}

@@ -282,10 +282,14 @@ type Request struct {
 	LocalOnly bool                   `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	Currency  string                 `protobuf:"bytes,7,opt,name=currency,proto3" json:"currency,omitempty"`
 	// Reads wait for a cut that covers these timestamps, indexed by region. Writes ignore it.
-	Token     []uint64 `protobuf:"fixed64,8,rep,packed,name=token,proto3" json:"token,omitempty"`
-	TimeoutMs uint32   `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	Accounts  []string `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	PageSize  uint32   `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	Token []uint64 `protobuf:"fixed64,8,rep,packed,name=token,proto3" json:"token,omitempty"`
+	// The client's validated tokens, from which its node's router sets token. Other nodes read neither this nor omits_sent_token.
+	ConsistencyToken string `protobuf:"bytes,16,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
+	// The token of the response is not to cover consistency_token.
+	OmitsSentToken bool     `protobuf:"varint,17,opt,name=omits_sent_token,json=omitsSentToken,proto3" json:"omits_sent_token,omitempty"`
+	TimeoutMs      uint32   `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Accounts       []string `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	PageSize       uint32   `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The ordinal of the account's first posting to consider; 0 on the first page.
 	PageStart   uint64          `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
 	Position    *Position       `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
@@ -393,6 +397,20 @@ func (x *Request) GetToken() []uint64 {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *Request) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
+}
+
+func (x *Request) GetOmitsSentToken() bool {
+	if x != nil {
+		return x.OmitsSentToken
+	}
+	return false
 }
 
 func (x *Request) GetTimeoutMs() uint32 {
@@ -1325,8 +1343,8 @@ type Response struct {
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
 	HintFence uint64 `protobuf:"fixed64,71,opt,name=hint_fence,json=hintFence,proto3" json:"hint_fence,omitempty"`
-	// Set by the router for its own node: the result of config.Cluster.ComputeLossMark for a write.
-	LossMark      uint64 `protobuf:"varint,77,opt,name=loss_mark,json=lossMark,proto3" json:"loss_mark,omitempty"`
+	// Set by the router for its own node.
+	Details       *v1.ErrorDetails `protobuf:"bytes,78,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,11 +1631,11 @@ func (x *Response) GetHintFence() uint64 {
 	return 0
 }
 
-func (x *Response) GetLossMark() uint64 {
+func (x *Response) GetDetails() *v1.ErrorDetails {
 	if x != nil {
-		return x.LossMark
+		return x.Details
 	}
-	return 0
+	return nil
 }
 
 // AccountState holds sums in decimal.
@@ -2183,7 +2201,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xea\a\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc1\b\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -2194,7 +2212,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1a\n" +
 	"\bcurrency\x18\a \x01(\tR\bcurrency\x12\x14\n" +
-	"\x05token\x18\b \x03(\x06R\x05token\x12\x1d\n" +
+	"\x05token\x18\b \x03(\x06R\x05token\x12+\n" +
+	"\x11consistency_token\x18\x10 \x01(\tR\x10consistencyToken\x12(\n" +
+	"\x10omits_sent_token\x18\x11 \x01(\bR\x0eomitsSentToken\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12\x1a\n" +
 	"\baccounts\x18\n" +
@@ -2282,7 +2302,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x92\x0e\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xb0\x0e\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2324,12 +2344,12 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
 	"\n" +
-	"hint_fence\x18G \x01(\x06R\thintFence\x12\x1b\n" +
-	"\tloss_mark\x18M \x01(\x04R\blossMarkB\x16\n" +
+	"hint_fence\x18G \x01(\x06R\thintFence\x123\n" +
+	"\adetails\x18N \x01(\v2\x19.escrowdb.v1.ErrorDetailsR\adetailsB\x16\n" +
 	"\x14_surviving_timestampB\x13\n" +
 	"\x11_is_hold_releasedB\x13\n" +
 	"\x11_payment_checksumB\x0e\n" +
-	"\f_account_key\"\xf1\x02\n" +
+	"\f_account_keyJ\x04\bM\x10N\"\xf1\x02\n" +
 	"\fAccountState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -2490,8 +2510,9 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*v1.PeriodDigestList)(nil),   // 36: escrowdb.v1.PeriodDigestList
 	(*v1.UnpaidAdvanceList)(nil),  // 37: escrowdb.v1.UnpaidAdvanceList
 	(*v1.Timing)(nil),             // 38: escrowdb.v1.Timing
-	(*v1.Freeze)(nil),             // 39: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 40: escrowdb.v1.PlacementHint
+	(*v1.ErrorDetails)(nil),       // 39: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),             // 40: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 41: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
@@ -2539,14 +2560,15 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	37, // 42: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
 	10, // 43: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
 	38, // 44: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	39, // 45: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	40, // 46: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	16, // 47: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	39, // 45: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	40, // 46: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	41, // 47: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	16, // 48: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

@@ -20,3 +20,5 @@
   from a node that it has reached before. The API does not have those, and a merge right after `New` precedes every response.
 - **Tests.** Those in `client/merged_token_test.go`, of which `TestMergeReportsAWriteThatARestoreAtVersion3HasLost` is expected to fail; `TestSecondTokenOfARequestKeepsTheLossOfTheFirst`; and
   `TestClientsPassOnTokensAfterTheRestoreOfARegion`.
+- **Since [format 2](../token-format-2.md),** which replaced the fix and the tests above, a merge keeps the elements from both sides of a restore, and calls no node (`TestNoMergeHidesALostWrite`). Only two tokens of format 1 around a restore at
+  version 3 are still merged wrongly, also when the later one is the response to the client's own write. `TestMergeOfFormat1KeepsAWriteThatARestoreAtVersion3HasLost` is expected to fail.

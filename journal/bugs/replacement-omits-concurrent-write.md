@@ -1,4 +1,4 @@
-# With over 14 regions, the replacement of a lost token did not cover a concurrent write (open for the released SDKs)
+# With over 14 regions, the replacement of a lost token did not cover a concurrent write
 
 - **Found by** a model that did not write the code, reading the fix of [write-hides-lost-token](write-hides-lost-token.md), which caused it. Tests with a mock node that uses the real token
   functions show it. It was not run on real nodes: a dev cluster of 15 regions did not start on three cores.
@@ -16,3 +16,4 @@
   the timestamps of those writes when it answers the read. A valid component in place of the marked one would hide the loss again.
 - **Tests.** `TestReplacementCoversAWriteThatEndsDuringTheRead`, `TestReplacementCoversAWriteThatEndsAfterTheRead`, `TestMergeCoversTheWriteOfAMarkedToken` and `TestLostTokenIsReportedWithTheMostRegions`.
   `TestMaximumWithAnEarlierReplacementCoversAMarkedWrite` is expected to fail.
+- **Closed by [format 2](../token-format-2.md),** which replaced the fix and the tests above. No node issues a marked component any more (`TestNoMergeHidesALostWrite`).

@@ -1,4 +1,4 @@
-# A merged token of another cluster failed every later call of an SDK client (open for the same number of regions)
+# A merged token of another cluster failed every later call of an SDK client
 
 - **Found by** a model that did not write the code, testing the clients.
 - **Symptom.** `MergeConsistencyToken` accepted the token of a cluster with more regions. Every later call got `ErrInvalid`. So did the retry of a write that its first attempt had executed, although that error means "not executed".
@@ -11,3 +11,5 @@
 - **Open.** A token has no cluster ID, and released SDKs reject a longer one. So the merge accepts a foreign token that has the right indexes, or any if no node answers. If the other cluster has had a restore, the client's
   calls can then fail until it is replaced. By reading, a foreign history ID that is later than this cluster's makes the SDK discard its components, so that its token covers no later write.
 - **Tests.** `TestMergeRejectsATokenOfAnotherRegionCount` and `TestRejectedTokenOfARetryDeniesNoExecutedWrite`. `TestMergeOfAForeignTokenWithTheSameRegionCountFailsNoWrite` is expected to fail.
+- **Closed by [format 2](../token-format-2.md),** which replaced the fix and the tests above. A token names its cluster, a write of the SDK ignores tokens, and a read's error lists the foreign elements, which the client removes.
+  `TestForeignTokenFailsNoWriteAndOneRead` has the case that was expected to fail. Below cluster version 6, a token of format 1 with the shift of another cluster's restore still makes reads wait, since it may be that of a restore here.

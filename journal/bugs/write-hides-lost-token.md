@@ -1,4 +1,4 @@
-# A write replaced the lost component of its consistency token (open with over 14 regions after a restore at version 3)
+# A write replaced the lost component of its consistency token
 
 - **Found by** a model that did not write the code, testing the clients.
 - **Symptom.** A client whose first call after a restore was a write in the restored region got a valid token back, and was never told that its earlier write may be lost.
@@ -24,3 +24,4 @@
   every node to have it by then, which a partition prevents. The period also counted as a restore for `IsBeforeRestore` and `FindRestoreTime`, on which net changes and replays depend.
 - **Tests.** `TestWriteKeepsTheLostComponentOfItsToken`, `TestWriteMarksTheLostComponentOfItsTokenWithManyRegions`, `TestLostTokenIsReportedWithTheMostRegions`, and in the SDK
   `TestCallWithItsOwnTokenKeepsTheLossInTheClientToken`, `TestWriteWithACallTokenFromBeforeARestoreLetsANodeMergeIt`, `TestReplacementOfACallTokenDoesNotEnterTheClientToken` and `TestTokenOfADiscardedHistoryFailsOneRead`.
+- **Closed by [format 2](../token-format-2.md),** which replaced the marks and most tests above. A write's token keeps a lost element beside the new one, in both formats (`TestLaterWriteKeepsTheLossOfItsToken`).

@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -33,21 +34,31 @@ func restoreRegions(base *config.Cluster, restoresAll bool, afterSeconds, untilS
 	return next
 }
 
-func formatWriteToken(cluster *config.Cluster, seconds int) string {
-	return token.Format(cluster.AppendHistoryID([]uint64{cluster.Regions[0].Restore.EncodeToken(getTimestamp(seconds))}))
+// formatWriteTokens returns the tokens of a write in region 0, in the formats 1 and 2.
+func formatWriteTokens(cluster *config.Cluster, seconds int) [2]string {
+	position := token.Position{Origin: cluster.GetTokenOrigin(0), ShardCount: 1, Timestamp: getTimestamp(seconds)}
+	return [2]string{cluster.EncodeVector(token.Vector{getTimestamp(seconds)}).String(), position.String()}
 }
 
-func isTokenLost(t *testing.T, cluster *config.Cluster, texts ...string) bool {
-	var merged []uint64
-	for _, text := range texts {
-		components, err := token.Parse(text)
+func resolveToken(t *testing.T, cluster *config.Cluster, text string) ([]token.Position, error) {
+	parsed, err := token.Parse(text)
+	require.NoError(t, err)
+	return cluster.ResolveToken(nil, parsed, getTimestamp(3600))
+}
+
+// isTokenLost requires the same answer for both formats.
+func isTokenLost(t *testing.T, cluster *config.Cluster, texts [2]string) bool {
+	var verdicts [2]bool
+	for index, text := range texts {
+		_, err := resolveToken(t, cluster, text)
+		if lost, isLost := errors.AsType[*config.LostTokenError](err); isLost {
+			verdicts[index] = true
+			_, err = resolveToken(t, cluster, lost.Replacement)
+		}
 		require.NoError(t, err)
-		merged = token.Merge(merged, components)
 	}
-	require.LessOrEqual(t, len(merged), cluster.CountTokenComponents())
-	components := cluster.AdoptToken(merged, func() time.Time { return backupTime.Add(time.Hour) })
-	_, isLost := cluster.Regions[0].Restore.DecodeToken(components[0])
-	return isLost
+	require.Equal(t, verdicts[0], verdicts[1], texts)
+	return verdicts[0]
 }
 
 func TestRestoreFromAnOlderConfigurationSupersedesTheDiscardedHistory(t *testing.T) {
@@ -59,12 +70,15 @@ func TestRestoreFromAnOlderConfigurationSupersedesTheDiscardedHistory(t *testing
 		"the same backup": restoreRegions(atBackup, true, 0, 100),
 		"an older backup": restoreRegions(atBackup, true, -1000, 100),
 	} {
-		require.True(t, isTokenLost(t, restored, formatWriteToken(discarded, 105)), name)
+		require.True(t, isTokenLost(t, restored, formatWriteTokens(discarded, 105)), name)
 		require.Greater(t, restored.Regions[0].Restore.Version, discarded.Regions[0].Restore.Version, name)
 		require.Equal(t, restored.Regions, discarded.Merge(restored).Regions, name)
 	}
 	twiceRestored := restoreRegions(restoreRegions(atBackup, false, 1, 50), false, 60, 100)
-	require.True(t, isTokenLost(t, restored, formatWriteToken(twiceRestored, 105), formatWriteToken(restored, 120)), "a merged token")
+	// A client of an earlier release has merged two tokens by their maximum.
+	merged := twiceRestored.EncodeVector(token.Vector{getTimestamp(105)})
+	merged[len(restored.Regions)] = restored.GetHistoryID()
+	requireReplacement(t, restored, merged.String(), 110)
 }
 
 func TestTokensOfSurvivingWritesStayValidAcrossHistories(t *testing.T) {
@@ -74,8 +88,8 @@ func TestTokensOfSurvivingWritesStayValidAcrossHistories(t *testing.T) {
 	}
 	for index, issuer := range clusters {
 		for laterIndex, later := range clusters[index:] {
-			require.False(t, isTokenLost(t, later, formatWriteToken(issuer, 100*index+10)), "history %d, read in %d", index, index+laterIndex)
-			require.Equal(t, laterIndex > 0, isTokenLost(t, later, formatWriteToken(issuer, 100*index+60)), "history %d, read in %d", index, index+laterIndex)
+			require.False(t, isTokenLost(t, later, formatWriteTokens(issuer, 100*index+10)), "history %d, read in %d", index, index+laterIndex)
+			require.Equal(t, laterIndex > 0, isTokenLost(t, later, formatWriteTokens(issuer, 100*index+60)), "history %d, read in %d", index, index+laterIndex)
 		}
 	}
 }
@@ -95,10 +109,10 @@ func TestTokenOfADiscardedHistoryIsLostWithManyRegions(t *testing.T) {
 		for _, discarded := range []*config.Cluster{
 			restoreRegions(atBackup, false, 1, 100), restoreRegions(atBackup, true, 0, 100), restoreRegions(atBackup, true, -1000, 100),
 		} {
-			require.True(t, isTokenLost(t, restored, formatWriteToken(discarded, 105)), "%d regions", regionCount)
+			require.True(t, isTokenLost(t, restored, formatWriteTokens(discarded, 105)), "%d regions", regionCount)
 		}
 		// The write at second 0 is the last that has survived.
-		for _, text := range []string{formatWriteToken(atBackup, 0), formatWriteToken(restored, 0), formatWriteToken(restored, 120)} {
+		for _, text := range [][2]string{formatWriteTokens(atBackup, 0), formatWriteTokens(restored, 0), formatWriteTokens(restored, 120)} {
 			require.False(t, isTokenLost(t, restored, text), "%d regions", regionCount)
 		}
 	}

@@ -25,7 +25,7 @@ func (r *Router) repeatUnfreeze(request *wire.Request, deadline time.Duration, i
 				response.LiftedFreezeIds = found.Payment.GetLiftedFreezeIds()
 			}
 			done(index, response)
-		}).isFromClient = true
+		})
 	})
 }
 

@@ -36,9 +36,7 @@ type pendingCall struct {
 	startTime            time.Duration
 	deadline, resendTime time.Duration
 	isBlocked            bool
-	// isFromClient means that the timestamp of the response becomes a consistency token.
-	isFromClient bool
-	isTimed      bool
+	isTimed              bool
 	// restoreCount is that of the configuration under which the request's token, if any, was valid.
 	restoreCount uint32
 	index        int
@@ -70,14 +68,11 @@ func New(environment Environment, messages *outbox.Outbox) *Router {
 func (r *Router) countPending() int { return len(r.slots) - len(r.freeSlots) }
 
 // callShard sends request to the leader of shard, and calls done with its response, or with a timeout by the deadline.
-// The result is valid until the next call.
-func (r *Router) callShard(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
-	call := r.addCall(shard, request, deadline, index, done)
-	r.sendCall(call)
-	return call
+func (r *Router) callShard(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
+	r.sendCall(r.addCall(shard, request, deadline, index, done))
 }
 
-// addCall is callShard without the first attempt.
+// addCall is callShard without the first attempt. The result is valid until the next call.
 func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
 	if len(r.freeSlots) == 0 {
 		r.freeSlots, r.slots = append(r.freeSlots, len(r.slots)), append(r.slots, pendingCall{})
@@ -153,9 +148,6 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 		reply.Response.RestoreCount = 0 // A leader may pass the response on as that of another call.
 		if call, response := &r.slots[slot], reply.Response; call.request.IsWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
 			r.admission.observeWrite(r.turn.Now - call.startTime)
-		}
-		if r.slots[slot].isFromClient {
-			encodeToken(r.turn.Cluster, r.slots[slot].request, reply.Response)
 		}
 		if reply.Times != nil && reply.Response.Code == wire.Code_OK {
 			reply.Response.Timing = reply.Times.ComputeTiming(r.slots[slot].startTime, r.turn.Now)

@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -86,8 +87,9 @@ func TestTimeoutFiresShortlyBeforeTheDeadline(t *testing.T) {
 
 func TestPaymentLookupWithALostTokenFails(t *testing.T) {
 	r := newLeaderlessRouter(version.Latest)
+	lost := token.Position{Origin: r.turn.Cluster.GetTokenOrigin(0), Timestamp: 150}
 	r.turn.Cluster.AddLostPeriod(0, config.LostPeriod{After: 100, Until: 200}, time.Unix(0, 300))
-	request := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: "us.a", PaymentId: "us.k", Token: []uint64{150}}
+	request := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: "us.a", PaymentId: "us.k", ConsistencyToken: lost.String()}
 	response := submitAndAnswer(r, request, map[wire.Operation]*wire.Response{wire.Operation_GET_PAYMENT: {Code: wire.Code_NOT_FOUND}})
 	require.Equal(t, wire.Code_RESTORED, response.Code)
 }

@@ -22,7 +22,6 @@ func (s *timingSampler) sampleRequest(request *wire.Request) bool {
 
 // sendClientCall sends the first attempt of a call whose response goes to a client as it is.
 func (r *Router) sendClientCall(call *pendingCall) {
-	call.isFromClient = true
 	call.isTimed = r.timingSampler.sampleRequest(call.request) && r.turn.ClusterVersion >= version.V6
 	r.sendCall(call)
 }

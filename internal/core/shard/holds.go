@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -98,7 +99,8 @@ func (l *Leader) setCapturePayee(operation *call.Operation, payeeID []byte, resp
 	if payee, found := l.directory.findPayee(payees[0].To); found {
 		operation.ResolvedPayees[0] = payee
 	}
-	if operation.Caller.IsRegion {
+	// From version.V6, the consistency token names the payee's shard.
+	if operation.Caller.IsRegion || l.turn.ClusterVersion >= version.V6 {
 		response.Payment = &pb.Payment{Payees: payees}
 	}
 }

@@ -83,7 +83,8 @@ func (b *boundedBatch) appendOperation(body []byte) error {
 func (s *service) convertBatch(
 	batch *pb.OperationBatch, options *callOptions,
 ) (requests []*wire.Request, tags []uint64, rejections []completion) {
-	timestamps, batchErr := s.converter.MergeToken(options.token, "consistency_token", batch.ConsistencyToken)
+	batchToken := s.converter.newBatchToken(options.token, batch)
+	var batchErr error
 	timeoutMs := cmp.Or(batch.TimeoutMs, roundUpToMilliseconds(cmp.Or(options.timeout, DefaultTimeout)))
 	if int64(timeoutMs) > timing.MaxRequestTimeout.Milliseconds() {
 		batchErr = newFieldError("timeout_ms", timeoutMs, "the limit is %d", timing.MaxRequestTimeout.Milliseconds())
@@ -97,7 +98,7 @@ func (s *service) convertBatch(
 	requests, tags = make([]*wire.Request, 0, len(slab)), make([]uint64, 0, len(slab))
 	for index, operation := range batch.Operations {
 		slot := &slab[index]
-		slot.request.Token, slot.request.TimeoutMs = timestamps, timeoutMs
+		slot.request.TimeoutMs = timeoutMs
 		scope := config.ScopePayments
 		switch operation.Request.(type) {
 		case *pb.Operation_GetAccount, *pb.Operation_GetPayment:
@@ -115,6 +116,9 @@ func (s *service) convertBatch(
 			err = options.requireScope(scope)
 		} else if err == nil {
 			err = s.converter.ConvertOperation(operation, &slot.request)
+		}
+		if err == nil {
+			err = s.converter.attachToken(batchToken, operation, &slot.request)
 		}
 		if err != nil {
 			rejections = append(rejections, completion{tag: operation.Tag, err: err})

@@ -47,10 +47,26 @@ func (s *service) ApplyConfiguration(ctx context.Context, message *pb.Configurat
 	if s.applyCluster == nil {
 		return nil, status.Error(codes.FailedPrecondition, "this node has no configuration file")
 	}
-	if err := s.applyCluster(ctx, next, getCallOptions(ctx).tokenName); errors.Is(err, context.DeadlineExceeded) {
-		return nil, status.Error(codes.DeadlineExceeded, err.Error())
-	} else if err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	if err := s.applyCluster(ctx, next, getCallOptions(ctx).tokenName); err != nil {
+		return nil, convertConfigurationError(err)
 	}
 	return &pb.ApplyConfigurationResponse{}, nil
+}
+
+func convertConfigurationError(err error) error {
+	code, cause := codes.FailedPrecondition, pb.ErrorCause_cause_unspecified
+	if errors.Is(err, context.DeadlineExceeded) {
+		code = codes.DeadlineExceeded
+	}
+	switch {
+	case errors.Is(err, config.ErrFileLocked):
+		cause = pb.ErrorCause_file_locked
+	case errors.Is(err, config.ErrLastAdmin):
+		cause = pb.ErrorCause_last_admin_token
+	case errors.Is(err, config.ErrConcurrentChange):
+		cause = pb.ErrorCause_concurrent_change
+	default:
+		return status.Error(code, err.Error())
+	}
+	return &detailedError{code, err.Error(), &pb.ErrorDetails{Cause: cause}}
 }

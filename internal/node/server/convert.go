@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -31,13 +31,15 @@ const (
 type Converter struct {
 	cluster *config.Cluster
 	region  int
+	// ownOrigin is that of the consistency tokens of region.
+	ownOrigin token.Origin
 	// running, if set, has the successors of cluster. A restore of another region changes the meaning of its tokens.
 	running *atomic.Pointer[config.Cluster]
 }
 
 // NewConverter returns the Converter for a node of the region with the given index.
 func NewConverter(cluster *config.Cluster, region int) *Converter {
-	return &Converter{cluster: cluster, region: region}
+	return &Converter{cluster: cluster, region: region, ownOrigin: cluster.GetTokenOrigin(region)}
 }
 
 // ConvertOperation converts one operation of an Execute stream.
@@ -144,7 +146,9 @@ func (c *Converter) convertPayees(payees []*pb.Payee, target *wire.Request) erro
 	target.Payees, target.Amount = payees, 0
 	for index, payee := range payees {
 		if err := c.validateListedPayee(target, index); err != nil {
-			return status.Errorf(codes.InvalidArgument, "payees[%d]: %s", index, status.Convert(err).Message())
+			field := fmt.Sprintf("payees[%d]", index)
+			details := &pb.ErrorDetails{Cause: pb.ErrorCause_invalid_field, Field: field + "." + pb.FindErrorDetails(err).GetField()}
+			return &detailedError{codes.InvalidArgument, field + ": " + err.Error(), details}
 		}
 		target.Amount += payee.Amount
 	}

@@ -65,7 +65,7 @@ func TestErrorsNameTheFieldTheValueAndTheExpectedForm(t *testing.T) {
 	assertMessage(`invalid duration_seconds -1`+expectedCount, "POST /v1/accounts/us.a/placement-hints", `{"duration_seconds":-1}`)
 	assertMessage(`invalid timeout {"seconds":1}: expected a string of seconds, such as "600s"`,
 		"POST /v1/accounts/us.a/holds", `{"timeout":{"seconds":1}}`)
-	assertMessage(`invalid Consistency-Token "a+b/": token is not URL-safe base64, expected the consistency_token of a response`,
+	assertMessage(`invalid Consistency-Token "a+b/": token has an unknown format, expected the consistency_token of a response`,
 		accountRoute, "", tokenHeader, "a+b/")
 	require.Nil(t, backend.getLastRequest())
 }

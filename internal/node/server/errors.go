@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -10,8 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -23,16 +23,28 @@ func newFieldError(field string, value any, format string, arguments ...any) err
 	if text, isString := value.(string); isString {
 		value = quoteValue(text)
 	}
-	return fieldError(fmt.Sprintf("invalid %s %v: %s", field, value, fmt.Sprintf(format, arguments...)))
+	return &detailedError{
+		code: codes.InvalidArgument, message: fmt.Sprintf("invalid %s %v: %s", field, value, fmt.Sprintf(format, arguments...)),
+		details: &pb.ErrorDetails{Cause: pb.ErrorCause_invalid_field, Field: strings.TrimSuffix(field, " length")},
+	}
 }
 
-// fieldError is an INVALID_ARGUMENT status whose text lacks the prefix "rpc error: code = ...". The gateway copies the
+// detailedError is a status with ErrorDetails. Its text lacks the prefix "rpc error: code = ...", since the gateway copies the
 // text of a decoder's error into its response.
-type fieldError string
+type detailedError struct {
+	code    codes.Code
+	message string
+	details *pb.ErrorDetails
+}
 
-func (e fieldError) Error() string { return string(e) }
+func (e *detailedError) Error() string { return e.message }
 
-func (e fieldError) GRPCStatus() *status.Status { return status.New(codes.InvalidArgument, string(e)) }
+// GRPCStatus omits the details if they cannot be encoded, as with a field name that is not UTF-8.
+func (e *detailedError) GRPCStatus() *status.Status {
+	plain := status.New(e.code, e.message)
+	detailed, _ := plain.WithDetails(e.details)
+	return cmp.Or(detailed, plain)
+}
 
 func quoteValue(text string) string {
 	if len(text) > maxQuotedLength {
@@ -62,6 +74,9 @@ func ConvertError(response *wire.Response) error {
 	default:
 		code = codes.Unavailable
 	}
+	if response.Details != nil {
+		return &detailedError{code, response.Message, response.Details}
+	}
 	if response.Message == "" {
 		return status.Error(code, response.Code.String())
 	}
@@ -69,17 +84,18 @@ func ConvertError(response *wire.Response) error {
 }
 
 // convertRequestError is ConvertError for the response to request. FAILED_PRECONDITION means that a request was not executed, but a
-// write may have been so before the restore, unless only its consistency token is rejected.
+// write may have been so before the restore.
 func convertRequestError(request *wire.Request, response *wire.Response) error {
-	if response.Code == wire.Code_RESTORED && request.IsWrite() && token.FindReplacement(response.Message) == "" {
-		return status.Error(codes.Unavailable, ids.UnknownOutcomePrefix+response.Message)
+	if response.Code == wire.Code_RESTORED && request.IsWrite() {
+		details := &pb.ErrorDetails{Cause: pb.ErrorCause_awaiting_replay}
+		return &detailedError{codes.Unavailable, "the outcome is unknown after a restore: " + response.Message, details}
 	}
 	return ConvertError(response)
 }
 
 func newOperationError(err error, retryDelay time.Duration) *pb.OperationError {
 	errorStatus := status.Convert(err)
-	result := &pb.OperationError{Code: int32(errorStatus.Code()), Message: errorStatus.Message()}
+	result := &pb.OperationError{Code: int32(errorStatus.Code()), Message: errorStatus.Message(), Details: pb.FindErrorDetails(err)}
 	if errorStatus.Code() == codes.ResourceExhausted {
 		result.RetryAfterMs = new(roundUpToMilliseconds(retryDelay))
 	}

@@ -78,10 +78,11 @@ func TestUnaryCalls(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(withAuthorization(t.Context(), f.writeHeader), time.Hour)
 	defer cancel()
-	response, err := f.client.Withdraw(metadata.AppendToOutgoingContext(ctx, tokenHeader, token.Format([]uint64{0, 8})), request)
+	response, err := f.client.Withdraw(metadata.AppendToOutgoingContext(ctx, tokenHeader, formatTestToken(1, 8)), request)
 	require.NoError(t, err)
 	requireProtoEqual(t, &pb.WriteResponse{
-		Id: "us.k", Status: pb.Status_refused, Reason: pb.Reason_rights_unavailable, Timestamp: 3, ConsistencyToken: token.Format([]uint64{3, 8}),
+		Id: "us.k", Status: pb.Status_refused, Reason: pb.Reason_rights_unavailable, Timestamp: 3,
+		ConsistencyToken: token.Join(formatTestToken(1, 8), formatTestToken(0, 3)),
 	}, response)
 	require.EqualValues(t, timing.MaxRequestTimeout.Milliseconds(), backend.getLastRequest().TimeoutMs)
 
@@ -167,7 +168,7 @@ func TestExecuteAnswersEveryOperationOnce(t *testing.T) {
 	require.Equal(t, batchCount*MaxBatchOperations, len(results))
 	for tag, result := range results {
 		require.Equal(t, fmt.Sprint("us.k", tag), result.GetWrite().GetId())
-		require.Equal(t, token.Format([]uint64{tag + 1}), result.GetWrite().GetConsistencyToken())
+		require.Equal(t, formatTestToken(0, tag+1), result.GetWrite().GetConsistencyToken())
 	}
 }
 
@@ -178,12 +179,12 @@ func TestExecuteReportsErrorsPerOperation(t *testing.T) {
 	f := startFixture(t, backend, nil)
 	getAccount := &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: "us.a"}}
 	mixed := newTransferBatch(0, 1)
-	mixed.TimeoutMs, mixed.ConsistencyToken = 300, token.Format([]uint64{2})
+	mixed.TimeoutMs, mixed.ConsistencyToken = 300, token.Vector{2}.String()
 	mixed.Operations = append(mixed.Operations,
 		&pb.Operation{Tag: 1, Request: &pb.Operation_GetAccount{GetAccount: &pb.GetAccountRequest{Id: "a"}}},
 		&pb.Operation{Tag: 2, Request: getAccount},
 		&pb.Operation{Tag: 3, Request: &pb.Operation_GetPayment{GetPayment: &pb.GetPaymentRequest{AccountId: "us.a", PaymentId: "us.k"}}})
-	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.readHeader), tokenHeader, token.Format([]uint64{0, 6}))
+	ctx := metadata.AppendToOutgoingContext(withAuthorization(t.Context(), f.readHeader), tokenHeader, token.Vector{0, 6}.String())
 	results, err := executeBatches(ctx, t, f, mixed, &pb.OperationBatch{},
 		&pb.OperationBatch{ConsistencyToken: "x", Operations: []*pb.Operation{{Tag: 4, Request: getAccount}}},
 		&pb.OperationBatch{TimeoutMs: 60001, Operations: []*pb.Operation{{Tag: 5, Request: getAccount}}},
@@ -195,9 +196,9 @@ func TestExecuteReportsErrorsPerOperation(t *testing.T) {
 	require.Contains(t, results[1].GetError().GetMessage(), `id "a"`)
 	require.Equal(t, "7", results[2].GetAccount().GetBalance())
 	require.EqualValues(t, 5, results[3].GetPayment().GetAmount())
-	require.Contains(t, results[4].GetError().GetMessage(), `consistency_token "x"`)
+	require.Contains(t, results[4].GetError().GetMessage(), `~x": token has an unknown format`)
 	require.Contains(t, results[5].GetError().GetMessage(), "timeout_ms 60001")
-	require.Equal(t, []uint64{2, 6}, backend.getLastRequest().Token)
+	require.Equal(t, token.Join(token.Vector{0, 6}.String(), mixed.ConsistencyToken), backend.getLastRequest().ConsistencyToken)
 	require.EqualValues(t, 300, backend.getLastRequest().TimeoutMs)
 
 	_, err = executeBatches(t.Context(), t, f, mixed)

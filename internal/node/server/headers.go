@@ -12,7 +12,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/token"
 )
 
 // DefaultTimeout applies to an operation without a timeout.
@@ -38,7 +37,8 @@ type callOptions struct {
 	expireTime time.Time
 	// revoked ends when the secret stops being valid. Only streams have it.
 	revoked context.Context
-	token   []uint64
+	// token has the elements of all Consistency-Token headers.
+	token string
 	// timeout is 0 if the header is absent.
 	timeout time.Duration
 	// batchInterval is the minimum time between the result messages of an Execute stream.
@@ -68,10 +68,9 @@ func (s *service) parseHeaders(ctx context.Context, getValues func(name string) 
 				cluster.GetNodeOrTombstone(s.node).Name, cluster.Regions[ownRegion].Name, name)
 		}
 	}
-	for _, text := range getValues(tokenHeader) {
-		if options.token, err = s.converter.MergeToken(options.token, tokenHeader, text); err != nil {
-			return ctx, err
-		}
+	options.token = strings.Join(getValues(tokenHeader), ",")
+	if err = s.converter.ValidateToken(tokenHeader, options.token); err != nil {
+		return ctx, err
 	}
 	for _, text := range getValues(timeoutHeader) {
 		options.timeout, err = time.ParseDuration(text)
@@ -166,25 +165,4 @@ func (o *callOptions) selectTimeout(ctx context.Context) time.Duration {
 // roundUpToMilliseconds returns at least 1.
 func roundUpToMilliseconds(timeout time.Duration) uint32 {
 	return uint32(max(1, (timeout+time.Millisecond-1)/time.Millisecond))
-}
-
-// MergeToken parses the consistency token text and merges it with timestamps, which it does not modify. An error names
-// field.
-func (c *Converter) MergeToken(timestamps []uint64, field, text string) ([]uint64, error) {
-	parsed, err := token.Parse(text)
-	if err != nil {
-		return nil, newFieldError(field, text, "%v", err)
-	}
-	if !c.cluster.FitsToken(parsed) {
-		return nil, newFieldError(field, text, "token has %d components, and the cluster has %d regions",
-			len(parsed), len(c.cluster.Regions))
-	}
-	cluster := c.cluster
-	if c.running != nil {
-		cluster = c.running.Load()
-	}
-	if parsed = cluster.AdoptToken(parsed, time.Now); len(timestamps) == 0 {
-		return parsed, nil
-	}
-	return cluster.MergeTokens(timestamps, parsed), nil
 }

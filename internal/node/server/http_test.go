@@ -33,7 +33,7 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 		Audit:   &pb.Audit{Digest: "d"},
 	}}
 	f := startFixture(t, backend, nil)
-	tokenText := token.Format([]uint64{0, 9})
+	tokenText := formatTestToken(1, 9)
 	formatWrite := func(id string) string {
 		return fmt.Sprintf(`{"id":%q,"status":"confirmed","reason":"","consistency_token":%q,"cross_region":false,
 			"timestamp":"9","lifted_freeze_ids":[]}`, id, tokenText)
@@ -162,7 +162,7 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 		requireRejected(400, `Request-Timeout "`+timeout, depositRoute, depositBody, timeoutHeader, timeout)
 	}
 	requireRejected(400, `Consistency-Token "é"`, "GET /v1/audit", "", tokenHeader, "é")
-	requireRejected(400, "3 components", "GET /v1/audit", "", tokenHeader, token.Format([]uint64{0, 0, 1}))
+	requireRejected(400, "another cluster", "GET /v1/audit", "", tokenHeader, token.Vector{0, 0, 1}.String())
 	requireRejected(401, "unknown token", "GET /v1/status", "", authorizationHeader, "Bearer wrong")
 	requireRejected(401, "Bearer TOKEN", depositRoute, "{", authorizationHeader, "")
 	requireRejected(403, "requires scope funding", depositRoute, depositBody, authorizationHeader, f.readHeader)
@@ -190,13 +190,15 @@ func TestClientThatSendsOversizedBodyBeforeReadingSeesStatus(t *testing.T) {
 func TestHeadersReachBackendAndResponseToken(t *testing.T) {
 	backend := &fixedBackend{response: &wire.Response{Origin: 1, Timestamp: 9}}
 	f := startFixture(t, backend, nil)
-	for _, test := range []struct{ sent, expected []uint64 }{
-		{[]uint64{4}, []uint64{4, 9}},
-		{[]uint64{4, 12}, []uint64{4, 12}},
+	vectorText := token.Vector{4}.String()
+	for sent, expected := range map[string]string{
+		formatTestToken(0, 4): token.Join(formatTestToken(0, 4), formatTestToken(1, 9)),
+		formatTestToken(1, 4) + ", " + formatTestToken(1, 12): formatTestToken(1, 12),
+		vectorText: token.Join(formatTestToken(1, 9), vectorText),
 	} {
-		_, body := f.sendHTTP(t, depositRoute, depositBody, tokenHeader, token.Format(test.sent), timeoutHeader, "1.5s")
-		require.Contains(t, body, token.Format(test.expected))
-		require.Equal(t, test.sent, backend.getLastRequest().Token)
+		_, body := f.sendHTTP(t, depositRoute, depositBody, tokenHeader, sent, timeoutHeader, "1.5s")
+		require.Contains(t, body, `"`+expected+`"`)
+		require.Equal(t, sent, backend.getLastRequest().ConsistencyToken)
 		require.EqualValues(t, 1500, backend.getLastRequest().TimeoutMs)
 	}
 }

@@ -188,7 +188,13 @@ func marshalError(err error) []byte {
 	var buffer bytes.Buffer
 	encoder := json.NewEncoder(&buffer)
 	encoder.SetEscapeHTML(false)
-	// Encoding an integer and a string into memory cannot fail.
-	_ = encoder.Encode(map[string]any{"code": int(errorStatus.Code()), "message": errorStatus.Message()})
+	body := map[string]any{"code": int(errorStatus.Code()), "message": errorStatus.Message()}
+	if details := pb.FindErrorDetails(err); details != nil {
+		body["details"] = map[string]string{
+			"cause": details.Cause.String(), "field": details.Field, "replacement_token": details.ReplacementToken, "rejected_token": details.RejectedToken,
+		}
+	}
+	// Encoding integers and strings into memory cannot fail.
+	_ = encoder.Encode(body)
 	return buffer.Bytes()
 }

@@ -7,7 +7,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/annotation"
-	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -35,7 +34,7 @@ func (c *Converter) RenderAccounts(_ *wire.Request, response *wire.Response) *pb
 // RenderPayment returns the result of a GET_PAYMENT request whose response has code OK.
 func (c *Converter) RenderPayment(request *wire.Request, response *wire.Response) *pb.Payment {
 	payment := proto.CloneOf(response.Payment)
-	payment.ConsistencyToken = c.formatResponseToken(request, response)
+	payment.ConsistencyToken = c.formatWriteToken(request, response)
 	return payment
 }
 
@@ -83,7 +82,7 @@ func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Resp
 		Id:               request.PaymentId,
 		Status:           pb.Status_confirmed,
 		Reason:           response.Reason,
-		ConsistencyToken: c.formatResponseToken(request, response),
+		ConsistencyToken: c.formatWriteToken(request, response),
 		CrossRegion:      response.CrossRegion,
 		Regions:          response.Regions,
 		Timestamp:        cmp.Or(response.WriteTimestamp, response.Timestamp),
@@ -101,16 +100,4 @@ func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Resp
 	if response.Reason != pb.Reason_none {
 		result.Status = pb.Status_refused
 	}
-}
-
-// formatResponseToken merges the write's origin and timestamp into the request's token. Unlike token.Merge, it keeps
-// the vector on the stack.
-func (c *Converter) formatResponseToken(request *wire.Request, response *wire.Response) string {
-	var timestamps [token.MaxLength]uint64
-	copy(timestamps[:], request.Token)
-	timestamps[response.Origin] = max(timestamps[response.Origin], response.Timestamp)
-	if response.LossMark != 0 {
-		c.cluster.SetLossMark(timestamps[:], int(response.Origin), response.LossMark)
-	}
-	return token.Format(c.cluster.AppendHistoryID(timestamps[:]))
 }

@@ -14,7 +14,6 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -203,13 +202,12 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	target.Replay.HoldDeadline, target.Replay.HoldRemaining, target.Replay.AdjustedHold = answer.GetHoldDeadline(), source.HoldRemaining, adjusted
 	target.Replay.IsSummarized = source.GetIsSummarized()
 	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
-		timestamps, err := c.MergeToken(nil, "answer.consistency_token", answer.ConsistencyToken)
-		if err != nil {
+		if err := c.ValidateToken("answer.consistency_token", answer.ConsistencyToken); err != nil {
 			return err
 		}
 		ownerName, _ := ids.Split(writeID)
 		owner, _ := c.cluster.FindRegion(ownerName)
-		if target.Replay.Timestamp, target.Replay.IsUpperBound = cut.NewVector(timestamps)[owner], true; target.Replay.Timestamp == 0 {
+		if target.Replay.Timestamp, target.Replay.IsUpperBound = findTokenTimestamp(answer.ConsistencyToken, owner), true; target.Replay.Timestamp == 0 {
 			return newFieldError("answer.timestamp", 0, "expected the timestamp or the consistency_token that the write was confirmed with")
 		}
 	}

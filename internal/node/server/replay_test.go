@@ -22,10 +22,10 @@ func TestReplayRoute(t *testing.T) {
 	}
 
 	for answer, expected := range map[string]*wire.Replay{
-		`{"status": "confirmed", "reason": "", "timestamp": "8"}`:                                     {Timestamp: 8},
-		`{"status": "confirmed", "timestamp": "7"}`:                                                   {Timestamp: 7},
-		`{"status": "refused", "reason": "account_frozen"}`:                                           {Reason: pb.Reason_account_frozen},
-		fmt.Sprintf(`{"status": "confirmed", "consistency_token": %q}`, token.Format([]uint64{3, 9})): {Timestamp: 9, IsUpperBound: true},
+		`{"status": "confirmed", "reason": "", "timestamp": "8"}`:                                    {Timestamp: 8},
+		`{"status": "confirmed", "timestamp": "7"}`:                                                  {Timestamp: 7},
+		`{"status": "refused", "reason": "account_frozen"}`:                                          {Reason: pb.Reason_account_frozen},
+		fmt.Sprintf(`{"status": "confirmed", "consistency_token": %q}`, token.Vector{3, 9}.String()): {Timestamp: 9, IsUpperBound: true},
 	} {
 		_, body := replayWrite(deposit, answer)
 		require.JSONEq(t, `{"results": [{"outcome": "applied", "message": ""}]}`, body)

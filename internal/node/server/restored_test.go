@@ -8,8 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -19,7 +17,7 @@ func TestSummarizedWriteHasAnUnknownOutcome(t *testing.T) {
 	f := startFixture(t, backend, nil)
 	httpStatus, body := f.sendHTTP(t, route, deposit)
 	require.Equal(t, http.StatusServiceUnavailable, httpStatus)
-	require.Contains(t, body, ids.UnknownOutcomePrefix+"summarized")
+	require.Contains(t, body, `"cause":"awaiting_replay"`)
 	httpStatus, _ = f.sendHTTP(t, "GET /v1/accounts/us.a/payments/us.d", "")
 	require.Equal(t, http.StatusBadRequest, httpStatus)
 
@@ -28,10 +26,7 @@ func TestSummarizedWriteHasAnUnknownOutcome(t *testing.T) {
 	require.EqualValues(t, codes.FailedPrecondition, slot.result.GetError().GetCode())
 	new(resultRenderer).renderResult(&completion{request: &wire.Request{Operation: wire.Operation_DEPOSIT, PaymentId: "us.d"}, response: backend.response}, &slot)
 	require.EqualValues(t, codes.Unavailable, slot.result.GetError().GetCode())
-
-	backend.setResponse(wire.NewFailure(wire.Code_RESTORED, token.FormatLostMessage("us", []uint64{1, 2})))
-	httpStatus, _ = f.sendHTTP(t, route, deposit)
-	require.Equal(t, http.StatusBadRequest, httpStatus)
+	require.Equal(t, pb.ErrorCause_awaiting_replay, slot.result.GetError().GetDetails().GetCause())
 }
 
 func TestJSONReplayAcceptsAnEmptyReasonBesideHoldRemaining(t *testing.T) {

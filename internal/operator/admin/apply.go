@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -55,7 +54,8 @@ func (o *Operator) orderAdminRevocation(ctx context.Context, next *config.Cluste
 		if err == nil {
 			break
 		}
-		if status.Code(err) == codes.Unauthenticated || strings.Contains(err.Error(), config.ErrLastAdmin.Error()) || strings.Contains(err.Error(), config.ErrConcurrentChange.Error()) {
+		cause := pb.FindErrorDetails(err).GetCause()
+		if status.Code(err) == codes.Unauthenticated || cause == pb.ErrorCause_last_admin_token || cause == pb.ErrorCause_concurrent_change {
 			return fmt.Errorf("apply configuration version %d on %s: %w", next.Version, name, err)
 		}
 	}
@@ -195,7 +195,7 @@ func (o *Operator) repeatLockedUpdates(ctx context.Context, answers map[string]*
 		for name, answer := range answers {
 			if answer.err == nil && !isDurable {
 				return "", nil
-			} else if answer.err != nil && strings.Contains(answer.err.Error(), config.ErrFileLocked.Error()) {
+			} else if pb.FindErrorDetails(answer.err).GetCause() == pb.ErrorCause_file_locked {
 				lockedNames = append(lockedNames, name)
 			}
 		}

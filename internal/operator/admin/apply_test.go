@@ -34,7 +34,7 @@ func TestAdminRevocationThatTheFirstNodeRejectsReachesNoOther(t *testing.T) {
 				return &pb.Configuration{Content: string(cluster.Encode())}, nil
 			}
 			if index == 0 && applyCount.Load() == 0 {
-				return nil, status.Error(codes.FailedPrecondition, config.ErrLastAdmin.Error())
+				return nil, clienttest.NewDetailedError(codes.FailedPrecondition, "it is the last admin token", &pb.ErrorDetails{Cause: pb.ErrorCause_last_admin_token})
 			}
 			applyCount.Add(1)
 			return new(pb.ApplyConfigurationResponse), nil
@@ -77,7 +77,7 @@ func TestLockedFileDelaysAChangeUntilTheCommandsTimeout(t *testing.T) {
 				return &pb.Configuration{Content: string(cluster.Encode())}, nil
 			}
 			if failureCounts[index].Add(-1) >= 0 {
-				return nil, status.Error(codes.DeadlineExceeded, config.ErrFileLocked.Error())
+				return nil, clienttest.NewDetailedError(codes.DeadlineExceeded, "locked", &pb.ErrorDetails{Cause: pb.ErrorCause_file_locked})
 			}
 			return new(pb.ApplyConfigurationResponse), nil
 		}

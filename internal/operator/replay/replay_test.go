@@ -38,7 +38,7 @@ func TestParseAcceptsWhatClientsLog(t *testing.T) {
 	require.NoError(t, err)
 	writes := parseLines(t,
 		byteOrderMark+formatLine("deposit", "us.d1", 1, strings.TrimSpace(string(answer)))+"\r", "\r", "  ",
-		byteOrderMark+formatLine("deposit", "eu.d2", 1, fmt.Sprintf(`{"status":"confirmed","consistencyToken":%q}`, token.Format([]uint64{7, 8}))),
+		byteOrderMark+formatLine("deposit", "eu.d2", 1, fmt.Sprintf(`{"status":"confirmed","consistencyToken":%q}`, token.Vector{7, 8}.String())),
 		formatLine("withdraw", "us.w1", 1, `{"status":"refused","reason":"insufficient_funds","timestamp":9}`),
 		formatLine("deposit", "us.rejected", -1, `{"code":3,"message":"invalid amount"}`),
 		formatLine("deposit", "us.d3", 1, `{"code":14,"message":"unavailable"}`),

@@ -28,7 +28,7 @@ import (
 var fakeRegions = []string{"east", "north", "west"}
 
 func formatToken(region, accountID string) string {
-	return token.Format([]uint64{uint64(crc32.ChecksumIEEE([]byte(region + accountID)))})
+	return token.Vector{uint64(crc32.ChecksumIEEE([]byte(region + accountID)))}.String()
 }
 
 // fakeLedger is one in-memory ledger that the nodes of all regions share.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/token"
 )
@@ -35,25 +36,26 @@ func TestClientsPassOnTokensAfterTheRestoreOfARegion(t *testing.T) {
 	c.requireSuccess(t, "open", "us")
 	later, err := openClient("us", "").Deposit(newContext(t), accountID, 100)
 	require.NoError(t, err)
-	laterComponents, err := token.Parse(later.GetConsistencyToken())
+	laterToken, err := token.Parse(later.GetConsistencyToken())
 	require.NoError(t, err)
 
 	for _, region := range []string{"us", "eu"} {
 		shared := openClient(region, later.GetConsistencyToken())
 		require.NoError(t, shared.MergeConsistencyToken(survivingToken))
-		err := shared.MergeConsistencyToken(lostToken)
-		require.ErrorIs(t, err, client.ErrRestored)
-		require.NotContains(t, err.Error(), "no node has checked")
+		_, err := shared.GetAccount(newContext(t), accountID)
+		require.NoError(t, err)
+		require.NoError(t, shared.MergeConsistencyToken(lostToken))
 
 		source := openClient("us", lostToken)
 		_, err = source.GetPayment(newContext(t), accountID, later.GetId(), client.WithConsistencyToken(""))
 		require.NoError(t, err)
-		for _, reader := range []*client.Client{openClient(region, source.GetConsistencyToken()), source} {
+		for _, reader := range []*client.Client{shared, openClient(region, source.GetConsistencyToken()), source} {
 			_, err = reader.GetAccount(newContext(t), accountID)
 			require.ErrorIs(t, err, client.ErrRestored)
-			components, err := token.Parse(reader.GetConsistencyToken())
+			require.Equal(t, pb.ErrorCause_token_lost, client.GetErrorDetails(err).GetCause())
+			replacement, err := token.Parse(reader.GetConsistencyToken())
 			require.NoError(t, err)
-			require.Equal(t, components, token.Merge(components, laterComponents), "the replacement covers the payment of the lookup")
+			require.True(t, replacement.Covers(laterToken.Positions[0]), "the replacement covers the payment of the lookup")
 			account, err := reader.GetAccount(newContext(t), accountID)
 			require.NoError(t, err)
 			require.Equal(t, "101", account.GetBalance())

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
@@ -63,13 +64,25 @@ func (c *call) finish(response *wire.Response) {
 	if c.target.pausedUntil > c.attempt.SentAt {
 		c.attempt.Timeout = 0
 	}
+	var cluster *config.Cluster
+	if p := c.target.process; p != nil && p.host != nil {
+		cluster = p.host.Cluster
+	}
 	s.scheduleAfter(clientDelay, func() {
 		s.client.callCount--
 		s.repairClocksIfNeeded(response)
 		// The checker counts equal times as concurrent, and a request that handle sends must count as later.
 		c.attempt.AnsweredAt = s.now - time.Nanosecond
+		s.regions[c.attempt.Region].adoptConfiguration(cluster, c.attempt.Region)
 		handle(c.attempt, response)
 	})
+}
+
+// adoptConfiguration makes the region's converter render consistency tokens like the server of a node with cluster, unless that is nil.
+func (r *region) adoptConfiguration(cluster *config.Cluster, index int) {
+	if cluster != nil && cluster != r.converterCluster {
+		r.converterCluster, *r.converter = cluster, *server.NewConverter(cluster, index)
+	}
 }
 
 // abort ends the call as a broken connection does.
@@ -134,9 +147,8 @@ func (s *simulation) sendOperation(
 }
 
 func (s *simulation) newRequest(token string) *wire.Request {
-	timestamps, err := s.regions[0].converter.MergeToken(nil, "consistency_token", token)
-	requireValid(err)
-	return &wire.Request{Token: timestamps}
+	requireValid(s.regions[0].converter.ValidateToken("consistency_token", token))
+	return &wire.Request{ConsistencyToken: token}
 }
 
 func requireValid(err error) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -116,7 +115,7 @@ func TestReadThatWaitsForALostWriteFailsAtTheRestore(t *testing.T) {
 	}
 	var codes []wire.Code
 	for _, read := range reads {
-		read.Token = []uint64{deposit.GetTimestamp(), 0}
+		read.ConsistencyToken = f.regions[regionUS].converter.RenderWrite(&wire.Request{Account: "sa.a"}, deposit).GetConsistencyToken()
 		f.sendRequest(f.drawServer(peer), read, time.Minute, func(_ checker.Attempt, response *wire.Response) { codes = append(codes, response.GetCode()) })
 	}
 	for _, lost := range f.regions[regionUS].nodes {
@@ -188,7 +187,7 @@ func TestTokenOfALostWriteFailsWhenTheSurvivorsLag(t *testing.T) {
 			failure := loss.readAccount(region, kept.id, lost.answer.GetConsistencyToken())
 			require.Equal(r.t, wire.Code_RESTORED, failure.GetCode())
 			for _, text := range []string{
-				kept.answer.GetConsistencyToken(), later.answer.GetConsistencyToken(), token.FindReplacement(failure.GetMessage()),
+				kept.answer.GetConsistencyToken(), later.answer.GetConsistencyToken(), failure.GetDetails().GetReplacementToken(),
 			} {
 				require.Equal(r.t, wire.Code_OK, loss.readAccount(region, kept.id, text).GetCode())
 			}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/testtools/topology"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -40,7 +39,7 @@ func TestLostTokenIsReportedWithTheMostRegions(t *testing.T) {
 	readBalance := func(text string) string {
 		startTime := f.now
 		response := f.loss.readAccount(regionEU, ledgertest.Payer, text)
-		require.Less(t, f.now-startTime, 500*time.Millisecond, "a rounded token waits for no idle cut")
+		require.Less(t, f.now-startTime, 500*time.Millisecond, "the read waits for no idle cut")
 		require.Equal(t, wire.Code_OK, response.GetCode(), response.GetMessage())
 		return response.Accounts[0].GetBalance()
 	}
@@ -55,17 +54,8 @@ func TestLostTokenIsReportedWithTheMostRegions(t *testing.T) {
 	require.Equal(t, "1", readBalance(keptToken))
 	require.Equal(t, wire.Code_RESTORED, f.loss.readAccount(regionEU, ledgertest.Payer, lostToken).GetCode())
 	require.Equal(t, "2", readBalance(sendDeposit("us.valid", keptToken)))
-	markedToken := sendDeposit("us.later", lostToken)
-	response := f.loss.readAccount(regionEU, ledgertest.Payer, markedToken)
+	laterToken := sendDeposit("us.later", lostToken)
+	response := f.loss.readAccount(regionEU, ledgertest.Payer, laterToken)
 	require.Equal(t, wire.Code_RESTORED, response.GetCode())
-	require.Equal(t, "3", readBalance(token.FindReplacement(response.GetMessage())))
-
-	// The SDK derives the same replacement from the gap ends in the error of an earlier read.
-	gapEnds, err := token.Parse(token.FindGapEnds(f.loss.readAccount(regionEU, ledgertest.Payer, lostToken).GetMessage()))
-	require.NoError(t, err)
-	require.Len(t, gapEnds, config.MaxRegions)
-	components, err := token.Parse(markedToken)
-	require.NoError(t, err)
-	components[regionUS] = token.UnmarkComponent(gapEnds[regionUS], components[regionUS])
-	require.Equal(t, token.FindReplacement(response.GetMessage()), token.Format(components))
+	require.Equal(t, "3", readBalance(response.GetDetails().GetReplacementToken()))
 }

@@ -30,6 +30,7 @@ type region struct {
 	// servers lists the nodes that are neither witnesses nor gateways.
 	servers, gateways []*node
 	converter         *server.Converter
+	converterCluster  *config.Cluster
 	// placement is that of the initial configuration.
 	placement [][]config.NodeID
 	// damagedNode lost data, and has not been seen to recover since.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -251,7 +250,7 @@ func (l *regionLoss) checkLostToken() {
 	writes := slices.Concat(l.rounds...)
 	if last := writes[len(writes)-1]; l.mayBeLost(last) {
 		response := l.readAccount(region, l.accountIDs[1], last.answer.ConsistencyToken)
-		replacement := token.FindReplacement(response.GetMessage())
+		replacement := response.GetDetails().GetReplacementToken()
 		if replacement == "" || l.readAccount(region, l.accountIDs[1], replacement).GetCode() == wire.Code_RESTORED {
 			failRun("a read with the token of the lost write %s returned {%v}, expected an error with a valid replacement", last.id, response)
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -86,9 +85,8 @@ func TestWriteKeepsTheLostComponentOfItsToken(t *testing.T) {
 	for _, region := range []int{regionUS, regionEU} {
 		response := f.loss.readAccount(region, ledgertest.Payer, laterToken)
 		require.Equal(t, wire.Code_RESTORED, response.GetCode())
-		// The replacement covers the later write, and ends the error also for a client that merges it.
-		replacement := token.FindReplacement(response.GetMessage())
-		require.Equal(t, replacement, token.Format(token.Merge(f.newRequest(laterToken).Token, f.newRequest(replacement).Token)))
+		// The replacement covers the later write.
+		replacement := response.GetDetails().GetReplacementToken()
 		require.Equal(t, "1001", f.loss.readAccount(region, ledgertest.Payer, replacement).Accounts[0].GetBalance())
 	}
 }

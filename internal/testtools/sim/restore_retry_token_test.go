@@ -33,7 +33,7 @@ func TestRetryOfAReopenedHoldHasATokenThatCoversTheReopening(t *testing.T) {
 				response := f.callNode(f.drawServer(region), request)
 				require.Equal(t, wire.Code_OK, response.Code, response.Message)
 				require.Equal(t, hold.answer.Timestamp, response.WriteTimestamp, "region %d", region)
-				require.Greater(t, response.Timestamp, f.cluster.Regions[regionUS].Restore.EncodeToken(beforeReopening), "region %d", region)
+				require.Greater(t, response.Timestamp, beforeReopening, "region %d", region)
 			}
 		})
 	}
@@ -50,9 +50,7 @@ func TestFirstTokenOfAReopenedHoldShowsItInARegionThatLacksTheReplay(t *testing.
 	reconciliation.HoldRemaining, reconciliation.HoldSettlement = new(int64(60)), &pb.HoldSettlement{State: pb.HoldState_open}
 	require.Equal(t, pb.ReplayOutcome_applied, f.loss.replayBatch([]*pb.AnsweredWrite{reconciliation})[0].Outcome)
 	converter := f.regions[regionEU].converter
-	token, err := converter.MergeToken(nil, "token", hold.answer.ConsistencyToken)
-	require.NoError(t, err)
-	request := &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a", Token: token}
+	request := &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a", ConsistencyToken: hold.answer.ConsistencyToken}
 	response := f.callNode(f.drawServer(regionEU), request)
 	knownbugs.ExpectFailure(t, "reopened-hold-retry-token-is-stale", func(t require.TestingT) {
 		if response.Code == wire.Code_OK {

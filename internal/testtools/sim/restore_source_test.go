@@ -13,7 +13,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -226,7 +225,7 @@ func TestReturnToABackupFromBeforeARestoreFencesItsDisksAndTokens(t *testing.T) 
 
 	f.restoreAllRegions(atBackup, archive)
 	f.requireBalances("1000", "0")
-	replacement := token.FindReplacement(f.loss.readAccount(1, ledgertest.Payer, lostToken).GetMessage())
+	replacement := f.loss.readAccount(1, ledgertest.Payer, lostToken).GetDetails().GetReplacementToken()
 	require.NotEmpty(t, replacement)
 	read := f.newRequest(replacement)
 	read.Operation, read.Account = wire.Operation_GET_ACCOUNT, ledgertest.Payer

@@ -124,6 +124,6 @@ func TestHintDoesNotWaitForItsToken(t *testing.T) {
 	deposit := r.executeOperation(regionUS, "%s", r.formatPayment("deposit", regionUS, 1))
 	request := r.newRequest(deposit.GetWrite().GetConsistencyToken())
 	require.NoError(t, r.regions[regionEU].converter.ConvertPlacementHint(&pb.PlacementHint{AccountId: "us.payer", Region: "eu", DurationSeconds: 60}, request))
-	require.NotEmpty(t, request.Token)
+	require.NotEmpty(t, request.ConsistencyToken)
 	require.NoError(t, server.ConvertError(r.callNode(r.drawServer(regionEU), request)))
 }
