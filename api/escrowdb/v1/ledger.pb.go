@@ -399,6 +399,78 @@ func (ReplayOutcome) EnumDescriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
+// The cause of an error, where a client can act on it.
+type ErrorCause int32
+
+const (
+	ErrorCause_cause_unspecified ErrorCause = 0
+	// A field, header or query parameter is malformed.
+	ErrorCause_invalid_field ErrorCause = 1
+	// A restore may have lost a write of the consistency token.
+	ErrorCause_token_lost ErrorCause = 2
+	// The consistency token is of another cluster.
+	ErrorCause_token_foreign ErrorCause = 3
+	// A restore may have kept the write. Every retry fails until an operator has replayed it.
+	ErrorCause_awaiting_replay ErrorCause = 4
+	// The configuration would leave no admin token without an expiry.
+	ErrorCause_last_admin_token ErrorCause = 5
+	// The configuration has changed since the client read it.
+	ErrorCause_concurrent_change ErrorCause = 6
+	// Another process has locked the node's configuration file. The call can be repeated.
+	ErrorCause_file_locked ErrorCause = 7
+)
+
+// Enum value maps for ErrorCause.
+var (
+	ErrorCause_name = map[int32]string{
+		0: "cause_unspecified",
+		1: "invalid_field",
+		2: "token_lost",
+		3: "token_foreign",
+		4: "awaiting_replay",
+		5: "last_admin_token",
+		6: "concurrent_change",
+		7: "file_locked",
+	}
+	ErrorCause_value = map[string]int32{
+		"cause_unspecified": 0,
+		"invalid_field":     1,
+		"token_lost":        2,
+		"token_foreign":     3,
+		"awaiting_replay":   4,
+		"last_admin_token":  5,
+		"concurrent_change": 6,
+		"file_locked":       7,
+	}
+)
+
+func (x ErrorCause) Enum() *ErrorCause {
+	p := new(ErrorCause)
+	*p = x
+	return p
+}
+
+func (x ErrorCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ErrorCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[5].Descriptor()
+}
+
+func (ErrorCause) Type() protoreflect.EnumType {
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[5]
+}
+
+func (x ErrorCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ErrorCause.Descriptor instead.
+func (ErrorCause) EnumDescriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
 type CreateAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -5749,6 +5821,8 @@ type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client and echoed in the result.
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Applies to this operation, in addition to the token of its batch. Nodes of cluster version 5 may ignore it.
+	ConsistencyToken string `protobuf:"bytes,15,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
 	//	*Operation_CreateAccount
@@ -5805,6 +5879,13 @@ func (x *Operation) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *Operation) GetConsistencyToken() string {
+	if x != nil {
+		return x.ConsistencyToken
+	}
+	return ""
 }
 
 func (x *Operation) GetRequest() isOperation_Request {
@@ -6034,9 +6115,12 @@ type OperationBatch struct {
 	// Applies to every operation of the batch.
 	ConsistencyToken string `protobuf:"bytes,2,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// Applies to every operation of the batch. Default 2000.
-	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The token of each result covers only its own operation, and writes ignore the tokens that they are sent with. For a client that
+	// merges tokens itself.
+	SeparateTokens bool `protobuf:"varint,4,opt,name=separate_tokens,json=separateTokens,proto3" json:"separate_tokens,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OperationBatch) Reset() {
@@ -6090,20 +6174,101 @@ func (x *OperationBatch) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *OperationBatch) GetSeparateTokens() bool {
+	if x != nil {
+		return x.SeparateTokens
+	}
+	return false
+}
+
+// The part of an error that is meant for programs. A gRPC status has it among its details.
+type ErrorDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause ErrorCause             `protobuf:"varint,1,opt,name=cause,proto3,enum=escrowdb.v1.ErrorCause" json:"cause,omitempty"`
+	// With invalid_field: its name.
+	Field string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	// With token_lost and token_foreign: the token to use instead of all that the request had. It may be empty.
+	ReplacementToken string `protobuf:"bytes,3,opt,name=replacement_token,json=replacementToken,proto3" json:"replacement_token,omitempty"`
+	// With those two causes: the elements that are lost or foreign.
+	RejectedToken string `protobuf:"bytes,4,opt,name=rejected_token,json=rejectedToken,proto3" json:"rejected_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErrorDetails) Reset() {
+	*x = ErrorDetails{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErrorDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErrorDetails) ProtoMessage() {}
+
+func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErrorDetails.ProtoReflect.Descriptor instead.
+func (*ErrorDetails) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *ErrorDetails) GetCause() ErrorCause {
+	if x != nil {
+		return x.Cause
+	}
+	return ErrorCause_cause_unspecified
+}
+
+func (x *ErrorDetails) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *ErrorDetails) GetReplacementToken() string {
+	if x != nil {
+		return x.ReplacementToken
+	}
+	return ""
+}
+
+func (x *ErrorDetails) GetRejectedToken() string {
+	if x != nil {
+		return x.RejectedToken
+	}
+	return ""
+}
+
 type OperationError struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code.
 	Code    int32  `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With RESOURCE_EXHAUSTED: the time to wait before a retry.
-	RetryAfterMs  *uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3,oneof" json:"retry_after_ms,omitempty"`
+	RetryAfterMs *uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3,oneof" json:"retry_after_ms,omitempty"`
+	// Absent if code says all that a program can use.
+	Details       *ErrorDetails `protobuf:"bytes,4,opt,name=details,proto3,oneof" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6115,7 +6280,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6128,7 +6293,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -6152,6 +6317,13 @@ func (x *OperationError) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *OperationError) GetDetails() *ErrorDetails {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -6170,7 +6342,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6182,7 +6354,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6195,7 +6367,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -6309,7 +6481,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6321,7 +6493,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6334,7 +6506,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Timing) GetNode() string {
@@ -6415,7 +6587,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6427,7 +6599,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6440,7 +6612,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -7074,9 +7246,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x04slow\x18\xa1\x01 \x01(\bR\x04slow\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfd\a\n" +
 	"\tOperation\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12J\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
+	"\x11consistency_token\x18\x0f \x01(\tR\x10consistencyToken\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.escrowdb.v1.CreateAccountRequestH\x00R\rcreateAccount\x127\n" +
 	"\adeposit\x18\x03 \x01(\v2\x1b.escrowdb.v1.DepositRequestH\x00R\adeposit\x12:\n" +
 	"\bwithdraw\x18\x04 \x01(\v2\x1c.escrowdb.v1.WithdrawRequestH\x00R\bwithdraw\x12:\n" +
@@ -7096,19 +7269,28 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\vadjust_hold\x18\x0e \x01(\v2\x1e.escrowdb.v1.AdjustHoldRequestH\x00R\n" +
 	"adjustHold\x12T\n" +
 	"\x12set_rights_regions\x18\x14 \x01(\v2$.escrowdb.v1.SetRightsRegionsRequestH\x00R\x10setRightsRegionsB\t\n" +
-	"\arequest\"\x94\x01\n" +
+	"\arequest\"\xbd\x01\n" +
 	"\x0eOperationBatch\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.escrowdb.v1.OperationR\n" +
 	"operations\x12+\n" +
 	"\x11consistency_token\x18\x02 \x01(\tR\x10consistencyToken\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"|\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12'\n" +
+	"\x0fseparate_tokens\x18\x04 \x01(\bR\x0eseparateTokens\"\xa7\x01\n" +
+	"\fErrorDetails\x12-\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x17.escrowdb.v1.ErrorCauseR\x05cause\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\x12+\n" +
+	"\x11replacement_token\x18\x03 \x01(\tR\x10replacementToken\x12%\n" +
+	"\x0erejected_token\x18\x04 \x01(\tR\rrejectedToken\"\xc2\x01\n" +
 	"\x0eOperationError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rH\x00R\fretryAfterMs\x88\x01\x01B\x11\n" +
-	"\x0f_retry_after_ms\"\xa0\x02\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rH\x00R\fretryAfterMs\x88\x01\x01\x128\n" +
+	"\adetails\x18\x04 \x01(\v2\x19.escrowdb.v1.ErrorDetailsH\x01R\adetails\x88\x01\x01B\x11\n" +
+	"\x0f_retry_after_msB\n" +
+	"\n" +
+	"\b_details\"\xa0\x02\n" +
 	"\x06Result\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x122\n" +
 	"\x05write\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseH\x00R\x05write\x120\n" +
@@ -7201,7 +7383,18 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tambiguous\x10\x06\x12\v\n" +
 	"\ainvalid\x10\a\x12\x0e\n" +
 	"\n" +
-	"unanswered\x10\b2\xb1\x1c\n" +
+	"unanswered\x10\b*\xac\x01\n" +
+	"\n" +
+	"ErrorCause\x12\x15\n" +
+	"\x11cause_unspecified\x10\x00\x12\x11\n" +
+	"\rinvalid_field\x10\x01\x12\x0e\n" +
+	"\n" +
+	"token_lost\x10\x02\x12\x11\n" +
+	"\rtoken_foreign\x10\x03\x12\x13\n" +
+	"\x0fawaiting_replay\x10\x04\x12\x14\n" +
+	"\x10last_admin_token\x10\x05\x12\x15\n" +
+	"\x11concurrent_change\x10\x06\x12\x0f\n" +
+	"\vfile_locked\x10\a2\xb1\x1c\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -7254,277 +7447,281 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_api_escrowdb_v1_ledger_proto_rawDescData
 }
 
-var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
 	(PaymentKind)(0),                         // 2: escrowdb.v1.PaymentKind
 	(HoldState)(0),                           // 3: escrowdb.v1.HoldState
 	(ReplayOutcome)(0),                       // 4: escrowdb.v1.ReplayOutcome
-	(*CreateAccountRequest)(nil),             // 5: escrowdb.v1.CreateAccountRequest
-	(*DepositRequest)(nil),                   // 6: escrowdb.v1.DepositRequest
-	(*WithdrawRequest)(nil),                  // 7: escrowdb.v1.WithdrawRequest
-	(*Payee)(nil),                            // 8: escrowdb.v1.Payee
-	(*TransferRequest)(nil),                  // 9: escrowdb.v1.TransferRequest
-	(*CreateHoldRequest)(nil),                // 10: escrowdb.v1.CreateHoldRequest
-	(*AdjustHoldRequest)(nil),                // 11: escrowdb.v1.AdjustHoldRequest
-	(*CaptureHoldRequest)(nil),               // 12: escrowdb.v1.CaptureHoldRequest
-	(*VoidHoldRequest)(nil),                  // 13: escrowdb.v1.VoidHoldRequest
-	(*RefundRequest)(nil),                    // 14: escrowdb.v1.RefundRequest
-	(*FreezeRequest)(nil),                    // 15: escrowdb.v1.FreezeRequest
-	(*UnfreezeRequest)(nil),                  // 16: escrowdb.v1.UnfreezeRequest
-	(*SetRightsRegionsRequest)(nil),          // 17: escrowdb.v1.SetRightsRegionsRequest
-	(*RegionProgress)(nil),                   // 18: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),                    // 19: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),                // 20: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                          // 21: escrowdb.v1.Account
-	(*Freeze)(nil),                           // 22: escrowdb.v1.Freeze
-	(*BatchGetAccountsRequest)(nil),          // 23: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),         // 24: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),                // 25: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                          // 26: escrowdb.v1.Payment
-	(*ListRefundsRequest)(nil),               // 27: escrowdb.v1.ListRefundsRequest
-	(*ListRefundsResponse)(nil),              // 28: escrowdb.v1.ListRefundsResponse
-	(*ListHoldsRequest)(nil),                 // 29: escrowdb.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),                // 30: escrowdb.v1.ListHoldsResponse
-	(*GetHoldRequest)(nil),                   // 31: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                             // 32: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),              // 33: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                        // 34: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),                // 35: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                          // 36: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),               // 37: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),              // 38: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),               // 39: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                            // 40: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),              // 41: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),                    // 42: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),                  // 43: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),                    // 44: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                            // 45: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),                 // 46: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                       // 47: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 48: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),                 // 49: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 50: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 51: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 52: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 53: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 54: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 55: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 56: escrowdb.v1.AnsweredWrite
-	(*ReplayedRegions)(nil),                  // 57: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 58: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 59: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 60: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 61: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 62: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 63: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 64: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 65: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 66: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 67: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 68: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 69: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 70: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 71: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 72: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 73: escrowdb.v1.OperationBatch
-	(*OperationError)(nil),                   // 74: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 75: escrowdb.v1.Result
-	(*Timing)(nil),                           // 76: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 77: escrowdb.v1.ResultBatch
-	nil,                                      // 78: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 79: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 80: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 81: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 82: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 84: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 85: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 86: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 87: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 88: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 89: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 90: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 91: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 92: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 93: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 94: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 95: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 96: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 97: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 98: google.protobuf.Timestamp
+	(ErrorCause)(0),                          // 5: escrowdb.v1.ErrorCause
+	(*CreateAccountRequest)(nil),             // 6: escrowdb.v1.CreateAccountRequest
+	(*DepositRequest)(nil),                   // 7: escrowdb.v1.DepositRequest
+	(*WithdrawRequest)(nil),                  // 8: escrowdb.v1.WithdrawRequest
+	(*Payee)(nil),                            // 9: escrowdb.v1.Payee
+	(*TransferRequest)(nil),                  // 10: escrowdb.v1.TransferRequest
+	(*CreateHoldRequest)(nil),                // 11: escrowdb.v1.CreateHoldRequest
+	(*AdjustHoldRequest)(nil),                // 12: escrowdb.v1.AdjustHoldRequest
+	(*CaptureHoldRequest)(nil),               // 13: escrowdb.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),                  // 14: escrowdb.v1.VoidHoldRequest
+	(*RefundRequest)(nil),                    // 15: escrowdb.v1.RefundRequest
+	(*FreezeRequest)(nil),                    // 16: escrowdb.v1.FreezeRequest
+	(*UnfreezeRequest)(nil),                  // 17: escrowdb.v1.UnfreezeRequest
+	(*SetRightsRegionsRequest)(nil),          // 18: escrowdb.v1.SetRightsRegionsRequest
+	(*RegionProgress)(nil),                   // 19: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),                    // 20: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),                // 21: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                          // 22: escrowdb.v1.Account
+	(*Freeze)(nil),                           // 23: escrowdb.v1.Freeze
+	(*BatchGetAccountsRequest)(nil),          // 24: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),         // 25: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),                // 26: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                          // 27: escrowdb.v1.Payment
+	(*ListRefundsRequest)(nil),               // 28: escrowdb.v1.ListRefundsRequest
+	(*ListRefundsResponse)(nil),              // 29: escrowdb.v1.ListRefundsResponse
+	(*ListHoldsRequest)(nil),                 // 30: escrowdb.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),                // 31: escrowdb.v1.ListHoldsResponse
+	(*GetHoldRequest)(nil),                   // 32: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                             // 33: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),              // 34: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                        // 35: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),                // 36: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                          // 37: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),               // 38: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),              // 39: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),               // 40: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 41: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 42: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 43: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 44: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 45: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 46: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 47: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                       // 48: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 49: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),                 // 50: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 51: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 52: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 53: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 54: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 55: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 56: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 57: escrowdb.v1.AnsweredWrite
+	(*ReplayedRegions)(nil),                  // 58: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 59: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 60: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 61: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 62: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 63: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 64: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 65: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 66: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 67: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 68: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 69: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 70: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 71: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 72: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 73: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 74: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 75: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 76: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 77: escrowdb.v1.Result
+	(*Timing)(nil),                           // 78: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 79: escrowdb.v1.ResultBatch
+	nil,                                      // 80: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 81: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 82: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 84: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 85: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 86: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 87: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 89: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 90: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 91: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 92: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 93: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 94: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 95: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 96: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 97: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 98: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 99: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 100: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	78,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	79,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	80,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
-	8,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	81,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	97,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	82,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	97,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	83,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	84,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	8,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	85,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	86,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	87,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	88,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	89,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	80,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	81,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	82,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	9,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
+	83,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	99,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	84,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	99,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	85,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	86,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	9,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
+	87,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	88,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	89,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	90,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	91,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	18,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	90,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	91,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	22,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	42,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	98,  // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
-	21,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	19,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	92,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	93,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	23,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
+	43,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	100, // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	22,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 25: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 26: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 27: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	8,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	98,  // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	92,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	98,  // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	26,  // 32: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
-	32,  // 33: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
+	9,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	100, // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	94,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	100, // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	27,  // 32: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
+	33,  // 33: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	3,   // 34: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	98,  // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	98,  // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	93,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	98,  // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	98,  // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	98,  // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	98,  // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	40,  // 42: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	98,  // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	98,  // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	98,  // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
-	26,  // 46: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	98,  // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	100, // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	100, // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	95,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	100, // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	100, // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	100, // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	100, // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	41,  // 42: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	100, // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	100, // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	100, // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	27,  // 46: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	100, // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 48: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	8,   // 49: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	94,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	40,  // 51: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	98,  // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
-	44,  // 53: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	98,  // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	98,  // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	54,  // 56: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	72,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	19,  // 58: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	59,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	58,  // 60: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	57,  // 61: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	9,   // 49: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	96,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	41,  // 51: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	100, // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	45,  // 53: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	100, // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	100, // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	55,  // 56: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	73,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	20,  // 58: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	60,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	59,  // 60: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	58,  // 61: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
 	3,   // 62: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	97,  // 63: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	56,  // 64: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	99,  // 63: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	57,  // 64: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
 	4,   // 65: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	19,  // 66: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	64,  // 67: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	62,  // 68: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	63,  // 69: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	65,  // 70: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	61,  // 71: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	95,  // 72: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	48,  // 73: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	49,  // 74: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	96,  // 75: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	69,  // 76: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	47,  // 77: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	70,  // 78: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	5,   // 79: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	6,   // 80: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	7,   // 81: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	9,   // 82: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	20,  // 83: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	25,  // 84: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	10,  // 85: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	12,  // 86: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	13,  // 87: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	14,  // 88: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	15,  // 89: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	16,  // 90: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	11,  // 91: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	17,  // 92: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	72,  // 93: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	19,  // 94: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	21,  // 95: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	26,  // 96: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	74,  // 97: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	76,  // 98: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	75,  // 99: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	5,   // 100: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	20,  // 101: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	23,  // 102: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	6,   // 103: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	7,   // 104: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	9,   // 105: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	10,  // 106: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	11,  // 107: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	12,  // 108: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	13,  // 109: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	31,  // 110: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	29,  // 111: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	14,  // 112: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	15,  // 113: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	16,  // 114: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	33,  // 115: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	35,  // 116: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	37,  // 117: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	25,  // 118: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	27,  // 119: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	39,  // 120: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	17,  // 121: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	42,  // 122: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	43,  // 123: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	46,  // 124: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	50,  // 125: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	51,  // 126: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	53,  // 127: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	60,  // 128: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	67,  // 129: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	73,  // 130: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	19,  // 131: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	21,  // 132: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	24,  // 133: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	19,  // 134: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	19,  // 135: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	19,  // 136: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	19,  // 137: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 138: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 139: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	19,  // 140: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	32,  // 141: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	30,  // 142: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	19,  // 143: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	19,  // 144: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	19,  // 145: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	34,  // 146: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	36,  // 147: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	38,  // 148: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	26,  // 149: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	28,  // 150: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	41,  // 151: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	19,  // 152: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	42,  // 153: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	45,  // 154: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	71,  // 155: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	51,  // 156: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	52,  // 157: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	55,  // 158: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	66,  // 159: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	68,  // 160: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	77,  // 161: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	131, // [131:162] is the sub-list for method output_type
-	100, // [100:131] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	20,  // 66: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	65,  // 67: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	63,  // 68: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	64,  // 69: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	66,  // 70: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	62,  // 71: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	97,  // 72: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	49,  // 73: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	50,  // 74: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	98,  // 75: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	70,  // 76: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	48,  // 77: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	71,  // 78: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	6,   // 79: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	7,   // 80: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	8,   // 81: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	10,  // 82: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	21,  // 83: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	26,  // 84: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	11,  // 85: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	13,  // 86: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	14,  // 87: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	15,  // 88: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	16,  // 89: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	17,  // 90: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	12,  // 91: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	18,  // 92: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	73,  // 93: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	5,   // 94: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	75,  // 95: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	20,  // 96: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	22,  // 97: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	27,  // 98: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	76,  // 99: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	78,  // 100: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	77,  // 101: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	6,   // 102: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	21,  // 103: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	24,  // 104: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	7,   // 105: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	8,   // 106: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	10,  // 107: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	11,  // 108: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	12,  // 109: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	13,  // 110: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	14,  // 111: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	32,  // 112: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	30,  // 113: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	15,  // 114: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	16,  // 115: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	17,  // 116: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	34,  // 117: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	36,  // 118: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	38,  // 119: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	26,  // 120: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	28,  // 121: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	40,  // 122: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	18,  // 123: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	43,  // 124: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	44,  // 125: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	47,  // 126: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	51,  // 127: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	52,  // 128: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	54,  // 129: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	61,  // 130: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	68,  // 131: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	74,  // 132: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	20,  // 133: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	22,  // 134: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	25,  // 135: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	20,  // 136: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	20,  // 137: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	20,  // 138: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	20,  // 139: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	20,  // 140: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	20,  // 141: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	20,  // 142: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	33,  // 143: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	31,  // 144: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	20,  // 145: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	20,  // 146: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	20,  // 147: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	35,  // 148: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	37,  // 149: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	39,  // 150: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	27,  // 151: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	29,  // 152: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	42,  // 153: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	20,  // 154: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	43,  // 155: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	46,  // 156: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	72,  // 157: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	52,  // 158: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	53,  // 159: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	56,  // 160: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	67,  // 161: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	69,  // 162: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	79,  // 163: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	133, // [133:164] is the sub-list for method output_type
+	102, // [102:133] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -7558,8 +7755,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_AdjustHold)(nil),
 		(*Operation_SetRightsRegions)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -7570,8 +7767,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   92,
+			NumEnums:      6,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
