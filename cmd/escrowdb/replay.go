@@ -38,7 +38,10 @@ func newReplayCommand() *cobra.Command {
 
 A write that survived is skipped, one from a summarized period is recorded without effect, and a lost one gets the effect that
 it was confirmed with. Pass the files of all clients together. The command needs an admin token, and can be run again. It
-exits with 1 if a write or an unpaid advance needs attention. Afterwards, run "escrowdb open".`,
+exits with 1 if a write or an unpaid advance needs attention. Afterwards, run "escrowdb open".
+
+It replays all closed regions together. In a region that "open --accept-unreplayed" has restricted, it only records the
+summarized writes, and gives their holds back their state.`,
 		Args: requireArguments(func(count int) bool { return count > 0 }),
 		RunE: func(command *cobra.Command, paths []string) error {
 			report, err := replayFiles(command.Context(), &flags, paths, log.New(command.ErrOrStderr(), "", 0))
@@ -48,7 +51,7 @@ exits with 1 if a write or an unpaid advance needs attention. Afterwards, run "e
 			return printReplayReport(command.OutOrStdout(), &flags, report)
 		},
 	}
-	flags.registerConnectionFlags(command, replayBatchTimeout, "`region` whose writes to replay (default: the restored regions that are closed, or else all restored ones)")
+	flags.registerConnectionFlags(command, replayBatchTimeout, "the only restricted `region` to complete (default: all closed regions, or else all restricted ones)")
 	return command
 }
 
@@ -61,19 +64,12 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 	if err != nil {
 		return nil, err
 	}
-	regions, err := selectReplayRegions(operator, flags.region)
+	regions, err := operator.SelectReplayRegions(ctx, flags.region)
 	if err != nil {
 		return nil, err
 	}
-	if err := version.Require(operator.Cluster.GetClusterVersion(), version.V5, "this release's replay"); err != nil {
-		return nil, fmt.Errorf("%w. If a node that is down prevents that, replay with the release that has restored the region", err)
-	}
-	for index, region := range operator.Cluster.Regions {
-		if flags.region == "" && region.Restore.IsFenced() {
-			logger.Printf("Skipping region %s, which is fenced: restore it, and replay again", region.Name)
-		} else if flags.region == "" && region.Restore.Count > 0 && !slices.Contains(regions, index) {
-			logger.Printf("Skipping region %s, which is open: to replay its writes, pass --region %[1]s", region.Name)
-		}
+	if err := version.Require(operator.Cluster.GetClusterVersion(), version.V6, "this release's replay"); err != nil {
+		return nil, fmt.Errorf("%w. If a node that is down prevents that, replay and open with the release that has restored the region", err)
 	}
 	writes, err := readRecords(operator.Cluster, paths)
 	if err != nil {
@@ -87,7 +83,7 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 		defer clients[region].Close()
 	}
 	sentCount, logTime := 0, time.Now()
-	return replay.Run(ctx, operator.Cluster, regions, writes,
+	report, err := replay.Run(ctx, operator.Cluster, regions, writes,
 		func(ctx context.Context, region int, batch []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
 			if time.Since(logTime) >= replayProgressInterval {
 				logTime = time.Now()
@@ -96,59 +92,14 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 			sentCount += len(batch)
 			return clients[region].ReplayWrites(ctx, batch)
 		})
-}
-
-// selectReplayRegions returns the restored regions, or only the named one. If any is closed, it omits the open ones, which may be down.
-func selectReplayRegions(operator *admin.Operator, name string) (regions []int, err error) {
-	for index, region := range operator.Cluster.Regions {
-		if name == region.Name && region.Restore.IsFenced() {
-			return nil, fmt.Errorf("region %s is fenced, so restore it before its replay", name)
-		}
-		if region.Restore.Count > 0 && !region.Restore.IsFenced() && (name == "" || name == region.Name) {
-			regions = append(regions, index)
+	if err == nil && report.HasAllAnsweredWrites() {
+		ctx, cancel := context.WithTimeout(ctx, flags.timeout)
+		defer cancel()
+		if err = operator.AdvanceRestores(ctx, config.RestoreReplayed, regions); err != nil {
+			err = fmt.Errorf("mark the regions as replayed: %w; it is safe to run the command again", err)
 		}
 	}
-	// While a region is closed, only --region can select an open one.
-	hasClosedRegion := false
-	for index, region := range operator.Cluster.Regions {
-		hasClosedRegion = hasClosedRegion || operator.Cluster.IsClosed(index) && !region.Restore.IsFenced()
-	}
-	if slices.ContainsFunc(regions, operator.Cluster.IsClosed) {
-		regions = slices.DeleteFunc(regions, func(region int) bool { return !operator.Cluster.IsClosed(region) })
-	}
-	for index, other := range operator.Cluster.Regions {
-		// Only one run orders the writes of several regions.
-		if len(regions) == 1 && index != regions[0] && operator.Cluster.IsClosed(regions[0]) && operator.Cluster.IsClosed(index) && !other.Restore.IsFenced() {
-			return nil, fmt.Errorf("region %s is closed too, and a replay of only %s could take the money of its earlier writes; omit --region", other.Name, name)
-		}
-		if len(regions) == 1 && index != regions[0] && !hasClosedRegion && areOpenAfterOverlappingLosses(operator.Cluster, regions[0], index) {
-			return nil, fmt.Errorf("region %s was lost at the same time, and a replay of only %s could take the money of its earlier writes; "+
-				"omit --region. If %[1]s is down and has been replayed, also omit the lines of its IDs", other.Name, name)
-		}
-	}
-	switch {
-	case len(regions) > 0:
-		return regions, nil
-	case name == "":
-		return nil, errors.New("no region has been restored, so there is nothing to replay")
-	}
-	if _, err := operator.FindRegion(name); err != nil {
-		return nil, err
-	}
-	return nil, fmt.Errorf("region %s has not been restored, so there is nothing to replay", name)
-}
-
-// areOpenAfterOverlappingLosses reports whether the regions first and second are open, and their last lost periods overlap.
-func areOpenAfterOverlappingLosses(cluster *config.Cluster, first, second int) bool {
-	var periods []config.LostPeriod
-	for _, region := range []int{first, second} {
-		restore := &cluster.Regions[region].Restore
-		if cluster.IsClosed(region) || restore.IsFenced() || len(restore.LostPeriods) == 0 {
-			return false
-		}
-		periods = append(periods, restore.LostPeriods[len(restore.LostPeriods)-1])
-	}
-	return periods[0].After < periods[1].Until && periods[1].After < periods[0].Until
+	return report, err
 }
 
 func readRecords(cluster *config.Cluster, paths []string) (writes []*replay.Write, err error) {

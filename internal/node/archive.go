@@ -53,7 +53,8 @@ func (o *bucketOpener) openBucket(ctx context.Context) (*objectstore.Bucket, err
 	}
 	key, err := credentials.ReadArchiveKey(o.credentialsDirectory, cluster.Archive.KeySHA256)
 	if err != nil {
-		return nil, err
+		// A missing key file must not pass for a missing object.
+		return nil, errors.New(err.Error())
 	}
 	if opened, err = objectstore.OpenArchive(ctx, cluster, o.region, key); err != nil {
 		return nil, err

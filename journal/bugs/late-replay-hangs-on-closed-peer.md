@@ -1,4 +1,4 @@
-# Open in part: a late replay waits for rights that a closed region holds
+# A late replay waits for rights that a closed region holds
 
 - **Found by** a model that did not write the code, testing the fix of [late-replay-takes-full-advance](late-replay-takes-full-advance.md).
 - **Symptom.** `replay --region us`, with `us` open and `sa` restored and closed, failed after 120 s without a report.
@@ -7,3 +7,4 @@
   leads to an advance against the closed region's share, as before. The report counts only the replayed regions' shares, so it lists that advance as unpaid.
 - **Open.** A debit that the shares cover without an advance still waits until the other region is opened. Refusing it would let later writes of the record take its money, and was not tried.
 - **Tests.** `TestLateReplayDoesNotWaitForTheShareOfAClosedPeer`, and `TestLateReplayThatAClosedPeerCovers`, which is expected to fail.
+- **Closed** by [removing the late replay](../replay-only-while-closed.md), with the tests above. `TestOpenRegionListsALostWriteWithoutWaitingForAPeer` replaces them.

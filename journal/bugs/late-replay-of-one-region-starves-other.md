@@ -1,4 +1,4 @@
-# `replay --region` took the money of another open region's earlier writes (open in part)
+# `replay --region` took the money of another open region's earlier writes
 
 - **Found by** a model that did not write the code, testing restores.
 - **Symptom.** `us` and `eu` were restored together and opened. `replay --region us` applied a transfer of the whole balance. An earlier hold of `eu`, its capture and a transfer back then stayed `unfunded`. d572b19 has it too.
@@ -12,3 +12,4 @@
 - **Why.** The configuration does not say whether a region has been replayed, so a refusal would also stop the documented replay of a fenced region after the other has been opened.
   An advance in an open region [created money](late-replay-takes-full-advance.md). Neither was tried again.
 - **Tests.** `TestReplayOfOneOfSeveralOpenRegionsThatWereLostTogetherIsRefused`. `TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded` has the rest as an expected failure.
+- **Closed** by [removing the late replay](../replay-only-while-closed.md). The configuration now says whether a region has been replayed, and `TestOpeningNeedsTheReplayOfEveryClosedRegion` replaces those cases.

@@ -344,6 +344,8 @@ const (
 	ReplayOutcome_invalid ReplayOutcome = 7
 	// The write came without an answer, and was only looked up.
 	ReplayOutcome_unanswered ReplayOutcome = 8
+	// The restore lost the write, and its region has been opened since. Only a new attempt, which is decided anew, can execute it.
+	ReplayOutcome_lost ReplayOutcome = 9
 )
 
 // Enum value maps for ReplayOutcome.
@@ -358,6 +360,7 @@ var (
 		6: "ambiguous",
 		7: "invalid",
 		8: "unanswered",
+		9: "lost",
 	}
 	ReplayOutcome_value = map[string]int32{
 		"outcome_unspecified": 0,
@@ -369,6 +372,7 @@ var (
 		"ambiguous":           6,
 		"invalid":             7,
 		"unanswered":          8,
+		"lost":                9,
 	}
 )
 
@@ -4928,7 +4932,7 @@ func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
 type ReplayResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome ReplayOutcome          `protobuf:"varint,1,opt,name=outcome,proto3,enum=escrowdb.v1.ReplayOutcome" json:"outcome,omitempty"`
-	// The cause of unfunded, conflict, ambiguous and invalid.
+	// The cause of unfunded, conflict, ambiguous, invalid and lost.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With unanswered, if all or a part of the write survived: the answer to replay it with.
 	Answer *WriteResponse `protobuf:"bytes,3,opt,name=answer,proto3,oneof" json:"answer,omitempty"`
@@ -7372,7 +7376,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x06voided\x10\x03\x12\v\n" +
 	"\aexpired\x10\x04\x12\v\n" +
-	"\aunknown\x10\x05*\x98\x01\n" +
+	"\aunknown\x10\x05*\xa2\x01\n" +
 	"\rReplayOutcome\x12\x17\n" +
 	"\x13outcome_unspecified\x10\x00\x12\v\n" +
 	"\askipped\x10\x01\x12\f\n" +
@@ -7383,7 +7387,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\tambiguous\x10\x06\x12\v\n" +
 	"\ainvalid\x10\a\x12\x0e\n" +
 	"\n" +
-	"unanswered\x10\b*\xac\x01\n" +
+	"unanswered\x10\b\x12\b\n" +
+	"\x04lost\x10\t*\xac\x01\n" +
 	"\n" +
 	"ErrorCause\x12\x15\n" +
 	"\x11cause_unspecified\x10\x00\x12\x11\n" +

@@ -119,7 +119,7 @@ type LedgerClient interface {
 	ApplyConfiguration(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*ApplyConfigurationResponse, error)
 	// Lists the newest changes of the configuration, with the tokens that made them.
 	ListConfigurationChanges(ctx context.Context, in *ListConfigurationChangesRequest, opts ...grpc.CallOption) (*ListConfigurationChangesResponse, error)
-	// Brings back writes that were answered before a restore. It is idempotent. Needs the admin scope.
+	// Brings back writes that were answered before a restore, while their region is closed. It is idempotent. Needs the admin scope.
 	ReplayWrites(ctx context.Context, in *ReplayWritesRequest, opts ...grpc.CallOption) (*ReplayWritesResponse, error)
 	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
 	ReadStream(ctx context.Context, in *ReadStreamRequest, opts ...grpc.CallOption) (*ReadStreamResponse, error)
@@ -515,7 +515,7 @@ type LedgerServer interface {
 	ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error)
 	// Lists the newest changes of the configuration, with the tokens that made them.
 	ListConfigurationChanges(context.Context, *ListConfigurationChangesRequest) (*ListConfigurationChangesResponse, error)
-	// Brings back writes that were answered before a restore. It is idempotent. Needs the admin scope.
+	// Brings back writes that were answered before a restore, while their region is closed. It is idempotent. Needs the admin scope.
 	ReplayWrites(context.Context, *ReplayWritesRequest) (*ReplayWritesResponse, error)
 	// Reads a range of a replication stream, for backup and restore. Needs the admin scope, and has no JSON route.
 	ReadStream(context.Context, *ReadStreamRequest) (*ReadStreamResponse, error)

@@ -57,7 +57,7 @@ func drawChange(t *rapid.T, base modelState, step int, committed map[string]bool
 		nodes := next.Regions[region].Nodes
 		nodes[len(nodes)-value].PeerAddress = fmt.Sprintf("127.0.0.9:%d", 1+step%3)
 	case kind == 6 && base.IsClosed(region) && value > 1:
-		next.Cluster = base.NewOpenSuccessor(region)
+		next.Cluster = base.NewRestoreSuccessor(config.RestoreOpen, region)
 	case kind == 6:
 		next.MarkRestored(region)
 	default:

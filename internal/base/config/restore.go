@@ -41,7 +41,9 @@ type RestoreState string
 const (
 	// RestoreClosed means that the region accepts no write but a replay.
 	RestoreClosed RestoreState = "closed"
-	// RestoreRepaying is RestoreClosed after the replay, while the region grants the rights that repay other regions' advances. It needs version.V5.
+	// RestoreReplayed is RestoreClosed after a replay that has left no confirmed write unreplayed. It needs version.V6.
+	RestoreReplayed RestoreState = "replayed"
+	// RestoreRepaying is RestoreClosed during the opening, while the region grants the rights that repay other regions' advances. It needs version.V5.
 	RestoreRepaying RestoreState = "repaying"
 	// RestoreOpen means that an operator has opened the region.
 	RestoreOpen RestoreState = "open"
@@ -50,7 +52,7 @@ const (
 	RestoreRestricted RestoreState = "restricted"
 )
 
-var restoreStates = []RestoreState{"", RestoreClosed, RestoreRepaying, RestoreOpen, RestoreRestricted}
+var restoreStates = []RestoreState{"", RestoreClosed, RestoreReplayed, RestoreRepaying, RestoreOpen, RestoreRestricted}
 
 // CountRestores returns the number of restores of all regions.
 func (c *Cluster) CountRestores() (count uint32) {
@@ -62,7 +64,8 @@ func (c *Cluster) CountRestores() (count uint32) {
 
 // IsClosed reports whether region was restored, and has not been opened since.
 func (c *Cluster) IsClosed(region int) bool {
-	return c.Regions[region].Restore.State == RestoreClosed || c.IsRepaying(region)
+	state := c.Regions[region].Restore.State
+	return state != "" && state != RestoreOpen && state != RestoreRestricted
 }
 
 // IsRepaying reports whether the closed region is being opened.
@@ -70,34 +73,24 @@ func (c *Cluster) IsRepaying(region int) bool {
 	return c.Regions[region].Restore.State == RestoreRepaying
 }
 
-// NewRepayingSuccessor is NewSuccessor with those of regions that are closed repaying.
-func (c *Cluster) NewRepayingSuccessor(regions []int) *Cluster {
+// NewRestoreSuccessor is NewSuccessor with the restores of regions advanced to state, unless they are past it.
+func (c *Cluster) NewRestoreSuccessor(state RestoreState, regions ...int) *Cluster {
 	next := c.NewSuccessor()
 	for _, region := range regions {
-		if next.IsClosed(region) {
-			next.Regions[region].Restore.State = RestoreRepaying
-		}
+		next.Regions[region].Restore.advanceState(state)
 	}
 	return next
 }
 
-// NewOpenSuccessor is NewSuccessor with region, which must be closed, open.
-func (c *Cluster) NewOpenSuccessor(region int) *Cluster {
-	next := c.NewSuccessor()
-	next.Regions[region].Restore.State = RestoreOpen
-	return next
-}
-
-// NewRestrictedSuccessor is NewOpenSuccessor for a region with unreplayed payments.
-func (c *Cluster) NewRestrictedSuccessor(region int) *Cluster {
-	next := c.NewSuccessor()
-	next.Regions[region].Restore.State = RestoreRestricted
-	return next
+func (r *Restore) advanceState(state RestoreState) {
+	if slices.Index(restoreStates, state) > slices.Index(restoreStates, r.State) {
+		r.State = state
+	}
 }
 
 func (r *Region) mergeRestoreState(other *Region) {
-	if r.hasSameRestore(other) && slices.Index(restoreStates, other.Restore.State) > slices.Index(restoreStates, r.Restore.State) {
-		r.Restore.State = other.Restore.State
+	if r.hasSameRestore(other) {
+		r.Restore.advanceState(other.Restore.State)
 	}
 }
 

@@ -23,7 +23,7 @@ func newRestoredCluster(base *config.Cluster) *config.Cluster {
 func TestOpeningAppliesToOneRestoreAndSurvivesMembershipChanges(t *testing.T) {
 	first := configtest.NewCluster(1, 3, 3, "us", "eu")
 	closed := newRestoredCluster(first)
-	opened, moved := closed.NewOpenSuccessor(0), closed.NewRegionSuccessor(0)
+	opened, moved := closed.NewRestoreSuccessor(config.RestoreOpen, 0), closed.NewRegionSuccessor(0)
 	require.True(t, first.Merge(closed).IsClosed(0))
 	require.False(t, closed.IsClosed(1))
 	require.True(t, closed.Merge(moved).IsClosed(0))

@@ -111,6 +111,9 @@ func (c *Cluster) validateRegion(index int) error {
 	if state := region.Restore.State; (state == RestoreRestricted || state == RestoreRepaying) && c.GetClusterVersion() < version.V5 {
 		return fmt.Errorf("restore.state %q needs cluster version %d", state, version.V5)
 	}
+	if region.Restore.State == RestoreReplayed && c.GetClusterVersion() < version.V6 {
+		return fmt.Errorf("restore.state %q needs cluster version %d", RestoreReplayed, version.V6)
+	}
 	zones := region.groupByZone()
 	nodeCount := 0
 	for _, zone := range zones {

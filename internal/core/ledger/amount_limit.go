@@ -8,13 +8,9 @@ import (
 )
 
 // encodeAmountLimit returns the Derived of a refused write: a Progress whose Remaining is what the write's amount exceeded.
-// It is nil for a refusal that no amount explains. A replay has no limit, since its state at the refusal is lost, but may have a
-// postings.EncodeSummarizedTimestamp.
+// It is nil for a refusal that no amount explains.
 func (l *Ledger) encodeAmountLimit(write *Write, result *Result) []byte {
-	if write.Answer != nil && write.Kind.HasRefusalsInDigest() && len(l.Restores.FindSummarizedPeriod(write.Answer.Timestamp).GetNameDigest()) > 0 {
-		return postings.EncodeSummarizedTimestamp(write.Answer.Timestamp)
-	}
-	if l.version < version.V4 || write.Answer != nil {
+	if l.version < version.V4 {
 		return nil
 	}
 	var limit int64

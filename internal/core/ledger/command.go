@@ -72,6 +72,8 @@ type Write struct {
 	OriginalAmount int64
 	// Answer is set for a replay.
 	Answer *Answer
+	// ignoresFreezes marks a write that was confirmed before any freeze that applies now.
+	ignoresFreezes bool
 	// evidence is the command that CollectEvidence has produced, if any.
 	evidence []byte
 }

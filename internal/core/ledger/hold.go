@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -60,8 +61,10 @@ func (l *Ledger) prepareSettlement(write *Write, exists bool) (Result, error) {
 		return Result{Refusal: pb.Reason_hold_expired}, nil
 	case last.Remaining == 0:
 		return Result{Refusal: pb.Reason_hold_closed}, nil
+	case write.Kind == postings.KindAdjustment && write.Amount < hold.GetCaptured():
+		return Result{Refusal: pb.Reason_amount_below_captured}, nil
 	case write.Kind == postings.KindAdjustment:
-		return l.prepareAdjustment(write, &hold), nil
+		return l.prepareAdjustment(write, &hold, l.clock+1, true, true), nil
 	case write.Amount > last.Remaining:
 		return Result{Refusal: pb.Reason_amount_exceeds_hold, Remaining: last.Remaining}, nil
 	case write.Kind == postings.KindCapture:
@@ -112,32 +115,18 @@ func (l *Ledger) setProgress(posting *postings.Posting, progress *postings.Progr
 	posting.Derived = l.derivedBuffer
 }
 
-// setWriteProgress is setProgress for a write that may be a replay.
-func (l *Ledger) setWriteProgress(write *Write, progress *postings.Progress) {
-	if write.Answer != nil && l.version >= version.V5 {
-		progress.Totals.Accuracy, progress.AnswerDeadline = max(progress.Totals.Accuracy, postings.AccuracyReplayed), write.Answer.HoldDeadline
-	}
-	l.setProgress(&write.Posting, progress)
-}
-
 // prepareAdjustment is checkWrite for an adjustment of hold, which is open unless write is a replay. It also sets the Progress.
 //
 // An adjustment that sets a deadline takes over the hold's entry in holds.Schedule, under its own offset. So the deadline is
 // postponed by the clock's error at the adjustment, not by that at the hold.
-func (l *Ledger) prepareAdjustment(write *Write, hold *lookup.Hold) Result {
+func (l *Ledger) prepareAdjustment(write *Write, hold *lookup.Hold, confirmedTime cut.Timestamp, setsAmount, maySetDeadline bool) Result {
 	last, captured := hold.Last.GetProgress(), hold.GetCaptured()
-	isReplay, confirmedTime := write.Answer != nil, l.clock+1
-	if isReplay {
-		confirmedTime = write.Answer.Timestamp
-	} else if write.Amount < captured {
-		return Result{Refusal: pb.Reason_amount_below_captured}
-	}
 	next := last.GetNext(0, true)
 	totals := &next.Totals
-	if !isReplay || confirmedTime > totals.AmountTime {
+	if setsAmount {
 		totals.Amount, totals.AmountTime = write.Amount, confirmedTime
 	}
-	setsDeadline := write.GetHoldTimeout() != 0 && (!isReplay || confirmedTime > totals.DeadlineTime)
+	setsDeadline := write.GetHoldTimeout() != 0 && maySetDeadline
 	// After a restore, the hold may have expired for lack of a lost adjustment, and later captures may precede this replay.
 	totals.Excess, next.Remaining = max(0, captured-totals.Amount), max(0, totals.Amount-captured)
 	if totals.EarlierReleased > 0 && !setsDeadline {

@@ -76,7 +76,7 @@ func (a *Answer) appendTo(entry []byte) []byte {
 }
 
 func (l *Ledger) applyReplay(reader *codec.Reader, settlement *Settlement, returningAmount int64, openMask uint32) error {
-	write := Write{Answer: &Answer{
+	write := Write{ignoresFreezes: true, Answer: &Answer{
 		Bound: TimestampBound(reader.ReadUvarint(uint64(BoundLower))), Timestamp: reader.ReadUint64(),
 		LiftedFreezes: postings.DecodeFreezeList(reader.ReadBytes()), HoldDeadline: reader.ReadUvarint(math.MaxUint64), Settlement: settlement,
 		ReturningAmount: returningAmount, OpenMask: openMask,
@@ -137,7 +137,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	var first postings.Record
 	found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
 	isPartial := found && first.IsPartial() && first.IsPartOf(&write.Posting)
-	isSummarized, isAmbiguous := l.locateAnswer(write)
+	isSummarized, isAmbiguous := l.LocateAnswer(&write.Posting, answer)
 	if isSummarized && !found && err == nil {
 		var isMissed bool
 		isMissed, err = l.isMissedByReopenedHold(write)
@@ -185,6 +185,13 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		result, isSummarized, err = l.prepareReplayedSettlement(write)
 	case write.Kind.ChangesFreezes():
 		result, err = l.prepareReplayedFreezeChange(write)
+	case write.Kind == postings.KindRefund && write.OriginalAmount > 0:
+		var progress postings.Progress
+		progress, err = l.sumRefunds(write)
+		result = l.checkRefund(write, &progress)
+	case write.Kind == postings.KindRightsChange:
+		write.Derived = binary.LittleEndian.AppendUint64(nil, min(answer.Timestamp, l.clock))
+		result = l.checkWrite(write, write.Account, exists)
 	default:
 		result, err = l.prepareWrite(write, exists)
 	}
@@ -220,15 +227,17 @@ func (l *Ledger) replayExpiry(write *Write) (pb.ReplayOutcome, error) {
 	return l.replayRefusal(write)
 }
 
-// replayRefusal is replayWrite for a refusal whose ID the history lacks.
+// replayRefusal is replayWrite for a refusal whose ID the history lacks. It has no amount limit, since the state at the refusal is lost.
 func (l *Ledger) replayRefusal(write *Write) (pb.ReplayOutcome, error) {
+	if write.Derived = nil; write.Kind.HasRefusalsInDigest() && len(l.Restores.FindSummarizedPeriod(write.Answer.Timestamp).GetNameDigest()) > 0 {
+		write.Derived = postings.EncodeSummarizedTimestamp(write.Answer.Timestamp)
+	}
 	return pb.ReplayOutcome_recorded, l.postWrite(write, Result{Refusal: write.Answer.Refusal})
 }
 
-// locateAnswer reports whether a summary has the effect of a confirmed write without a record, or whether that is unknown.
+// LocateAnswer reports whether a summary has the effect of a confirmed write without a record, or whether that is unknown.
 // Openings, freezes and rights changes keep their records in a summarized period.
-func (l *Ledger) locateAnswer(write *Write) (isSummarized, isAmbiguous bool) {
-	answer := write.Answer
+func (l *Ledger) LocateAnswer(write *postings.Posting, answer *Answer) (isSummarized, isAmbiguous bool) {
 	mayBeHidden := func(after cut.Timestamp) bool {
 		return l.Restores.MayHidePaymentsAfter(after) && l.Restores.MayHideName(&write.PaymentName, after)
 	}
@@ -349,7 +358,8 @@ func (l *Ledger) prepareReplayedSettlement(write *Write) (result Result, isRecor
 		// No summary stands for the write, so the feed must list it.
 		next = postings.Progress{}
 	case write.Kind == postings.KindAdjustment:
-		return l.prepareAdjustment(write, &hold), false, nil
+		confirmedTime := write.Answer.Timestamp
+		return l.prepareAdjustment(write, &hold, confirmedTime, confirmedTime > last.Totals.AmountTime, confirmedTime > last.Totals.DeadlineTime), false, nil
 	case write.Kind == postings.KindVoid:
 	case len(write.Payees) == 0:
 		return Result{Refusal: pb.Reason_account_not_found}, false, nil

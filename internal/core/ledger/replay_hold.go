@@ -23,6 +23,14 @@ func (l *Ledger) newOpenHold(write *Write) postings.OpenHold {
 	return open
 }
 
+// setWriteProgress is setProgress for a write that may be a replay.
+func (l *Ledger) setWriteProgress(write *Write, progress *postings.Progress) {
+	if write.Answer != nil && l.version >= version.V5 {
+		progress.Totals.Accuracy, progress.AnswerDeadline = max(progress.Totals.Accuracy, postings.AccuracyReplayed), write.Answer.HoldDeadline
+	}
+	l.setProgress(&write.Posting, progress)
+}
+
 // reconcileHold is replayWrite for an Answer with ReconcilesHold. It expires a hold that would have expired without the
 // restore, and reopens one that only the restore has closed.
 func (l *Ledger) reconcileHold(write *Write) (pb.ReplayOutcome, error) {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -48,6 +47,9 @@ func (l *Ledger) applyWrite(write *Write) error {
 	if err != nil {
 		return err
 	}
+	if result.Refusal != pb.Reason_none {
+		write.Derived = l.encodeAmountLimit(write, &result)
+	}
 	return l.postWrite(write, result)
 }
 
@@ -69,8 +71,6 @@ func (l *Ledger) prepareWrite(write *Write, exists bool) (result Result, err err
 		result, err = l.prepareSettlement(write, exists)
 	case write.Kind.ChangesFreezes():
 		result, err = l.prepareFreezeChange(write, exists)
-	case write.Kind == postings.KindRightsChange:
-		result = l.prepareRightsChange(write, exists)
 	case write.Kind == postings.KindRefund:
 		result, err = l.prepareRefund(write, exists)
 	case write.Kind == postings.KindOpening && write.OpensFrozen:
@@ -94,7 +94,7 @@ func (l *Ledger) postWrite(write *Write, result Result) error {
 	posting.Timestamp, posting.Refusal, result.Timestamp = l.clock, result.Refusal, l.clock
 	switch {
 	case posting.IsRefused():
-		posting.Account, posting.Derived, result.Remaining = 0, l.encodeAmountLimit(write, &result), 0
+		posting.Account, result.Remaining = 0, 0
 	case posting.Kind == postings.KindOpening:
 		posting.Account = l.Accounts.GetNextKey(l.options.Region)
 	default:
@@ -144,15 +144,14 @@ func (l *Ledger) checkWrite(write *Write, key postings.AccountKey, exists bool) 
 	if write.Kind == postings.KindDeposit || write.Kind == postings.KindRightsChange || write.Kind.ChangesFreezes() {
 		return Result{}
 	}
-	// A replay was confirmed before any freeze that applies now, and with rights that may have been in a lost grant.
-	if account.IsFrozen() && write.Answer == nil {
+	if account.IsFrozen() && !write.ignoresFreezes {
 		return Result{Refusal: pb.Reason_account_frozen}
 	}
 	if l.Accounts.GetLocalShare(key, account).AddAmount(-write.Reserve).Clamp() >= write.Amount {
 		return Result{}
 	}
 	// From version.V4 a credit may be pending, so the leader decides when to refuse a local_only debit.
-	if (write.LocalOnly && write.Answer == nil && l.version < version.V4) || write.Refusal == pb.Reason_rights_unavailable {
+	if (write.LocalOnly && l.version < version.V4) || write.Refusal == pb.Reason_rights_unavailable {
 		return Result{Refusal: pb.Reason_rights_unavailable}
 	}
 	if write.Refusal == pb.Reason_insufficient_funds {
@@ -245,20 +244,17 @@ func (l *Ledger) prepareRefund(write *Write, exists bool) (Result, error) {
 	if found {
 		progress = last.GetProgress()
 	}
-	if err == nil && l.Restores.IsEnabled() && (write.Answer != nil || last.IsPartial()) {
+	if err == nil && l.Restores.IsEnabled() && last.IsPartial() {
 		progress, err = l.sumRefunds(write)
 	}
-	if err != nil || write.Amount > progress.Remaining {
-		return Result{Refusal: pb.Reason_amount_exceeds_payment, Remaining: progress.Remaining}, err
-	}
-	l.setProgress(&write.Posting, &postings.Progress{Sequence: progress.Sequence + 1, Remaining: progress.Remaining - write.Amount})
-	return l.checkWrite(write, write.Account, exists), nil
+	return l.checkRefund(write, &progress), err
 }
 
-// prepareRightsChange is checkWrite for a rights change.
-func (l *Ledger) prepareRightsChange(write *Write, exists bool) Result {
-	if write.Answer != nil {
-		write.Derived = binary.LittleEndian.AppendUint64(nil, min(write.Answer.Timestamp, l.clock))
+// checkRefund is prepareRefund for an existing account, and the Progress of the earlier refunds.
+func (l *Ledger) checkRefund(write *Write, progress *postings.Progress) Result {
+	if write.Amount > progress.Remaining {
+		return Result{Refusal: pb.Reason_amount_exceeds_payment, Remaining: progress.Remaining}
 	}
-	return l.checkWrite(write, write.Account, exists)
+	l.setProgress(&write.Posting, &postings.Progress{Sequence: progress.Sequence + 1, Remaining: progress.Remaining - write.Amount})
+	return l.checkWrite(write, write.Account, true)
 }

@@ -8,17 +8,43 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
-	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// serveReplay resolves what a replay of one of this region's IDs names, and proposes it.
+// serveReplay is serveWrite for a replay. Only a closed region applies a lost write, since a new one may have taken its money otherwise.
+// A restricted one still takes what ends its restriction, and changes no balance: summarized writes, refusals and the states of holds.
 func (l *Leader) serveReplay(operation *call.Operation) {
+	replay, cluster := operation.Replay, l.turn.Cluster
+	if replay.IsUnanswered {
+		l.group.Read(func() { l.lookUpUnanswered(operation) })
+		return
+	}
+	isRestricted := cluster.Regions[l.turn.Region].Restore.State == config.RestoreRestricted
+	isSummarized, isAmbiguous := l.ledger.LocateAnswer(&l.buildWrite(operation).Posting, l.buildAnswer(operation.Request))
+	switch {
+	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
+		l.serveForeignID(operation)
+	case cluster.IsClosed(l.turn.Region) || isRestricted && (isSummarized || replay.Reason != pb.Reason_none || replay.HoldRemaining != nil):
+		l.proposeReplay(operation)
+	default:
+		result := &ledger.Result{Replay: pb.ReplayOutcome_lost}
+		if isSummarized || isAmbiguous {
+			result.Replay = pb.ReplayOutcome_ambiguous
+		}
+		l.group.Read(func() {
+			if !l.replyFromHistory(operation) {
+				l.reply(operation, newReplayFailure(operation, result))
+			}
+		})
+	}
+}
+
+// proposeReplay resolves what a replay of one of this region's IDs names, and proposes it.
+func (l *Leader) proposeReplay(operation *call.Operation) {
 	var hold lookup.Hold
 	switch {
 	case operation.Replay.Reason != pb.Reason_none:
@@ -92,19 +118,20 @@ func (l *Leader) replyWithAdvances(operation *call.Operation, response *wire.Res
 	l.reply(operation, response)
 }
 
-// buildAnswer returns the ledger's form of request.Replay, or nil for an ordinary write.
+// buildAnswer returns the ledger's form of request.Replay.
 func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	replay := request.Replay
-	if replay == nil {
-		return nil
-	}
 	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount}
 	answer.ReconcilesHold, answer.HoldRemaining = replay.HoldRemaining != nil, replay.GetHoldRemaining()
 	adjusted := replay.AdjustedHold
 	answer.Settlement = ledger.NewSettlement(replay.HoldSettlement, adjusted)
 	answer.HoldAmount, answer.HoldStart = cmp.Or(adjusted.GetAmount(), request.Amount), cmp.Or(adjusted.GetTimestamp(), replay.Timestamp)
 	answer.HoldTimeout = uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout()))
-	answer.OpenMask = l.getOpenMask()
+	for region := range l.turn.RegionCount {
+		if !l.turn.Cluster.IsClosed(region) {
+			answer.OpenMask |= 1 << region
+		}
+	}
 	periods := l.turn.Cluster.Regions[l.turn.Region].Restore.LostPeriods
 	if replay.IsUpperBound {
 		answer.Bound = ledger.BoundUpper
@@ -120,66 +147,26 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	return answer
 }
 
-// computeRequiredShare returns the local share for which a debit must borrow. If the open regions lack only what
-// reconstructed debits have taken, a replay into one borrows all of their shares, on which no advance can rely, and the ledger advances the rest.
-func (l *Leader) computeRequiredShare(operation *call.Operation, key postings.AccountKey, paidAmount int64) int64 {
-	amount, replay := operation.Amount-paidAmount, operation.Replay
-	if replay == nil || replay.HoldRemaining != nil || l.turn.Cluster.IsClosed(l.turn.Region) {
-		return amount
-	}
-	advance := max(0, l.ledger.Restores.SumReconstructedDebits(key, replay.Timestamp)-l.ledger.Restores.GetDebt(key))
-	available := l.ledger.SumShares(key, l.getOpenMask())
-	if available < amount-advance || available <= l.ledger.Accounts.GetShare(key, l.turn.Region) {
-		return amount
-	}
-	return min(amount, available)
-}
-
-// deferLateReplay reports whether it has queued a refused replay again, or answered it with a retryable error. In an open region, nothing funds
-// it once later replays have taken its money. The refusal has left no record.
-func (l *Leader) deferLateReplay(operation *call.Operation, result *ledger.Result) bool {
-	key, queuedAmount := l.borrower.GetQueuedDebit(operation)
-	amount := l.computeRequiredShare(operation, key, result.PaidAmount)
+// finishReplay reports whether it has taken over operation, which it does unless the ledger has decided it or found a conflict.
+func (l *Leader) finishReplay(operation *call.Operation, result *ledger.Result) bool {
 	switch {
-	case l.turn.Cluster.IsClosed(l.turn.Region):
-		return false
-	case amount < queuedAmount: // A repayment during the wait has lowered the shares, and raised the possible advance.
-		l.borrower.EnqueueDebit(operation, key, amount)
-	case result.Refusal == pb.Reason_rights_unavailable && amount <= l.ledger.SumShares(key, l.getOpenMask()):
+	case result.Outcome == ledger.ShareTooSmall: // It borrows even with local_only, since its rights may have been in a lost grant.
+		l.borrower.EnqueueDebit(operation, result.Account, operation.Amount-result.PaidAmount)
+	case result.Outcome != ledger.Decided && result.Replay != pb.ReplayOutcome_outcome_unspecified:
 		l.borrower.DequeueDebit(operation)
-		l.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "id %q needs rights of account %q that are in the unreachable regions %v",
-			operation.GetWriteID(), operation.Account, l.listUnreachableLenders(key))
+		l.reply(operation, newReplayFailure(operation, result))
 	default:
 		return false
 	}
 	return true
 }
 
-// listUnreachableLenders returns the names of the open regions that have a share of the account key and are unreachable.
-func (l *Leader) listUnreachableLenders(key postings.AccountKey) (names []string) {
-	for region := range l.turn.RegionCount {
-		hasShare := region != l.turn.Region && l.ledger.Accounts.GetShare(key, region) > 0
-		if hasShare && !l.turn.Cluster.IsClosed(region) && l.links.GetState(region) == link.Unreachable {
-			names = append(names, l.turn.Cluster.Regions[region].Name)
-		}
-	}
-	return names
-}
-
-// getOpenMask returns a bit for each open region, or 0 before version.V5.
-func (l *Leader) getOpenMask() (mask uint32) {
-	for region := range l.turn.RegionCount {
-		if l.turn.ClusterVersion >= version.V5 && !l.turn.Cluster.IsClosed(region) {
-			mask |= 1 << region
-		}
-	}
-	return mask
-}
-
 // newReplayFailure returns the response to a replay that left no record.
 func newReplayFailure(operation *call.Operation, result *ledger.Result) *wire.Response {
 	cause := fmt.Sprintf("it fails with %v", result.Refusal)
 	switch {
+	case result.Replay == pb.ReplayOutcome_lost:
+		cause = "its region has been opened since the restore; a new attempt is decided anew"
 	case result.Replay == pb.ReplayOutcome_invalid:
 		cause = "its region does not have it, and has had no restore at cluster version 4 or later"
 	case result.Replay == pb.ReplayOutcome_ambiguous && operation.Operation == wire.Operation_UNFREEZE:

@@ -51,7 +51,7 @@ func (l *Leader) newNotFoundFailure(id, message string) *wire.Response {
 // rejectIfSummarized reports whether it has taken over a write whose outcome may depend on an unreplayed payment. The set of those only
 // shrinks, so a write that passes here is still safe when it commits.
 func (l *Leader) rejectIfSummarized(operation *call.Operation) bool {
-	if !l.isRestricted() || operation.Replay != nil {
+	if !l.isRestricted() {
 		return false
 	}
 	failure, err := l.findSummarizedDependency(operation)

@@ -32,13 +32,11 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 		l.rejectForFullHistory(operation)
 	case operation.Operation == wire.Operation_SET_HINT:
 		l.proposeHint(operation)
-	case operation.Replay.GetIsUnanswered():
-		l.group.Read(func() { l.lookUpUnanswered(operation) })
+	case operation.Replay != nil:
+		l.serveReplay(operation)
 	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
 		l.serveForeignID(operation)
 	case l.rejectIfSummarized(operation):
-	case operation.Replay != nil:
-		l.serveReplay(operation)
 	case l.rejectIfOverdue(operation):
 	case operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0:
 		l.proposeCapture(operation)
@@ -111,10 +109,12 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 // executed, and reserve the part of the local share that it must not spend.
 func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, reserve int64) {
 	write := l.buildWrite(operation)
-	write.Refusal, write.Reserve, write.Answer = refusal, reserve, l.buildAnswer(operation.Request)
-	write.CrossRegion = l.turn.ClusterVersion >= version.V5 && write.Answer == nil && operation.PaymentId != "" && l.hasWaitedForPeer(operation)
-	if refusal == pb.Reason_insufficient_funds && write.Answer == nil && l.turn.ClusterVersion >= version.V5 {
-		write.UncoveredAmount = operation.UncoveredAmount
+	if write.Refusal, write.Reserve = refusal, reserve; operation.Replay != nil {
+		write.Answer = l.buildAnswer(operation.Request)
+	} else if l.turn.ClusterVersion >= version.V5 {
+		if write.CrossRegion = operation.PaymentId != "" && l.hasWaitedForPeer(operation); refusal == pb.Reason_insufficient_funds {
+			write.UncoveredAmount = operation.UncoveredAmount
+		}
 	}
 	if err := l.ledger.CollectEvidence(write, l.archiving.GetHorizon()); err != nil {
 		// The write starts over in a later turn, since the borrower may be the caller.
@@ -165,7 +165,10 @@ func releaseWatch(operation *call.Operation) {
 
 func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	releaseWatch(operation)
-	if result.Outcome == ledger.ShareTooSmall && operation.LocalOnly && operation.Replay == nil {
+	if operation.Replay != nil && l.finishReplay(operation, result) {
+		return
+	}
+	if result.Outcome == ledger.ShareTooSmall && operation.LocalOnly {
 		l.creditBarrier.WatchAccount(result.Account, operation.Deadline, func(release func()) {
 			operation.ReleaseWatch = release
 			l.proposeWrite(operation, pb.Reason_rights_unavailable, l.borrower.GetReserve(operation))
@@ -173,10 +176,7 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		return
 	}
 	if result.Outcome == ledger.ShareTooSmall {
-		l.borrower.EnqueueDebit(operation, result.Account, l.computeRequiredShare(operation, result.Account, result.PaidAmount))
-		return
-	}
-	if result.Replay == pb.ReplayOutcome_unfunded && operation.IsQueued && l.deferLateReplay(operation, result) {
+		l.borrower.EnqueueDebit(operation, result.Account, operation.Amount-result.PaidAmount)
 		return
 	}
 	if result.IsConfirmed() {
@@ -185,10 +185,6 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		}
 	}
 	l.borrower.DequeueDebit(operation)
-	if result.Outcome != ledger.Decided && result.Replay != pb.ReplayOutcome_outcome_unspecified {
-		l.reply(operation, newReplayFailure(operation, result))
-		return
-	}
 	switch result.Outcome {
 	case ledger.Decided:
 		operation.CrossRegion = result.CrossRegion || l.hasWaitedForPeer(operation)

@@ -75,14 +75,7 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 	if len(message.Writes) == 0 || len(message.Writes) > MaxReplayWrites {
 		return nil, newFieldError("writes length", len(message.Writes), "expected 1 to %d", MaxReplayWrites)
 	}
-	// A node of an earlier version would execute a replay as a new write.
-	required, feature := version.V4, "a replay"
-	if slices.ContainsFunc(message.Writes, func(write *pb.AnsweredWrite) bool {
-		return write.GetAnswer() == nil || write.HoldSettlement != nil || write.ReturningAmount != nil || write.IsSummarized != nil
-	}) {
-		required, feature = version.V5, "a replay with hold_settlement, returning_amount or is_summarized, or without an answer"
-	}
-	if err := version.Require(s.cluster.Load().GetClusterVersion(), required, feature); err != nil {
+	if err := version.Require(s.cluster.Load().GetClusterVersion(), version.V5, "a replay"); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -17,8 +17,8 @@ import (
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
-// restoreVersion is the cluster version that a closed region, replays and a history ID need.
-const restoreVersion = version.V5
+// restoreVersion is the cluster version that config.RestoreReplayed needs.
+const restoreVersion = version.V6
 
 // Restore rebuilds the disks of some regions, whose nodes must be stopped.
 type Restore struct {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 // repayAdvances returns once no other region can repay an advance from a share of the closed regions. An advance may stand for a lost grant,
@@ -15,8 +15,7 @@ func (o *Operator) repayAdvances(ctx context.Context, regions []int) error {
 	var debtors []int
 	for region := range o.Cluster.Regions {
 		restore := o.Cluster.Regions[region].Restore
-		if restore.Count == 0 || restore.IsFenced() || o.Cluster.GetClusterVersion() < version.V5 ||
-			!slices.ContainsFunc(regions, func(other int) bool { return other != region }) {
+		if restore.Count == 0 || restore.IsFenced() || !slices.ContainsFunc(regions, func(other int) bool { return other != region }) {
 			continue
 		}
 		hasAdvances, err := o.hasUnpaidAdvances(ctx, region)
@@ -31,7 +30,7 @@ func (o *Operator) repayAdvances(ctx context.Context, regions []int) error {
 		return nil
 	}
 	o.logger.Printf("Moving the rights that repay the advances of other regions")
-	next := o.Cluster.NewRepayingSuccessor(regions)
+	next := o.Cluster.NewRestoreSuccessor(config.RestoreRepaying, regions...)
 	err := o.Apply(ctx, next)
 	for index := 0; err == nil && index < len(debtors); index++ {
 		err = o.waitUntil(ctx, func() (string, error) {
@@ -69,7 +68,7 @@ func (o *Operator) fetchShardLeaders(ctx context.Context, region int, minVersion
 	for shard := range o.Cluster.ShardCount {
 		group := o.Cluster.GetGroupName(shard)
 		if leaders = append(leaders, byGroup[group]); byGroup[group] == nil {
-			unmetCondition = fmt.Sprintf("%s of region %s, which may have unpaid advances, has no leader", group, o.Cluster.Regions[region].Name)
+			unmetCondition = fmt.Sprintf("%s of the restored region %s has no leader", group, o.Cluster.Regions[region].Name)
 		}
 	}
 	return leaders, unmetCondition

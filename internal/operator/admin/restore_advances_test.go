@@ -22,7 +22,7 @@ func TestOpeningWaitsForAnOpenRestoredRegionThatDoesNotAnswer(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	err := operator.repayAdvances(ctx, []int{0})
-	require.ErrorContains(t, err, "of region eu, which may have unpaid advances, has no leader")
+	require.ErrorContains(t, err, "of the restored region eu has no leader")
 	// The wait is safe, but needless if eu has no advances, which only eu can tell.
 	knownbugs.ExpectFailure(t, "open-waits-for-restored-regions", func(t require.TestingT) { require.NoError(t, err) })
 }

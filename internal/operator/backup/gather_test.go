@@ -98,6 +98,6 @@ func TestEarlierBackupFillsAGapUnlessARestoreHasReplacedIt(t *testing.T) {
 	for _, firstSources := range [][]*Archive{{source}, nil} {
 		fence, err := gatherStreams(cluster, firstSources...).NewFence(cluster, time.Now())
 		require.NoError(t, err)
-		require.Equal(t, firstSources == nil, gatherStreams(fence.NewOpenSuccessor(ledgertest.US), source).hasReplacement)
+		require.Equal(t, firstSources == nil, gatherStreams(fence.NewRestoreSuccessor(config.RestoreOpen, ledgertest.US), source).hasReplacement)
 	}
 }

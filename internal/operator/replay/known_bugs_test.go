@@ -74,14 +74,3 @@ func TestRepaymentInASummaryWithoutADigestIsNotRepeated(t *testing.T) {
 	balance := new(f.GetAccount(ledgertest.US, ledgertest.Payer)).GetBalance().String()
 	knownbugs.ExpectFailure(t, "summarized-repayment-charged-twice", func(t require.TestingT) { require.Equal(t, "300", balance) })
 }
-
-// The transfer is reconstructed, and a withdrawal after the opening takes the money of the lost one before it.
-func TestLateReplayWhoseMoneyANewWriteHasTakenGetsNoAdvance(t *testing.T) {
-	f := newLedgerFixture(t)
-	f.loseSteps([]*pb.Operation{newWithdrawal("rent", 500), newTransfer(ledgertest.Payer, "order", ledgertest.FarPayee, 500)}, holdLoss{keepsCredits: true})
-	require.Equal(t, pb.Status_confirmed, f.executeOperation(newWithdrawal("new", 500)).Status)
-	f.openMask = 1 << ledgertest.US
-	problems := f.replayRecord()
-	require.Len(t, problems, 1)
-	knownbugs.ExpectFailure(t, "k05-advance-is-unfunded", func(t require.TestingT) { require.Equal(t, "unfunded us.rent", problems[0]) })
-}

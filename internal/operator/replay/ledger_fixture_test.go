@@ -29,7 +29,6 @@ type ledgerFixture struct {
 	record []string
 	// lostPeriods are those of the configuration that the command gets.
 	lostPeriods []config.LostPeriod
-	openMask    uint32
 }
 
 func newLedgerFixture(t *testing.T) *ledgerFixture {
@@ -134,7 +133,7 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 		return &pb.ReplayResult{Outcome: pb.ReplayOutcome_unanswered, Answer: answer, IsHoldReleased: new(found && index.IsReleased(&hold)), AccountKey: accountKey}
 	}
 	write.Answer = &ledger.Answer{
-		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount, OpenMask: f.openMask,
+		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount,
 		ReconcilesHold: replay.HoldRemaining != nil, HoldRemaining: replay.GetHoldRemaining(), Settlement: ledger.NewSettlement(replay.HoldSettlement, adjusted),
 		HoldAmount: cmp.Or(adjusted.GetAmount(), request.Amount), HoldStart: cmp.Or(adjusted.GetTimestamp(), replay.Timestamp),
 		HoldTimeout: uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout())),
@@ -156,10 +155,7 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 func (f *ledgerFixture) replayRecord() (problems []string) {
 	cluster := testCluster.Clone()
 	cluster.ShardCount, cluster.Regions[ledgertest.US].Restore.LostPeriods = ledgertest.ShardCount, f.lostPeriods
-	cluster.Regions[ledgertest.US].Restore.Count = 1
-	if f.openMask == 0 {
-		cluster.Regions[ledgertest.US].Restore.State = config.RestoreClosed
-	}
+	cluster.Regions[ledgertest.US].Restore.Count, cluster.Regions[ledgertest.US].Restore.State = 1, config.RestoreClosed
 	writes, err := Parse(cluster, "record", strings.NewReader(strings.Join(f.record, "\n")))
 	require.NoError(f.T, err)
 	report, err := Run(f.T.Context(), cluster, []int{ledgertest.US}, writes,

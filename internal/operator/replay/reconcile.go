@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // getFollowedHold returns the key of the hold that an adjustment, capture or void names. Its id is empty for any other write.
@@ -161,8 +162,9 @@ func listReconciliations(cluster *config.Cluster, answered, unanswered []*Write,
 	unreplayedNames := collectUnreplayedNames(answered, unanswered, problems)
 	isProblem, isUncertain, endTimestamps := map[writeKey]bool{}, map[writeKey]bool{}, map[int]uint64{}
 	for _, problem := range problems {
-		// An unfunded follow-up is not in effect, but any other may be.
-		if isProblem[problem.getKey()] = true; problem.Outcome != pb.ReplayOutcome_unfunded.String() {
+		// An unfunded or lost follow-up is not in effect, but any other may be. A hold whose void is lost stays released.
+		isLost := problem.Outcome == pb.ReplayOutcome_lost.String() && problem.operation != wire.Operation_VOID
+		if isProblem[problem.getKey()] = true; problem.Outcome != pb.ReplayOutcome_unfunded.String() && !isLost {
 			isUncertain[problem.getFollowedHold()] = true
 		}
 	}

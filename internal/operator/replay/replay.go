@@ -50,6 +50,11 @@ type Problem struct {
 	Message string `json:"message"`
 }
 
+// HasAllAnsweredWrites reports whether only requests without an answer need attention, of which no client knows an effect.
+func (r *Report) HasAllAnsweredWrites() bool {
+	return !slices.ContainsFunc(r.Problems, func(problem Problem) bool { return problem.Outcome != Unanswered && problem.attempt == nil })
+}
+
 // Run replays the writes whose IDs the given regions own, in the order of their timestamps. A write may depend on one
 // that comes later, with an inexact timestamp, so it repeats the undecided ones while any succeeds. It then reconciles the holds.
 func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*Write, send SendFunc) (*Report, error) {
@@ -71,11 +76,6 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 			unanswered = append(unanswered, write)
 		}
 	}
-	// An open region without a line may be down.
-	regions = slices.DeleteFunc(slices.Clone(regions), func(region int) bool {
-		isOwn := func(write *Write) bool { return write.region == region }
-		return !cluster.IsClosed(region) && !slices.ContainsFunc(answered, isOwn) && !slices.ContainsFunc(unanswered, isOwn)
-	})
 	survivors, err := findSurvivors(ctx, cluster, unanswered, send)
 	if err != nil {
 		return nil, err

@@ -15,8 +15,8 @@ import (
 func (h unclosedHolds) fundTemporaryDebits(
 	ctx context.Context, cluster *config.Cluster, regions []int, answered []*Write, problems []Problem, counts map[string]int, send SendFunc,
 ) ([]Problem, error) {
-	// The missing money may be in the lost writes of a fenced region.
-	if cluster.CountRestores() == 0 || cluster.HasFencedRegion() {
+	// The missing money may be in the lost writes of a fenced region. In a restricted one, no write takes money.
+	if !slices.ContainsFunc(regions, cluster.IsClosed) || cluster.HasFencedRegion() {
 		return problems, nil
 	}
 	histories, lastDebits, isAnswered := map[writeKey]*holdHistory{}, map[string]*Write{}, map[writeKey]bool{}

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,19 +28,4 @@ func TestAdvanceOfTheRestoreIsListedWithoutALineOfItsAccount(t *testing.T) {
 	f.loseFunding()
 	f.record = nil
 	require.Equal(t, []string{"unpaid_advance " + ledgertest.Payer}, f.replayRecord())
-}
-
-func TestReplayDoesNotNeedAnOpenRegionWithoutALine(t *testing.T) {
-	cluster := testCluster.Clone()
-	cluster.Regions[0].Restore.Count, cluster.Regions[1].Restore.Count = 1, 1
-	_, err := Run(t.Context(), cluster, []int{0, 1}, parseLines(t, formatLine("deposit", "us.d", 1, formatConfirmation(1))),
-		func(_ context.Context, region int, writes []*pb.AnsweredWrite) ([]*pb.ReplayResult, error) {
-			require.Zero(t, region)
-			if replayed := writes[0].ReplayedRegions; replayed != nil {
-				require.Equal(t, []string{"us"}, replayed.Names)
-				return []*pb.ReplayResult{{Outcome: pb.ReplayOutcome_unanswered}}, nil
-			}
-			return []*pb.ReplayResult{{Outcome: pb.ReplayOutcome_applied}}, nil
-		})
-	require.NoError(t, err)
 }

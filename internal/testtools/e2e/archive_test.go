@@ -188,7 +188,7 @@ func TestRestoreStartsAtRestorePoints(t *testing.T) {
 		require.Regexp(t, "is not mounted.*pass --full-history", c.requireFailure(t, "restore", "us", "--accept-data-loss"))
 	})
 	c.waitForOutput(t, "2 of 2 shards start from a restore point", "restore", "us", "--accept-data-loss")
-	c.requireSuccess(t, "open", "us")
+	c.requireSuccess(t, "open", "us", "--accept-data-loss")
 	c.requireConfirmed(t, archived)
 	c.requireBalances(t, map[string]int64{accountID: 120})
 }
@@ -271,7 +271,7 @@ func TestRestoreWithFullHistoryBringsBackALostSegment(t *testing.T) {
 		require.NoError(t, os.Remove(name))
 	}
 	c.waitForOutput(t, "Started the restored nodes", "restore", "us", "--accept-data-loss", "--full-history")
-	c.requireSuccess(t, "open", "us")
+	c.requireSuccess(t, "open", "us", "--accept-data-loss")
 	c.requireAnswers(t, expected)
 	c.requireConfirmed(t, archived)
 	c.requireBalances(t, map[string]int64{accountID: 100, otherID: 20})

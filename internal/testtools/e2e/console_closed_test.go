@@ -18,7 +18,7 @@ func TestConsoleShowsAClosedRegion(t *testing.T) {
 	b.waitForText(getRegionCell("eu", "state"), "^Closed after a restore$")
 	b.waitForText(getRegionCell("us", "state"), "^Ready$")
 	b.saveScreenshot("console")
-	cluster.requireSuccess(t, "open", "eu")
+	cluster.requireSuccess(t, "open", "eu", "--accept-data-loss")
 	b.waitForText("#health", "^Healthy$")
 	require.Empty(t, b.listProblems())
 }

@@ -90,7 +90,7 @@ func TestReleasedBackup(t *testing.T) {
 			require.NoError(t, os.Rename(filepath.Join(outputDirectory, entry.Name()), path))
 		}
 		cluster.startProcesses(t)
-		cluster.requireSuccess(t, "open", "us", "eu")
+		cluster.requireSuccess(t, "open", "us", "eu", "--accept-data-loss")
 		cluster.requireAnswers(t, answers.Backup)
 		cluster.requireNewWrites(t)
 		cluster.requireSuccess(t, "cluster", "upgrade")

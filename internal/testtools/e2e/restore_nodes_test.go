@@ -95,7 +95,7 @@ func TestRestoreOnNodes(t *testing.T) {
 	require.Contains(t, output, "2 of 2 shards start from a restore point")
 	require.NotContains(t, string(c.fetchAnswer(t, "status --region eu")), "incompatible peers")
 	waitForWorkers()
-	c.requireSuccess(t, "open", "us")
+	c.requireSuccess(t, "open", "us", "--accept-data-loss")
 	c.requireConfirmed(t, archived)
 	c.requireBalances(t, map[string]int64{accountID: 120})
 	require.Zero(t, slices.Max(c.fetchCounter(t, "image_rebuilds")), "a node without its image replays the whole archive")
@@ -166,7 +166,8 @@ func TestRestoreFencesARegionThatIsDown(t *testing.T) {
 	require.Contains(t, c.requireFailure(t, "restore", "us", "--fence", "us", "--accept-data-loss"), "expected distinct regions")
 	c.requireSuccess(t, "restore", "us", "--fence", "sa", "--accept-data-loss")
 	c.requireSuccess(t, "replay", depositRecordPath)
-	c.requireSuccess(t, "open", "us")
+	require.Contains(t, c.requireFailure(t, "open", "us"), "not been replayed in region sa, which is fenced")
+	c.requireSuccess(t, "open", "us", "--accept-data-loss")
 	c.requireBalance(t, "eu", accountID, c.requireConfirmed(t, newPayment("us", accountID, "deposits", 5)), 105)
 
 	require.Contains(t, c.requireFailure(t, "restore", "sa", "--from", salvagedPath, "--accept-data-loss"), "predates the fence of sa")

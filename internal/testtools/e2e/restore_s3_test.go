@@ -22,7 +22,7 @@ func TestArchiveAndRestoreWithS3(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Contains(t, output, "2 of 2 shards start from a restore point")
 	waitForWorkers()
-	c.requireSuccess(t, "open", "us")
+	c.requireSuccess(t, "open", "us", "--accept-data-loss")
 	c.requireConfirmed(t, archived)
 	c.requireBalances(t, map[string]int64{accountID: 120})
 	require.Positive(t, slices.Max(c.fetchCounter(t, "archive_reads")))

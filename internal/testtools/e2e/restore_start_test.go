@@ -72,7 +72,7 @@ func TestRestoreWithoutTheThirdHost(t *testing.T) {
 	require.NoError(t, err, output)
 	waitForWorkers()
 	const startTimeout = 10 * time.Second
-	opening, err := newCommand(t, "open", "us", "--data-dir", c.directory, "--timeout", startTimeout.String()).CombinedOutput()
+	opening, err := newCommand(t, "open", "us", "--accept-data-loss", "--data-dir", c.directory, "--timeout", startTimeout.String()).CombinedOutput()
 	knownbugs.ExpectFailure(t, "restore-without-third-host-never-serves", func(t require.TestingT) { require.NoError(t, err, "%s", opening) })
 
 	for _, name := range []string{"us-1", "us-2"} {
@@ -80,6 +80,6 @@ func TestRestoreWithoutTheThirdHost(t *testing.T) {
 		node := c.startUnsupervisedNode(t.Context(), t, name, "--skip-witness-check")
 		t.Cleanup(func() { _ = node.Wait() })
 	}
-	c.requireSuccess(t, "open", "us")
+	c.requireSuccess(t, "open", "us", "--accept-data-loss")
 	c.requireBalances(t, map[string]int64{accountID: 100})
 }

@@ -33,7 +33,7 @@ func TestRestoreReplayAndOpen(t *testing.T) {
 	cluster.sendAndRecord(t, "deposit", newPayment("us", payer, "deposits", 100))
 	cluster.waitForConvergence(t)
 	recordPath := cluster.writeRecord(t)
-	require.Contains(t, cluster.requireFailure(t, "replay", recordPath), "no region has been restored")
+	require.Contains(t, cluster.requireFailure(t, "replay", recordPath), "no selected region is closed or restricted")
 
 	cluster.applyRegionFault(t, "kill", "eu")
 	cluster.sendAndRecord(t, "create_account", httpRequest{region: "us", path: "/v1/accounts", body: jsonObject{"id": payee, "currency": "USD"}})
@@ -66,19 +66,29 @@ func TestRestoreReplayAndOpen(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, response.statusCode)
 	}
 
+	const notReplayed = "the lost writes have not been replayed in region us"
+	require.Contains(t, cluster.requireFailure(t, "open", "us", "--accept-unreplayed"), notReplayed)
 	cluster.writeRecord(t, "", "{")
 	require.Contains(t, cluster.requireFailure(t, "replay", recordPath), "record.jsonl:2: ")
 	cluster.requireBalances(t, map[string]int64{payer: 100})
-	cluster.writeRecord(t, `{"request": {"deposit": {"account_id": "`+payer+`", "id": "us.unanswered", "amount": 5}}, "answer": null}`)
+	unanswered := `{"request": {"deposit": {"account_id": "` + payer + `", "id": "us.unanswered", "amount": 5}}, "answer": null}`
+	cluster.writeRecord(t, unanswered,
+		`{"request": {"deposit": {"account_id": "us.absent", "id": "us.orphan", "amount": 5}}, "answer": {"status": "confirmed", "timestamp": 1}}`)
 	output := cluster.requireFailure(t, "replay", recordPath)
-	for _, pattern := range []string{`applied +4\n`, `recorded +1\n`, `skipped +1\n`, `record.jsonl:1 .* us.unanswered +unanswered`} {
+	for _, pattern := range []string{`applied +4\n`, `recorded +1\n`, `skipped +1\n`, `record.jsonl:1 .* us.unanswered +unanswered`, `us.orphan +unfunded`} {
 		require.Regexp(t, pattern, output)
 	}
+	require.Contains(t, cluster.requireFailure(t, "open", "us"), notReplayed)
+	cluster.writeRecord(t, unanswered)
+	cluster.requireFailure(t, "replay", recordPath)
+	require.Contains(t, string(cluster.fetchAnswer(t, "status --region us")), `"closed": true`)
+	require.Contains(t, string(cluster.fetchAnswer(t, "cluster history")), "mark region us as replayed")
 	cluster.writeRecord(t)
 	require.JSONEq(t, `{"counts": {"skipped": 6}, "problems": []}`, string(cluster.fetchAnswer(t, "replay "+recordPath)))
 	cluster.requireBalances(t, map[string]int64{payer: 300, payee: 500})
 
 	cluster.requireSuccess(t, "open", "us")
+	require.Contains(t, cluster.requireFailure(t, "replay", recordPath), "no selected region is closed or restricted")
 	cluster.applyRegionFault(t, "kill", "us")
 	cluster.applyRegionFault(t, "start", "us")
 	cluster.requireConfirmed(t, transfer)

@@ -33,7 +33,7 @@ func TestClientsPassOnTokensAfterTheRestoreOfARegion(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrRestored)
 	require.NoError(t, closedClient.MergeConsistencyToken(survivingToken), "the region is still closed")
 
-	c.requireSuccess(t, "open", "us")
+	c.requireSuccess(t, "open", "us", "--accept-data-loss")
 	later, err := openClient("us", "").Deposit(newContext(t), accountID, 100)
 	require.NoError(t, err)
 	laterToken, err := token.Parse(later.GetConsistencyToken())

@@ -131,6 +131,14 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	require.ErrorContains(t, err, "only as summaries")
 	require.NotErrorIs(t, err, client.ErrRestored, "the deposit was executed")
 	require.Equal(t, fmt.Sprint(7+depositCount), c.waitForEqualAudits().GetTotals()[0].GetBalanceSum())
+
+	deposit := &pb.DepositRequest{AccountId: "eu.shop", Id: last.GetId(), Amount: 7}
+	line, err := server.MarshalJSON(&pb.AnsweredWrite{Request: &pb.Operation{Request: &pb.Operation_Deposit{Deposit: deposit}}, Answer: last})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(recordPath, line, 0o600))
+	require.Contains(t, c.runCommand("replay "+recordPath), "recorded")
+	_, err = us.Deposit(ctx, "eu.shop", 7, client.WithID(last.GetId()))
+	require.NoError(t, err, "the replay has completed the restricted region")
 	c.waitUntil("eu has the whole history", func() bool { return !isBackfilling() })
 	statement, err := eu.GetStatement(ctx, &pb.GetStatementRequest{AccountId: "eu.shop"})
 	require.NoError(t, err)

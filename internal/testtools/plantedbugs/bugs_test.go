@@ -235,10 +235,13 @@ var plantedBugs = []plantedBug{
 		{"core/ledger/hold.go", "max(0, totals.Amount-captured)", "totals.Amount"},
 	}},
 	{"replay_ignores_extension", "restore", []substitution{
-		{"core/ledger/hold.go", "(!isReplay || confirmedTime > totals.DeadlineTime)", "!isReplay"},
+		{"core/ledger/replay.go", "confirmedTime > last.Totals.DeadlineTime", "false"},
 	}},
 	{"restore_attaches_split_capture", "restore", []substitution{
 		{"core/ledger/postings/capture.go", " || p.IsSplitCapture() {", " {"},
+	}},
+	{"replay_after_opening", "restore", []substitution{
+		{"core/shard/replay.go", "case cluster.IsClosed(l.turn.Region) || isRestricted && (", "case true || isRestricted && ("},
 	}},
 	{"replay_without_advance", "restore", []substitution{
 		{"core/ledger/advance.go", "if shortfall <= 0 || ", "if shortfall != 0 || "},

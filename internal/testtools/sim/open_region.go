@@ -5,7 +5,7 @@ import "woodhaven.example/escrowdb/internal/base/config"
 // openRegion opens a restored region on every node, running or not, as `escrowdb open --accept-unreplayed` does.
 func (s *simulation) openRegion(region int) {
 	if s.cluster.IsClosed(region) {
-		s.setConfiguration(s.cluster.NewRestrictedSuccessor(region))
+		s.setConfiguration(s.cluster.NewRestoreSuccessor(config.RestoreRestricted, region))
 	}
 }
 

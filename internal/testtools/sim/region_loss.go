@@ -76,6 +76,7 @@ func (s *simulation) runRegionLoss(variant lossVariant) {
 	l.checkCaptures()
 	l.sendLateHolds(1)
 	l.checkSecondReplay()
+	l.checkReplayAfterOpening()
 	l.checkRetries()
 	l.checkRefundLimits()
 	expiryDeadline := l.lossTime + expiringHoldTimeout + maxTimeError

@@ -119,7 +119,7 @@ func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup
 // gatherAndFence gathers all that survives of the regions that planner fences.
 func (s *simulation) gatherAndFence(planner *backup.Planner) {
 	s.cluster = s.cluster.Clone()
-	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V5)
+	s.cluster.ClusterVersion = max(s.cluster.GetClusterVersion(), version.V6)
 	stopTime := epoch.Add(s.now + s.operator.clockError)
 	_, err := planner.GatherStreams()
 	requireRestoreStep(err)

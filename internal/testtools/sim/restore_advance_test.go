@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func TestAdvanceIsRepaidFromTheShareOfAnotherRegion(t *testing.T) {
 			run.runFor(2 * time.Second)
 			require.Equal(t, "50", loss.requireAccount(regionUS, "us.a").Balance, "a region that is replaying must keep its rights")
 
-			run.setConfiguration(run.cluster.NewRepayingSuccessor([]int{regionEU}))
+			run.setConfiguration(run.cluster.NewRestoreSuccessor(config.RestoreRepaying, regionEU))
 			require.True(t, run.isCollectingAdvances(regionUS))
 			for deadline := run.now + 3*time.Second; run.isCollectingAdvances(regionUS); run.runFor(time.Millisecond) {
 				require.Less(t, run.now, deadline)

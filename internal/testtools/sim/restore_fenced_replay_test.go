@@ -11,15 +11,16 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/operator/replay"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // eu holds all of an account and captures 40, and us withdraws the other 60. Both are lost, and us is restored first, with eu fenced.
-// If it is opened meanwhile, a new withdrawal takes all 100 instead. With opensBeforeLastReplay, both are opened before eu is replayed.
+// If it is opened meanwhile, a new withdrawal takes all 100 instead.
 func TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T) {
 	t.Parallel()
-	countUnfunded := func(t *testing.T, replaysWhileFenced, opensWhileFenced, opensBeforeLastReplay bool) int {
+	countUnfunded := func(t *testing.T, replaysWhileFenced, opensWhileFenced bool) int {
 		run, f, loss := startTwoRegionLoss(t)
 		var record []byte
 		recordWrite := func(region int, text string) {
@@ -65,26 +66,19 @@ func TestDebitBeforeTheRestoreOfAFencedRegionLeavesItsWritesFunded(t *testing.T)
 		}
 		restoreRegion(regionEU)
 		f.waitUntilRecovered()
-		if opensBeforeLastReplay {
-			f.openRegion(regionUS)
-			f.openRegion(regionEU)
-			return len(replayRecord(regionUS, regionEU).Problems)
-		}
 		report := replayRecord(regionUS, regionEU)
 		require.Len(t, report.Problems, report.Counts[pb.ReplayOutcome_unfunded.String()])
 		require.Equal(t, 4, report.Counts["applied"]+report.Counts["skipped"]+report.Counts["unfunded"], "%v", report.Counts)
 		require.Len(t, replayRecord(regionUS, regionEU).Problems, len(report.Problems))
-		f.setConfiguration(f.cluster.NewRepayingSuccessor([]int{regionUS, regionEU}))
+		f.setConfiguration(f.cluster.NewRestoreSuccessor(config.RestoreRepaying, regionUS, regionEU))
 		f.runFor(5 * time.Second)
 		loss.waitForEqualAudits()
 		require.Equal(t, "0", loss.requireAccount(regionSA, "us.b").Balance)
 		require.Equal(t, len(report.Problems) == 0, loss.requireAccount(regionSA, "us.a").Balance == "40")
 		return len(report.Problems)
 	}
-	require.Zero(t, countUnfunded(t, false, false, false))
-	require.Zero(t, countUnfunded(t, true, false, false))
-	unfundedCount := countUnfunded(t, true, true, false)
+	require.Zero(t, countUnfunded(t, false, false))
+	require.Zero(t, countUnfunded(t, true, false))
+	unfundedCount := countUnfunded(t, true, true)
 	knownbugs.ExpectFailure(t, "replay-of-one-region-starves-another", func(t require.TestingT) { require.Zero(t, unfundedCount) })
-	lateCount := countUnfunded(t, true, false, true)
-	knownbugs.ExpectFailure(t, "late-replay-of-one-region-starves-other", func(t require.TestingT) { require.Zero(t, lateCount) })
 }

@@ -249,12 +249,12 @@ func (j *jointLoss) replayRecord() *replay.Report {
 
 // openRegions does what `escrowdb open` does.
 func (j *jointLoss) openRegions() {
-	j.setConfiguration(j.cluster.NewRepayingSuccessor(j.lost))
+	j.setConfiguration(j.cluster.NewRestoreSuccessor(config.RestoreRepaying, j.lost...))
 	for deadline := j.now + recoveryTimeout; slices.ContainsFunc(j.lost, j.isCollectingAdvances); j.runFor(statusPollInterval) {
 		require.Less(j.t, j.now, deadline, "the advances are not repaid")
 	}
 	for _, region := range j.lost {
-		j.setConfiguration(j.cluster.NewOpenSuccessor(region))
+		j.setConfiguration(j.cluster.NewRestoreSuccessor(config.RestoreOpen, region))
 	}
 }
 

@@ -210,6 +210,17 @@ func (l *regionLoss) checkSecondReplay() {
 	}
 }
 
+// checkReplayAfterOpening requires that the open region applies no lost write.
+func (l *regionLoss) checkReplayAfterOpening() {
+	deposit := &pb.DepositRequest{AccountId: l.accountIDs[0], Id: l.s.cluster.Regions[l.region].Name + ".replayed-after-opening", Amount: 1}
+	line := &pb.AnsweredWrite{
+		Request: &pb.Operation{Request: &pb.Operation_Deposit{Deposit: deposit}}, Answer: &pb.WriteResponse{Status: pb.Status_confirmed, Timestamp: l.resumeTimestamp},
+	}
+	if result := l.replayBatch([]*pb.AnsweredWrite{line})[0]; result.Outcome != pb.ReplayOutcome_lost {
+		failRun("after an opening, the replay of {%v} returned {%v}, expected the outcome lost", line, result)
+	}
+}
+
 // isOverdueAtRestore reports whether the restored clocks start at or after the hold_deadline of hold. The replay must then
 // expire it, whatever the wall clocks show.
 func (l *regionLoss) isOverdueAtRestore(hold *replayedWrite) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -179,7 +180,7 @@ func TestRestrictedShardRejectsOnlyTheUnreplayedIDs(t *testing.T) {
 	require.Equal(t, pb.Status_refused, result.GetWrite().GetStatus())
 	f.summarizeAndRestore()
 	// An earlier release leaves this state, instead of config.RestoreRestricted.
-	f.setConfiguration(f.cluster.NewOpenSuccessor(regionUS))
+	f.setConfiguration(f.cluster.NewRestoreSuccessor(config.RestoreOpen, regionUS))
 	f.runFor(leadTime)
 	for _, text := range append(unreplayed, overdraft) {
 		f.requireUnknownOutcome(text)
@@ -194,7 +195,7 @@ func TestSummaryOfAnEarlierVersionAdmitsOnlyTheSuffixOfTheRestore(t *testing.T) 
 	f := startReplayFixtureAt(t, version.V4)
 	summarized := f.confirmWrite(formatUnitDeposit("us.summarized"))
 	f.summarizeAndRestore()
-	f.setConfiguration(f.cluster.NewOpenSuccessor(regionUS))
+	f.setConfiguration(f.cluster.NewRestoreSuccessor(config.RestoreOpen, regionUS))
 	suffix := fmt.Sprintf("-%d", f.cluster.Regions[regionUS].Restore.GetID())
 	for _, id := range []string{"us.summarized", "us.new", f.mintOrderedID(regionUS)} {
 		_, result := f.executeWrite(formatUnitDeposit(id))
@@ -203,6 +204,8 @@ func TestSummaryOfAnEarlierVersionAdmitsOnlyTheSuffixOfTheRestore(t *testing.T) 
 	_, result := f.executeWrite(formatUnitDeposit(f.mintOrderedID(regionUS)))
 	knownbugs.ExpectFailure(t, "k01-accept-unreplayed-pays-twice", func(t require.TestingT) { require.Nil(t, result.GetError()) })
 	f.confirmWrite(formatUnitDeposit("us.new" + suffix))
+	// The command first marks the region, which an earlier release has left open.
+	f.setConfiguration(f.cluster.NewRestoreSuccessor(config.RestoreRestricted, regionUS))
 	f.requireReplay(pb.ReplayOutcome_recorded, summarized)
 	f.confirmWrites(regionUS, formatUnitDeposit("us.summarized"), formatUnitDeposit("us.new"))
 	require.Equal(t, "9003", f.readAccount("us.a").Balance)

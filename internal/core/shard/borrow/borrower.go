@@ -281,12 +281,6 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	b.markDue(queue)
 }
 
-// GetQueuedDebit returns the key and the amount of the last EnqueueDebit of an operation that is queued.
-func (b *Borrower) GetQueuedDebit(operation *call.Operation) (key postings.AccountKey, amount int64) {
-	debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
-	return debit.queue.key, debit.amount
-}
-
 // DequeueDebit removes a decided or expired operation from its queue, if it is in one.
 func (b *Borrower) DequeueDebit(operation *call.Operation) {
 	if !operation.IsQueued {

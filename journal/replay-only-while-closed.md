@@ -1,0 +1,42 @@
+# A lost write is replayed only while its region is closed
+
+## Problem
+
+`replay` also worked after `open`. Such a late replay competes with new writes and with the rights that have moved since, and each fix of it caused the next bug: eight entries in
+[bugs/](bugs/) start with `late-replay-`, one created money, and three were still open. Its rules sat in the leader's ordinary write path and in `checkWrite`, where every new kind of posting had to
+consider them. Nothing stopped an operator from opening first, since the configuration did not say whether a region had been replayed.
+
+## Decision
+
+- The leader applies a lost write only while its region is closed. Afterwards it answers from the history, or with the outcome `lost`.
+- `replay` takes all closed regions, and marks them `replayed` if it lists no write that had an answer.
+- `open` is refused while any closed region is not marked, or any region is fenced, unless the operator passes `--accept-data-loss`. A replay marks all closed regions at once, so all of them
+  being marked proves that the last one had them together.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Where to record the replay | The state `repaying`, which needs no new cluster version: regions collect debts in it, which can take the rights that a repeated replay needs. A posting on each shard: marking can stop halfway. | A new `restore.state`, so a restore raises the cluster to version 6. |
+| Where to refuse a late write | In the ledger, which needs a new apply rule. | In the leader. The ledger keeps its rule for an open region, for stored entries and for a replay that is in flight at the opening. |
+| A replay while another region is fenced | Refusing it, which would remove `returning_amount` and 240 lines. But `--fence` exists to serve without that region, and the restored one would then lose its own writes too. A replay after an incomplete one needs those lines as well. | It is allowed. `open` still needs the acceptance. |
+| Completing a restricted region | Closing it again, which is an outage, and lets advances rely on money that new writes have taken. | It stays open, and takes only what changes no balance: summarized writes, refusals, and the states of holds. |
+
+These were decided by reading the code, and not built.
+
+In a restricted region, a hold whose capture or adjustment is `lost` is reserved again, so that the client can repeat it. One whose void is `lost` stays released.
+
+## The ordinary write path
+
+`shard/write.go`, and `write.go`, `hold.go` and `amount_limit.go` of the ledger, had 24 lines that asked whether a write is a replay. They have 8, all in the leader: they route it, reject other writes while closed,
+and look it up in the history. The ledger's shared functions take parameters instead, such as the time at which an adjustment was confirmed. No apply rule has changed.
+
+## Cost
+
+- A script that opens without a replay needs a flag, and a record that turns up after the opening can no longer be applied. Its writes can be retried, and are then decided anew.
+- A `conflict` that no record can resolve also needs `--accept-data-loss`.
+- The mark only advances. If a later replay with more lines lists a write, it exits with 1, but `open` is not refused again.
+
+## Tests
+
+`TestOpeningNeedsTheReplayOfEveryClosedRegion`, `TestOpenRegionListsALostWriteWithoutWaitingForAPeer`, `TestReplayCompletesARestrictedRegionWithoutChangingABalance` and, on real processes,
+`TestRestoreReplayAndOpen` and `TestRegionLostDuringBackfillIsRestored`. Every simulated restore replays a write after its opening, which catches the planted bug `replay_after_opening`.
+The eleven tests of the late replay are removed.
