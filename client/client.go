@@ -117,10 +117,6 @@ type Client struct {
 	discoveryMutex       sync.Mutex
 	configurationVersion uint64
 
-	// clusterVersion is 0 until a request has needed it. versionLock guards its refresh, and versionTime, the time of the last one.
-	clusterVersion atomic.Uint32
-	versionLock    chan struct{}
-	versionTime    time.Time
 	// failureCallbackCount is the number of running callbacks that report an error.
 	failureCallbackCount atomic.Int64
 
@@ -145,7 +141,6 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	}
 	c := &Client{options: options, acceptsPace: acceptsPace, staleLeaders: newSignal(), retries: retryQueue{nodeRecovered: newSignal()}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.versionLock = make(chan struct{}, 1)
 	c.rotation.Store(rand.Uint32())
 	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate, Regions: maps.Clone(endpoints.Regions)}
 	c.revoked = newRevocationSet(endpoints.RevokedCertificates)

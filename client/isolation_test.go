@@ -10,13 +10,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/token"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 func TestOnlyConfirmedWritesEnterTheClientsToken(t *testing.T) {
@@ -91,53 +89,6 @@ func TestResubmittingToAClosedClientKeepsTheStackSmall(t *testing.T) {
 	require.Less(t, <-frameCounts, maxFrameCount)
 }
 
-func TestRequestsOfVersion4WaitForThatVersion(t *testing.T) {
-	var executedCount atomic.Int64
-	node := &clienttest.Node{
-		HandleOperation: func(b *batch, o *operation) *result {
-			if lookup := o.GetGetPayment(); lookup.GetPaymentId() == "us.decided" {
-				return &result{Response: &pb.Result_Payment{Payment: new(pb.Payment)}}
-			} else if lookup != nil {
-				return clienttest.NewErrorResult(codes.NotFound, "no such payment")
-			}
-			executedCount.Add(1)
-			return clienttest.Confirm(b, o)
-		},
-		HandleUnary: func(context.Context, any) (any, error) {
-			executedCount.Add(1)
-			return new(pb.Audit), nil
-		},
-	}
-	node.ClusterVersion.Store(version.Negotiated)
-	ledger := openClient(t, client.Options{}, node)
-	newUnfreeze := func(id string, freezeID *string) *operation {
-		return &operation{Request: &pb.Operation_UnfreezeAccount{UnfreezeAccount: &pb.UnfreezeRequest{AccountId: "us.a", Id: id, FreezeId: freezeID}}}
-	}
-	_, errs := submitAndWait(t.Context(), ledger, []*operation{newUnfreeze("us.decided", nil), newDeposits(1)[0]}, client.SubmitOptions{})
-	require.Equal(t, []error{nil, nil}, errs)
-
-	operations := []*operation{
-		newUnfreeze("us.new", nil), newUnfreeze("us.decided", new("us.f")),
-		{Request: &pb.Operation_CreateAccount{CreateAccount: &pb.CreateAccountRequest{Id: "us.a", RightsRegions: []string{"us"}}}},
-		{Request: &pb.Operation_CaptureHold{CaptureHold: &pb.CaptureHoldRequest{AllowExcess: true}}},
-		{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AllowMissing: true}}},
-	}
-	const timeout = 200 * time.Millisecond
-	_, errs = submitAndWait(t.Context(), ledger, operations, client.SubmitOptions{Timeout: timeout})
-	for _, err := range errs {
-		require.ErrorContains(t, err, "run escrowdb cluster upgrade")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
-	defer cancel()
-	_, err := ledger.GetAuditAt(ctx, time.Now())
-	require.ErrorIs(t, err, client.ErrUnavailable)
-	require.EqualValues(t, 2, executedCount.Load())
-
-	node.ClusterVersion.Store(version.V4)
-	_, errs = submitAndWait(t.Context(), ledger, operations, client.SubmitOptions{})
-	require.Equal(t, []error{nil}, slices.Compact(errs))
-}
-
 func TestAuditLeavesNodesThatAreCutOffFromTheirRegion(t *testing.T) {
 	// The node that gets the first attempt and its successor are cut off.
 	var firstIndex atomic.Pointer[int]
@@ -163,7 +114,6 @@ func TestAuditLeavesNodesThatAreCutOffFromTheirRegion(t *testing.T) {
 
 func TestCloseCompletesAnOperationThatWaitsForTheVersion(t *testing.T) {
 	node := &clienttest.Node{HandleOperation: clienttest.Confirm}
-	node.ClusterVersion.Store(version.Negotiated)
 	ledger, errs := openClient(t, client.Options{}, node), make(chan error, 1)
 	void := &operation{Request: &pb.Operation_VoidHold{VoidHold: &pb.VoidHoldRequest{AllowMissing: true}}}
 	ledger.Submit(t.Context(), []*operation{void}, client.SubmitOptions{}, func(_ int, _ *result, err error) {

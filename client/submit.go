@@ -129,10 +129,6 @@ func (c *Client) Submit(
 			c.completeOperation(state, nil, err)
 			continue
 		}
-		if !c.hasVersion4() && needsVersion4(request) {
-			c.deferUntilVersion4(state, request.GetUnfreezeAccount() != nil && request.GetUnfreezeAccount().GetFreezeId() == "")
-			continue
-		}
 		accepted = append(accepted, state)
 	}
 	c.dispatchOperations(accepted, now)

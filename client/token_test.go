@@ -109,6 +109,9 @@ func restoreCluster(cluster *config.Cluster, restoresAll bool) *config.Cluster {
 	}
 	for region := range regions {
 		next.AddLostPeriod(region, period, restoreTime)
+		if periods := next.Regions[region].Restore.LostPeriods; cluster.ClusterVersion < version.V4 {
+			periods[len(periods)-1].TokenShift = 0 // The releases of that version stored none.
+		}
 	}
 	return next
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -118,13 +117,6 @@ func callUnary[Request proto.Message, Response any](
 	}
 	if err := validateEncoding(request); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	if needsVersion4(request) && !c.hasVersion4() {
-		if err := c.waitForVersion4(current, nil); errors.Is(err, ErrUnauthorized) {
-			return nil, err
-		} else if err != nil {
-			return nil, newNoAnswerError("", err)
-		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, current.deadline)
 	defer cancel()

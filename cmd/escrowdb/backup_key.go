@@ -11,7 +11,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/operator/provision"
 )
@@ -96,9 +95,6 @@ func (f *keyFlags) encryptArchive(archive *backup.Archive, cluster *config.Clust
 	case isEncrypted && f.isUnencrypted:
 		return fmt.Errorf("%s is encrypted; omit --unencrypted, or use a new directory", archive.Directory)
 	case f.isUnencrypted:
-		return nil
-	case !isEncrypted && cluster.GetClusterVersion() < version.V4:
-		logger.Printf("%s is not encrypted until `escrowdb cluster upgrade`, so that the previous release can restore it.", archive.Directory)
 		return nil
 	}
 	key, err := f.readKey(cluster)

@@ -55,8 +55,6 @@ type reloader struct {
 	fileMutex sync.Mutex
 	// stored is the newest running configuration that the file has held.
 	stored *config.Cluster
-	// copiedCluster is the argument of the last saveStoredCopy.
-	copiedCluster *config.Cluster
 	// writtenContent is the file that this node wrote last, which holds writtenCluster and needs no parsing.
 	writtenContent []byte
 	writtenCluster *config.Cluster
@@ -156,8 +154,10 @@ func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) 
 		return r.storeCluster(current)
 	}
 	if file == current || file.ComputeDigest() == current.ComputeDigest() {
+		if config.HasOutdatedFormat(content) {
+			return r.storeCluster(current)
+		}
 		r.stored = current
-		r.saveStoredCopy(current)
 		return nil
 	}
 	// Only nodes write the history, and they extend it without a new version.
@@ -169,7 +169,7 @@ func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) 
 	}
 	var err error
 	if !isFromOtherProcess || r.stored.Merge(file) != file {
-		err = cmp.Or(r.stored.CheckEdit(file), r.stored.CheckArchiveFileEdit(content))
+		err = r.stored.CheckEdit(file)
 	}
 	if err == nil {
 		err = current.CheckSuccessor(file)
@@ -194,19 +194,7 @@ func (r *reloader) storeCluster(cluster *config.Cluster) error {
 		return r.recordWriteFailure(cluster, err)
 	}
 	r.stored, r.lastCluster, r.writtenContent, r.writtenCluster = cluster, nil, content, cluster
-	r.saveStoredCopy(cluster)
 	return nil
-}
-
-// saveStoredCopy only logs a failure, since a node may run on a read-only file.
-func (r *reloader) saveStoredCopy(cluster *config.Cluster) {
-	if cluster == r.copiedCluster {
-		return
-	}
-	r.copiedCluster = cluster
-	if err := cluster.SaveStoredCopy(r.path); err != nil {
-		r.logger.Warn("cannot store a copy of the configuration file, so an edit during a stop is not fully checked", "error", err)
-	}
 }
 
 // recordWriteFailure makes the next poll repeat the write of cluster, and returns an error whose text does not vary between attempts.

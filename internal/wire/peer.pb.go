@@ -3114,9 +3114,6 @@ type LinkStatus struct {
 	UnreadableBackfillMask uint32 `protobuf:"varint,21,opt,name=unreadable_backfill_mask,json=unreadableBackfillMask,proto3" json:"unreadable_backfill_mask,omitempty"`
 	// The sender's monotonic time.
 	SendTimeMs uint64 `protobuf:"varint,10,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
-	// The least time that a batch from the receiver has queued since the last status. Absent if none has arrived.
-	// Only cluster version 3 reads it, in place of backfill_window.
-	QueueDelayMs *uint32 `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3,oneof" json:"queue_delay_ms,omitempty"`
 	// The net changes that the sender is sending to the receiver.
 	OutgoingNetChangeIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_change_ids,json=outgoingNetChangeIds,proto3" json:"outgoing_net_change_ids,omitempty"`
 	// Regions in which a node other than the shard's leader has recently answered the sender. Cluster version 5.
@@ -3239,13 +3236,6 @@ func (x *LinkStatus) GetSendTimeMs() uint64 {
 	return 0
 }
 
-func (x *LinkStatus) GetQueueDelayMs() uint32 {
-	if x != nil && x.QueueDelayMs != nil {
-		return *x.QueueDelayMs
-	}
-	return 0
-}
-
 func (x *LinkStatus) GetOutgoingNetChangeIds() []uint64 {
 	if x != nil {
 		return x.OutgoingNetChangeIds
@@ -3272,7 +3262,7 @@ type CatchUpStatus struct {
 	// The net change that is being received.
 	NetChangeId     uint64  `protobuf:"fixed64,7,opt,name=net_change_id,json=netChangeId,proto3" json:"net_change_id,omitempty"`
 	NetChangeCursor *Cursor `protobuf:"bytes,8,opt,name=net_change_cursor,json=netChangeCursor,proto3" json:"net_change_cursor,omitempty"`
-	// With subscribes_backfill: the bytes after missing_start that the peer may send. Cluster version 3 leaves it 0.
+	// With subscribes_backfill: the bytes after missing_start that the peer may send.
 	BackfillWindow uint32 `protobuf:"varint,9,opt,name=backfill_window,json=backfillWindow,proto3" json:"backfill_window,omitempty"`
 	// Backfill has arrived and waits to be proposed, so its sender is not what delays it.
 	HasQueuedBackfill bool `protobuf:"varint,10,opt,name=has_queued_backfill,json=hasQueuedBackfill,proto3" json:"has_queued_backfill,omitempty"`
@@ -4164,7 +4154,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x8c\x05\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xd4\x04\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -4181,11 +4171,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18unreadable_backfill_mask\x18\x15 \x01(\rR\x16unreadableBackfillMask\x12 \n" +
 	"\fsend_time_ms\x18\n" +
 	" \x01(\x04R\n" +
-	"sendTimeMs\x12)\n" +
-	"\x0equeue_delay_ms\x18\v \x01(\rH\x00R\fqueueDelayMs\x88\x01\x01\x125\n" +
+	"sendTimeMs\x125\n" +
 	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIds\x12%\n" +
-	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMaskB\x11\n" +
-	"\x0f_queue_delay_msJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
+	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMaskJ\x04\b\v\x10\fJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
@@ -4404,7 +4392,6 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[32].OneofWrappers = []any{}
 	file_internal_wire_peer_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -2915,11 +2915,6 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
-	if m.QueueDelayMs != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QueueDelayMs))
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.SendTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeMs))
 		i--
@@ -4710,9 +4705,6 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.SendTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeMs))
-	}
-	if m.QueueDelayMs != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.QueueDelayMs))
 	}
 	if len(m.OutgoingNetChangeIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OutgoingNetChangeIds)*8)) + len(m.OutgoingNetChangeIds)*8
@@ -12295,26 +12287,6 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.QueueDelayMs = &v
 		case 12:
 			if wireType == 1 {
 				var v uint64
@@ -20990,26 +20962,6 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.QueueDelayMs = &v
 		case 12:
 			if wireType == 1 {
 				var v uint64

@@ -5,12 +5,6 @@ func (r *Request) IsWrite() bool {
 	return r.Operation == Operation_OPEN || r.PaymentId != "" && r.Operation != Operation_GET_PAYMENT
 }
 
-// HasCardOptions reports whether the request is an adjustment, or a capture or void with an option of cluster version 4.
-func (r *Request) HasCardOptions() bool {
-	return r.Operation == Operation_ADJUST_HOLD || r.Terms.GetAllowExcess() || r.Terms.GetAllowMissing() ||
-		(r.Operation == Operation_CAPTURE && len(r.Payees) > 0)
-}
-
 // IsFreezeChange reports whether the request is a freeze or an unfreeze.
 func (r *Request) IsFreezeChange() bool {
 	return r.Operation == Operation_FREEZE || r.Operation == Operation_UNFREEZE
@@ -34,9 +28,4 @@ func (r *Request) SetTokenName(name string) {
 	if r.RecordsTokenName() {
 		r.EnsureTerms().TokenName = name
 	}
-}
-
-// HasPlacement reports whether the request sets rights regions or a hint.
-func (r *Request) HasPlacement() bool {
-	return r.Operation == Operation_SET_HINT || r.Operation == Operation_SET_RIGHTS_REGIONS || len(r.Terms.GetRightsRegions()) > 0
 }

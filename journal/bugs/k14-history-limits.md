@@ -6,8 +6,7 @@ Each is about 400 days away at a constant 60,000 payments/s on four shards.
 **Fix.** The leader raises an alarm from half of either range on. From 15/16 on it rejects new writes, and still answers retries and reads. The rest is for other regions'
 postings, expiries and markers. As the last guard, no entry is applied from 1023/1024 on, and the node stops with a clear error.
 
-**What remains.** The limit itself. Wider fields would change the arrival log, the index and the archive's segments, whose positions are computed from a fixed
-record size. Operators must move to a cluster with more shards before it.
+**The limit itself** is over 50 years from cluster version 6 on ([version-6.md](../version-6.md#the-capacity-of-a-history)).
 
 **Cost.** A loop over the origins per entry and per tick.
 

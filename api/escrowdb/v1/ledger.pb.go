@@ -1238,7 +1238,6 @@ type VoidHoldRequest struct {
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Confirm the void although the account has no confirmed hold with hold_id. A later hold with that ID is refused with hold_closed.
-	// Below cluster version 5, only such a void ends a hold that has expired or has nothing left, so that no capture with allow_excess can follow.
 	AllowMissing  bool `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4533,23 +4532,23 @@ type AnsweredWrite struct {
 	// Its tag is ignored.
 	Request *Operation `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// Needs status, and reason or timestamp. An answer of a release without timestamp needs consistency_token.
-	// From cluster version 5, a write without an answer is only looked up, and gets the outcome unanswered.
+	// A write without an answer is only looked up, and gets the outcome unanswered.
 	Answer *WriteResponse `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
 	// For a last replay of each confirmed hold, after all other writes: what its adjustments and captures have left, or 0 if it is
 	// closed. The hold then expires if it is overdue, or reserves this amount again if only the restore has closed it.
 	HoldRemaining *int64 `protobuf:"varint,3,opt,name=hold_remaining,json=holdRemaining,proto3,oneof" json:"hold_remaining,omitempty"`
 	// With hold_remaining, if the hold has a confirmed adjustment.
 	AdjustedHold *AdjustedHold `protobuf:"bytes,4,opt,name=adjusted_hold,json=adjustedHold,proto3,oneof" json:"adjusted_hold,omitempty"`
-	// With hold_remaining, from cluster version 5. The hold then also gets back its totals, and the state in which it had closed.
+	// With hold_remaining. The hold then also gets back its totals, and the state in which it had closed.
 	HoldSettlement *HoldSettlement `protobuf:"bytes,5,opt,name=hold_settlement,json=holdSettlement,proto3,oneof" json:"hold_settlement,omitempty"`
 	// Without an answer: the result also has the period_digests of the write's shard.
 	ListsPeriodDigests *bool `protobuf:"varint,6,opt,name=lists_period_digests,json=listsPeriodDigests,proto3,oneof" json:"lists_period_digests,omitempty"`
 	// Without an answer: the result also has the unpaid_advances of the write's shard, after all that these regions have replayed.
 	ReplayedRegions *ReplayedRegions `protobuf:"bytes,7,opt,name=replayed_regions,json=replayedRegions,proto3,oneof" json:"replayed_regions,omitempty"`
-	// For a confirmed debit, from cluster version 5: what the replay of later writes will credit to its account, or release of its hold.
+	// For a confirmed debit: what the replay of later writes will credit to its account, or release of its hold.
 	// If the region is closed and the account lacks at most this amount, it gets an advance, which those writes repay.
 	ReturningAmount *int64 `protobuf:"varint,8,opt,name=returning_amount,json=returningAmount,proto3,oneof" json:"returning_amount,omitempty"`
-	// From cluster version 5: a digest proves that the summarized period which ends at the answer's timestamp has the write.
+	// A digest proves that the summarized period which ends at the answer's timestamp has the write.
 	IsSummarized  *bool `protobuf:"varint,9,opt,name=is_summarized,json=isSummarized,proto3,oneof" json:"is_summarized,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

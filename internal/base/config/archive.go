@@ -6,8 +6,6 @@ import (
 	"maps"
 	"net/url"
 	"slices"
-
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
@@ -51,10 +49,6 @@ func (c *Cluster) validateArchive() error {
 		return nil
 	case c.Archive == nil:
 		return errArchiveRemoved
-	case c.GetClusterVersion() < version.V4:
-		return fmt.Errorf("an archive needs cluster version %d; run `escrowdb cluster upgrade` first", version.V4)
-	case len(c.ArchiveStamps) > 0 && c.GetClusterVersion() < version.V5:
-		return fmt.Errorf("archive_stamps needs cluster version %d", version.V5)
 	case c.Archive.LocalHistory < minLocalHistory:
 		return fmt.Errorf("archive.local_history is %d bytes, expected at least %d", c.Archive.LocalHistory, minLocalHistory)
 	case !sha256Pattern.MatchString(c.Archive.KeySHA256):

@@ -2,27 +2,22 @@ package config
 
 import (
 	"maps"
-
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // The keys of Cluster.ArchiveStamps. That of a URL is urlStampPrefix and the region's name.
 const localHistoryStampKey, keyStampKey, urlStampPrefix = "local_history", "key_sha256", "urls."
 
-// settingVersionOffset makes a setting that was changed at version.V5 later than any ArchiveStamp of a node that is still at version.V4.
-// That stamp advances for all settings, also those that the node has not changed.
+// settingVersionOffset makes a setting that has been changed later than any ArchiveStamp from a file of version.V4.
+// That stamp advanced for all settings, also the unchanged ones.
 const settingVersionOffset = 1_000_000_000
 
-// recordArchiveEdits stamps the archive. From version.V5 each of its settings has a stamp, which starts as old as ArchiveStamp, and
+// recordArchiveEdits stamps the archive. Each of its settings has a stamp, which starts as old as ArchiveStamp, and
 // ArchiveStamp has the highest of their versions.
 func (c *Cluster) recordArchiveEdits() {
 	if c.Archive == nil {
 		return
 	}
 	c.ArchiveStamp.recordValue(hashValues(c.Archive), c.Version)
-	if c.GetClusterVersion() < version.V5 {
-		return
-	}
 	values := map[string]any{localHistoryStampKey: c.Archive.LocalHistory, keyStampKey: c.Archive.KeySHA256}
 	for region, location := range c.Archive.URLs {
 		values[urlStampPrefix+region] = location
@@ -39,23 +34,19 @@ func (c *Cluster) recordArchiveEdits() {
 	c.ArchiveStamps, c.ArchiveStamp.Version = stamps, highestVersion
 }
 
-// mergeArchive gives c the later of each archive setting. Both must be clones, and c must have the higher cluster version.
+// mergeArchive gives c the later of each archive setting. Both must be clones.
 func (c *Cluster) mergeArchive(other *Cluster) {
-	if c.Archive == nil || other.Archive == nil || c.GetClusterVersion() < version.V5 {
+	if c.Archive == nil || other.Archive == nil {
 		if other.ArchiveStamp.isAfter(c.ArchiveStamp) {
 			c.Archive, c.ArchiveStamp, c.ArchiveStamps = other.Archive, other.ArchiveStamp, other.ArchiveStamps
 		}
 		return
 	}
-	upgraded := *other
-	upgraded.ClusterVersion = c.ClusterVersion
-	upgraded.recordArchiveEdits()
-	c.recordArchiveEdits()
 	stamps, archive := maps.Clone(c.ArchiveStamps), c.EditArchive()
 	adoptStamp := func(key string) bool {
-		isLater := upgraded.ArchiveStamps[key].isAfter(stamps[key])
+		isLater := other.ArchiveStamps[key].isAfter(stamps[key])
 		if isLater {
-			stamps[key] = upgraded.ArchiveStamps[key]
+			stamps[key] = other.ArchiveStamps[key]
 		}
 		return isLater
 	}

@@ -11,12 +11,11 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func newArchivedCluster() *config.Cluster {
 	cluster := configtest.NewCluster(1, 3, 3, "us", "eu")
-	cluster.ClusterVersion = version.V4
+	cluster.ClusterVersion = version.V5
 	archive := cluster.EditArchive()
 	archive.URLs["us"], archive.URLs["eu"], archive.KeySHA256 = "s3://old", "s3://old", strings.Repeat("0", 64)
 	return cluster.Clone()
@@ -24,8 +23,6 @@ func newArchivedCluster() *config.Cluster {
 
 func TestConcurrentArchiveSettingsBothSurvive(t *testing.T) {
 	upgraded := newArchivedCluster().NewSuccessor()
-	require.NotContains(t, string(upgraded.Encode()), "archive_stamps")
-	upgraded.ClusterVersion = version.V5
 	moved, resized := upgraded.NewSuccessor(), upgraded.NewSuccessor().NewSuccessor()
 	moved.EditArchive().URLs["us"], resized.EditArchive().LocalHistory = "s3://new", 1<<20
 	for _, merged := range []*config.Cluster{moved.Merge(resized), resized.Merge(moved)} {
@@ -43,7 +40,7 @@ func TestArchiveSettingsConvergeAcrossTheUpgrade(t *testing.T) {
 			next := nodes[index].NewSuccessor()
 			switch rapid.IntRange(0, 3).Draw(t, "action") {
 			case 0:
-				next.ClusterVersion = version.V5
+				next.ClusterVersion = version.Latest
 			case 1:
 				next.EditArchive().URLs["us"] = fmt.Sprint("s3://store-", step)
 			case 2:
@@ -95,24 +92,4 @@ func TestNodeAtVersion4RevertsNoURL(t *testing.T) {
 		require.Equal(t, "s3://new", merged.Archive.URLs["us"])
 		require.EqualValues(t, 1<<20, merged.Archive.LocalHistory)
 	}
-}
-
-// This release refuses one of these changes, but the programs of d572b19 and an edit of a stopped node's file make it.
-func TestConcurrentArchiveSettingsBothSurviveAtVersion4(t *testing.T) {
-	initial := newArchivedCluster()
-	moved, resized := initial.NewSuccessor(), initial.NewSuccessor().NewSuccessor()
-	moved.EditArchive().URLs["us"], resized.EditArchive().LocalHistory = "s3://new", 1<<20
-
-	// The same two files also result from these changes, whose right merge has the other URL.
-	otherInitial := newArchivedCluster()
-	otherInitial.ArchiveStamp = config.Stamp{}
-	otherArchive := otherInitial.EditArchive()
-	otherArchive.URLs["us"], otherArchive.LocalHistory = "s3://new", 1<<20
-	otherResized, otherMoved := otherInitial.NewSuccessor(), otherInitial.NewSuccessor().NewSuccessor()
-	otherResized.EditArchive().LocalHistory, otherMoved.EditArchive().URLs["us"] = initial.Archive.LocalHistory, initial.Archive.URLs["us"]
-	require.Equal(t, string(moved.Encode()), string(otherResized.Encode()))
-	require.Equal(t, string(resized.Encode()), string(otherMoved.Encode()))
-	knownbugs.ExpectFailure(t, "archive-settings-lost-in-merge", func(t require.TestingT) {
-		require.Equal(t, "s3://new", moved.Merge(resized).Archive.URLs["us"])
-	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 func addArchive(cluster *config.Cluster) *config.Cluster {
@@ -41,7 +40,6 @@ func TestInvalidArchiveIsRejected(t *testing.T) {
 	require.NoError(t, valid.Validate())
 	for expected, editCluster := range map[string]func(*config.Cluster){
 		"cannot be removed":        func(c *config.Cluster) { c.Archive = nil },
-		"needs cluster version 4":  func(c *config.Cluster) { c.ClusterVersion = version.Negotiated },
 		"local_history is 1 bytes": func(c *config.Cluster) { c.EditArchive().LocalHistory = 1 },
 		"key_sha256 must be":       func(c *config.Cluster) { c.EditArchive().KeySHA256 = "" },
 		`unknown region "ap"`:      func(c *config.Cluster) { c.EditArchive().URLs["ap"] = "s3://bucket" },

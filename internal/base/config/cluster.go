@@ -41,11 +41,11 @@ type Cluster struct {
 	// Archive is nil if nodes keep all history. ArchiveStamp is then zero, so Merge never removes an archive.
 	Archive      *Archive `json:"archive,omitempty"`
 	ArchiveStamp Stamp    `json:"archive_stamp,omitzero"`
-	// ArchiveStamps has a stamp for each setting of Archive, from version.V5. Copies of a Cluster share it.
+	// ArchiveStamps has a stamp for each setting of Archive. Copies of a Cluster share it.
 	ArchiveStamps map[string]Stamp `json:"archive_stamps,omitempty"`
 	// RevokedCertificates lists the serial numbers of node certificates that no node accepts.
 	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
-	// ClusterVersion enables the commands and formats of that version. It only rises. Zero stands for version.Negotiated.
+	// ClusterVersion enables the commands and formats of that version. It only rises. A lower one stands for version.Oldest.
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 	// MigratedVersion is the highest Version of the files of format 1 that the configuration descends from.
 	MigratedVersion uint64 `json:"migrated_version,omitempty"`

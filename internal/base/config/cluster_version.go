@@ -1,12 +1,10 @@
 package config
 
 import (
-	"cmp"
-
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// GetClusterVersion returns ClusterVersion, or its default.
+// GetClusterVersion returns ClusterVersion, which is at least version.Oldest.
 func (c *Cluster) GetClusterVersion() version.Number {
-	return cmp.Or(c.ClusterVersion, version.Negotiated)
+	return max(c.ClusterVersion, version.Oldest)
 }

@@ -15,7 +15,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 func TestAcceptedEditRevokesTheDeletedToken(t *testing.T) {
@@ -127,9 +126,6 @@ func TestLoadRejectsEditedIssuedTokens(t *testing.T) {
 	}
 	require.NoError(t, loadWithout("tokens"))
 	require.ErrorContains(t, loadWithout("issued_tokens"), "issued_tokens was edited")
-
-	cluster.ClusterVersion = version.Negotiated
-	require.NotContains(t, string(cluster.Encode()), "issued_tokens_digest", "a node of that version rejects unknown fields")
 }
 
 func TestOnlyOneRegionCanAddAName(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// A file has formatVersion from version.V6 on, and before that the format of its cluster version. An earlier release then reports
-// version.ErrUnsupported instead of an unknown field.
-const negotiatedFormatVersion, v4FormatVersion, v5FormatVersion, formatVersion = 2, 3, 4, 5
+// A file has formatVersion from version.V6 on, and oldestFormatVersion before. The previous release then reports version.ErrUnsupported
+// instead of an unknown field. Earlier formats are only read.
+const oldestFormatVersion, formatVersion = 4, 5
 
 // ErrFileLocked reports that a node has not stored a change, and that the call can be repeated.
 var ErrFileLocked = errors.New("another process holds the lock")
@@ -24,9 +24,9 @@ var ErrFileLocked = errors.New("another process holds the lock")
 type clusterFile struct {
 	FormatVersion int `json:"format_version"`
 	Cluster
-	// IssuedTokensDigest shows an edit of IssuedTokens without the previous file. Files have it from v4FormatVersion.
+	// IssuedTokensDigest shows an edit of IssuedTokens without the previous file. Files have it from format 3.
 	IssuedTokensDigest uint64 `json:"issued_tokens_digest,omitempty,string"`
-	// HasPermanentAdmin shows the deletion of the last admin token without the previous file. Files have it from v5FormatVersion.
+	// HasPermanentAdmin shows the deletion of the last admin token without the previous file. Files have it from format 4.
 	HasPermanentAdmin bool `json:"has_permanent_admin,omitempty"`
 }
 
@@ -81,7 +81,13 @@ func parseFile(content []byte) (*clusterFile, error) {
 	if file.FormatVersion == 1 {
 		file.migrateFromFormat1()
 	}
+	file.ClusterVersion = file.GetClusterVersion()
 	return &file, file.Validate()
+}
+
+// HasOutdatedFormat reports whether content is the file of a cluster below version.Oldest, to which Parse raises it.
+func HasOutdatedFormat(content []byte) bool {
+	return CheckFormatVersion(content, oldestFormatVersion-1) == nil
 }
 
 // CheckFormatVersion returns version.ErrUnsupported if content is a JSON object whose format_version is not from 1 to
@@ -140,13 +146,8 @@ func (c *Cluster) Save(path string) error {
 
 // Encode returns the content of the configuration file.
 func (c *Cluster) Encode() []byte {
-	file := clusterFile{FormatVersion: negotiatedFormatVersion, Cluster: *c.Clone()}
-	if c.GetClusterVersion() >= version.V4 {
-		file.FormatVersion, file.IssuedTokensDigest = v4FormatVersion, file.hashIssuedTokens()
-	}
-	if c.GetClusterVersion() >= version.V5 {
-		file.FormatVersion, file.HasPermanentAdmin = v5FormatVersion, c.hasPermanentAdmin()
-	}
+	file := clusterFile{FormatVersion: oldestFormatVersion, Cluster: *c.Clone(), HasPermanentAdmin: c.hasPermanentAdmin()}
+	file.IssuedTokensDigest = file.hashIssuedTokens()
 	if c.GetClusterVersion() >= version.V6 {
 		file.FormatVersion = formatVersion
 	}

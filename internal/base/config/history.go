@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // MaxHistoryLength is the number of changes that a configuration remembers.
@@ -46,7 +44,7 @@ func (c *Cluster) recordStampedChanges(previous, next *Cluster, tokenName string
 		description := fmt.Sprintf(format, arguments...)
 		changes = append(changes, Change{hashValues(subjectVersion, description), next.Version, now.UnixMilli(), tokenName, description})
 	})
-	if len(changes) == 0 || c.GetClusterVersion() < version.V4 {
+	if len(changes) == 0 {
 		return c
 	}
 	return c.ReplaceHistory(mergeHistories(c.History, changes))

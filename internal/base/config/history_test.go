@@ -48,7 +48,7 @@ func TestHistoryKeepsConcurrentChangesAndTheFirstRecordOfEach(t *testing.T) {
 	require.Equal(t, merged.History, merged.Merge(merged.NewSuccessor().ReplaceHistory(nil)).History)
 }
 
-func TestHistoryIsBoundedAndNeedsVersion4(t *testing.T) {
+func TestHistoryIsBounded(t *testing.T) {
 	base := configtest.NewCluster(1, 3, 3, "us").Clone()
 	addTokens := func(next *config.Cluster) {
 		for index := range config.MaxHistoryLength + 1 {
@@ -56,10 +56,9 @@ func TestHistoryIsBoundedAndNeedsVersion4(t *testing.T) {
 		}
 	}
 	require.Len(t, recordEdit(base, "alice", 1, addTokens).History, config.MaxHistoryLength)
-	base.ClusterVersion = version.Negotiated
-	require.Empty(t, recordEdit(base, "alice", 1, addTokens).History)
-	upgraded := recordEdit(base, "alice", 1, func(next *config.Cluster) { next.ClusterVersion = version.V4 })
-	require.Equal(t, []string{"alice: raise the cluster version to 4"}, listHistory(upgraded))
+	base.ClusterVersion = version.V5
+	upgraded := recordEdit(base, "alice", 1, func(next *config.Cluster) { next.ClusterVersion = version.V6 })
+	require.Equal(t, []string{"alice: raise the cluster version to 6"}, listHistory(upgraded))
 }
 
 func TestLaterChangesRemoveNoRecord(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/token"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
@@ -38,9 +37,7 @@ type LostPeriod struct {
 
 // AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.
 func (c *Cluster) AddLostPeriod(region int, period LostPeriod, restoreTime time.Time) {
-	if c.GetClusterVersion() >= version.V4 {
-		period.TokenShift = max(period.Until, uint64(max(0, restoreTime.UnixNano()))) - period.After + tokenShiftMargin
-	}
+	period.TokenShift = max(period.Until, uint64(max(0, restoreTime.UnixNano()))) - period.After + tokenShiftMargin
 	restore := &c.Regions[region].Restore
 	restore.LostPeriods = append(restore.LostPeriods, period)
 	if index := len(restore.LostPeriods) - 1 - maxKeptOffsetPeriods; index >= 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // The first release wrote these files. The second has revoked the token "leaked", and is in the middle of a move.
@@ -24,7 +25,7 @@ func TestFormat1IsMigratedWhole(t *testing.T) {
 
 	expected := new(config.Cluster)
 	require.NoError(t, json.Unmarshal(content, expected))
-	expected.MigratedVersion, expected.Regions[0].Version = 3, 3
+	expected.MigratedVersion, expected.Regions[0].Version, expected.ClusterVersion = 3, 3, version.Oldest
 	expected.Tokens[0].IsMigrated, expected.Tokens[1].IsMigrated = true, true
 	require.Equal(t, expected.Clone(), migrated)
 }

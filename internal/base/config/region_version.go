@@ -4,8 +4,8 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// negotiatedRegion has the JSON fields of a Region that version.Negotiated decodes. It rejects any other.
-type negotiatedRegion struct {
+// v5Region has the JSON fields of a Region that version.V5 decodes. It rejects any other.
+type v5Region struct {
 	Name              any
 	MembershipVersion any `json:"membership_version"`
 	Nodes             []struct {
@@ -16,33 +16,7 @@ type negotiatedRegion struct {
 		GRPCAddress                       any `json:"grpc_address"`
 		APITLS                            any `json:"api_tls"`
 	}
-	Groups  []struct{ Replicas, Departing any }
-	Restore struct {
-		Count, Version  any
-		LostPeriods     []struct{ After, Until any } `json:"lost_periods"`
-		AuthoritySHA256 any                          `json:"authority_sha256"`
-	}
-}
-
-// v4Region has the JSON fields of a Region that version.V4 decodes. It rejects any other.
-type v4Region struct {
-	negotiatedRegion
 	Groups  []struct{ Replicas, Departing, Recreating any }
-	Restore struct {
-		Count, Version, State any
-		DownVersion           any `json:"down_version"`
-		AuthoritySHA256       any `json:"authority_sha256"`
-		LostPeriods           []struct {
-			After, Until      any
-			TokenShift        any `json:"token_shift"`
-			RestorePointLimit any `json:"restore_point_limit"`
-		} `json:"lost_periods"`
-	}
-}
-
-// v5Region has the JSON fields of a Region that version.V5 decodes. It rejects any other.
-type v5Region struct {
-	v4Region
 	Restore struct {
 		Count, Version, State any
 		DownVersion           any `json:"down_version"`
@@ -57,16 +31,10 @@ type v5Region struct {
 	}
 }
 
-// GetRegionVersion returns the cluster version from which every node can decode encoded, a result of Region.Encode.
+// GetRegionVersion returns the cluster version, at least version.Oldest, from which every node can decode encoded, a result of Region.Encode.
 func GetRegionVersion(encoded []byte) version.Number {
-	switch {
-	case DecodeJSON(encoded, new(negotiatedRegion)) == nil:
-		return version.Negotiated
-	case DecodeJSON(encoded, new(v4Region)) == nil:
-		return version.V4
-	case DecodeJSON(encoded, new(v5Region)) == nil:
+	if DecodeJSON(encoded, new(v5Region)) == nil {
 		return version.V5
-	default:
-		return version.Latest
 	}
+	return version.Latest
 }

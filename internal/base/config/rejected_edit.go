@@ -58,9 +58,6 @@ func LoadAccepted(path string, now time.Time) (*Cluster, error) {
 		return accepted, err
 	}
 	unstamped, err := parseStoredFile(path, content)
-	if err == nil {
-		err = checkStoppedEdit(path, unstamped)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -3,8 +3,6 @@ package config
 import (
 	"cmp"
 	"slices"
-
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // MaxRestoreCount is the limit on the restores of one region. Each takes a range of the disk incarnations.
@@ -23,7 +21,7 @@ type Restore struct {
 	LostPeriods []LostPeriod `json:"lost_periods,omitempty"`
 	// AuthoritySHA256 is the hash of the certificate authority that nodes must use, once a restore has replaced it.
 	AuthoritySHA256 string `json:"authority_sha256,omitempty"`
-	// State is empty after a restore below version.V4, whose nodes reject the field. It is not part of the membership.
+	// State is empty after a restore below version.V4. It is not part of the membership.
 	State RestoreState `json:"state,omitempty"`
 }
 
@@ -43,12 +41,12 @@ const (
 	RestoreClosed RestoreState = "closed"
 	// RestoreReplayed is RestoreClosed after a replay that has left no confirmed write unreplayed. It needs version.V6.
 	RestoreReplayed RestoreState = "replayed"
-	// RestoreRepaying is RestoreClosed during the opening, while the region grants the rights that repay other regions' advances. It needs version.V5.
+	// RestoreRepaying is RestoreClosed during the opening, while the region grants the rights that repay other regions' advances.
 	RestoreRepaying RestoreState = "repaying"
 	// RestoreOpen means that an operator has opened the region.
 	RestoreOpen RestoreState = "open"
-	// RestoreRestricted is RestoreOpen despite unreplayed payments, whose shards reject every ID that may be theirs. It needs version.V5.
-	// An earlier release has left such a region RestoreOpen. From version.V5, its shards reject those IDs too.
+	// RestoreRestricted is RestoreOpen despite unreplayed payments, whose shards reject every ID that may be theirs.
+	// An earlier release has left such a region RestoreOpen. Its shards reject those IDs too.
 	RestoreRestricted RestoreState = "restricted"
 )
 
@@ -100,9 +98,7 @@ func (c *Cluster) MarkRestored(region int) {
 	restored := &c.Regions[region]
 	restored.Groups, restored.Version, restored.Restore.Version = c.GetGroups(region), c.Version, c.Version
 	restored.Restore.Count++
-	if c.GetClusterVersion() >= version.V4 {
-		restored.Restore.State = RestoreClosed
-	}
+	restored.Restore.State = RestoreClosed
 }
 
 // compareRestores starts with the versions, since a restore of all regions can have a lower count than one that it has discarded.

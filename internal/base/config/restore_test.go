@@ -11,7 +11,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 func newRestoredCluster(base *config.Cluster) *config.Cluster {
@@ -41,14 +40,6 @@ func TestEditThatDropsTheRestoreStateOpensNothing(t *testing.T) {
 	require.True(t, closed.Merge(editFile(t, closed, func(map[string]any) {}, `"state": "closed"`, `"state": ""`)).IsClosed(0))
 	closed.Regions[0].Restore.State = "shut"
 	require.ErrorContains(t, closed.Validate(), `restore.state is "shut"`)
-}
-
-func TestRestoreBelowVersion4HasNoState(t *testing.T) {
-	first := configtest.NewCluster(1, 3, 3, "us", "eu")
-	first.ClusterVersion = version.Negotiated
-	restored := newRestoredCluster(first)
-	require.False(t, restored.IsClosed(0))
-	require.NotContains(t, string(restored.Encode()), `"state"`)
 }
 
 func TestTokensOfEveryRestoreDecodeUntilTheirWriteMayBeLost(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 func TestScopesAreParsedAsSets(t *testing.T) {
@@ -27,20 +26,17 @@ func TestScopesAreParsedAsSets(t *testing.T) {
 func TestNarrowAndExpiringTokensAreValidated(t *testing.T) {
 	expireTime := time.Date(2030, 1, 1, 0, 0, 0, 0, time.FixedZone("", 24*3600))
 	for _, test := range []struct {
-		number        version.Number
 		scope         config.Scope
 		expireTime    time.Time
 		expectedError string
 	}{
-		{version.Negotiated, config.ScopeWrite, time.Time{}, ""},
-		{version.Negotiated, config.ScopePayments, time.Time{}, "cluster version 4"},
-		{version.Negotiated, config.ScopeWrite, expireTime, "cluster version 4"},
-		{version.V4, config.ScopePayments, expireTime, ""},
-		{version.V4, config.ScopePayments, expireTime.AddDate(8000, 0, 0), "expire_time"},
+		{config.ScopeWrite, time.Time{}, ""},
+		{config.ScopePayments, expireTime, ""},
+		{config.ScopePayments, expireTime.AddDate(8000, 0, 0), "expire_time"},
 	} {
 		cluster := configtest.NewCluster(1, 3, 3, "us")
 		secret := cluster.AddToken("checkout", test.scope)
-		cluster.ClusterVersion, cluster.Tokens[0].ExpireTime = test.number, test.expireTime
+		cluster.Tokens[0].ExpireTime = test.expireTime
 		if test.expectedError != "" {
 			require.ErrorContains(t, cluster.Validate(), test.expectedError)
 			continue

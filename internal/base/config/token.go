@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // Token is an API token. Only the hash of its secret is stored.
@@ -46,14 +44,6 @@ func (t *Token) hashSettings() uint64 {
 		return hashValues(t.Name, t.Scope, t.IsMigrated)
 	}
 	return hashValues(t.Name, t.Scope, t.IsMigrated, t.ExpireTime)
-}
-
-// getVersion returns the cluster version from which every node can decode t.
-func (t *Token) getVersion() version.Number {
-	if t.ExpireTime.IsZero() && (t.Scope == ScopeRead || t.Scope.Allows(ScopeWrite)) {
-		return version.Negotiated
-	}
-	return version.V4
 }
 
 // AddToken adds a token with a random secret to the configuration, and returns the secret.

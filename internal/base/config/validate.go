@@ -31,8 +31,6 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("id is %q, expected 1 to 64 of A-Za-z0-9-", c.ID)
 	case c.ShardCount < 1 || c.ShardCount > MaxShardCount:
 		return fmt.Errorf("shard_count is %d, expected 1 to %d", c.ShardCount, MaxShardCount)
-	case len(c.History) > 0 && c.GetClusterVersion() < version.V4:
-		return fmt.Errorf("history needs cluster version %d", version.V4)
 	case len(c.Regions) < 1 || len(c.Regions) > MaxRegions:
 		return fmt.Errorf("regions has %d entries, expected 1 to %d", len(c.Regions), MaxRegions)
 	}
@@ -107,9 +105,6 @@ func (c *Cluster) validateRegion(index int) error {
 	}
 	if state := region.Restore.State; state != "" && (!slices.Contains(restoreStates, state) || region.Restore.Count == 0) {
 		return fmt.Errorf("restore.state is %q, expected one of %q, and only in a restored region", state, restoreStates[1:])
-	}
-	if state := region.Restore.State; (state == RestoreRestricted || state == RestoreRepaying) && c.GetClusterVersion() < version.V5 {
-		return fmt.Errorf("restore.state %q needs cluster version %d", state, version.V5)
 	}
 	if region.Restore.State == RestoreReplayed && c.GetClusterVersion() < version.V6 {
 		return fmt.Errorf("restore.state %q needs cluster version %d", RestoreReplayed, version.V6)
@@ -198,8 +193,6 @@ func (c *Cluster) validateTokens() error {
 			return fmt.Errorf("tokens[%d].name is empty", index)
 		case !token.Scope.isValid():
 			return fmt.Errorf("token %q: scope must be one or more of %s", token.Name, strings.Join(ScopeNames, ", "))
-		case token.getVersion() > c.GetClusterVersion():
-			return fmt.Errorf("token %q: its scope or expire_time needs cluster version %d; run `escrowdb cluster upgrade` first", token.Name, version.V4)
 		case token.ExpireTime.UTC().Year() < 1 || token.ExpireTime.UTC().Year() > 9999:
 			return fmt.Errorf("token %q: expire_time is %v, expected a year from 1 to 9999", token.Name, token.ExpireTime.UTC())
 		case !sha256Pattern.MatchString(token.SHA256):

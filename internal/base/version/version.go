@@ -20,19 +20,16 @@ var ErrUnsupported = errors.New("not supported by this release of escrowdb")
 type Number = uint32
 
 const (
-	// Initial is the first release. Its disks are migrated, and its nodes are refused.
-	Initial Number = 2
-	// Negotiated is the first version that supports rolling upgrades.
+	// Initial is the version of the first release, Negotiated that of the second, and so on. CHANGELOG.md lists what each enables.
+	Initial    Number = 2
 	Negotiated Number = 3
-	// V4 is the second version with rolling upgrades. CHANGELOG.md lists what it enables.
-	V4 Number = 4
-	// V5 is the third version with rolling upgrades. CHANGELOG.md lists what it enables.
-	V5 Number = 5
-	// V6 is the fourth version with rolling upgrades. CHANGELOG.md lists what it enables.
-	V6 Number = 6
+	V4         Number = 4
+	V5         Number = 5
+	V6         Number = 6
 
-	// Oldest is the lowest version at which this binary runs. It must not exceed the previous release's Latest.
-	Oldest = Negotiated
+	// Oldest is the lowest version at which this binary runs. It must not exceed the previous release's Latest. A node raises the
+	// configuration and the disk of a lower version to it.
+	Oldest = V5
 	// Latest is the highest version at which this binary runs. docs/testing.md says when to raise it.
 	Latest = V6
 )

@@ -9,17 +9,17 @@ import (
 )
 
 // getEntryVersion returns the cluster version from which entry may be proposed. A replica of an earlier release would
-// ignore a field that it lacks, and so differ from the others. Only the region of a membership has fields of version.V4 and version.V5.
+// ignore a field that it lacks, and so differ from the others.
 func getEntryVersion(entry *wire.Cut) version.Number {
-	negotiated := &wire.Cut{Number: entry.Number, Components: entry.Components, Clock: entry.Clock, NetChangeEpoch: entry.NetChangeEpoch}
-	required := version.Negotiated
+	released := &wire.Cut{Number: entry.Number, Components: entry.Components, Clock: entry.Clock, NetChangeEpoch: entry.NetChangeEpoch}
+	required := version.V5
 	if membership := entry.Membership; membership != nil {
-		negotiated.Membership = &wire.Membership{
+		released.Membership = &wire.Membership{
 			Version: membership.Version, ConfigurationVersion: membership.ConfigurationVersion, Region: membership.Region,
 		}
 		required = config.GetRegionVersion(membership.Region)
 	}
-	if !proto.Equal(entry, negotiated) {
+	if !proto.Equal(entry, released) {
 		return version.Latest
 	}
 	return required

@@ -21,14 +21,14 @@ func TestClusterVersionGatesNewEntries(t *testing.T) {
 	node.Witness, node.State, node.APITLS, node.PeerAddressFrom = true, config.NodeDraining, true, map[string]string{"us": "127.0.0.1:1"}
 	cutEntry := &wire.Cut{Number: 1, Components: []uint64{2}, Clock: 3, NetChangeEpoch: 4}
 	membershipEntry := &wire.Cut{Membership: &wire.Membership{Version: 1, ConfigurationVersion: 2, Region: region.Encode()}}
-	require.Equal(t, version.Negotiated, getEntryVersion(cutEntry))
-	require.Equal(t, version.Negotiated, getEntryVersion(membershipEntry))
+	require.Equal(t, version.V5, getEntryVersion(cutEntry))
+	require.Equal(t, version.V5, getEntryVersion(membershipEntry))
 
 	newField := protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
 	cutEntry.ProtoReflect().SetUnknown(newField)
 	membershipEntry.Membership.ProtoReflect().SetUnknown(newField)
 	regionEntry := &wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}
-	replica := NewReplica(Environment{Topology: &turn.Topology{ClusterVersion: version.Negotiated}}, nil)
+	replica := NewReplica(Environment{Topology: &turn.Topology{ClusterVersion: version.V5}}, nil)
 	for _, entry := range []*wire.Cut{cutEntry, membershipEntry, regionEntry} {
 		_, err := replica.ProposeEntry(entry)
 		require.ErrorContains(t, err, "escrowdb cluster upgrade", "entry %v", entry)
@@ -42,7 +42,7 @@ func TestReleasedVersionsAllowTheirOwnEntries(t *testing.T) {
 		Count: 1, Version: 1, DownVersion: 1, State: config.RestoreOpen,
 		LostPeriods: []config.LostPeriod{{After: 1, Until: 2, TokenShift: 3, RestorePointLimit: 4}},
 	}
-	require.Equal(t, version.V4, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: region.Encode()}}))
+	require.Equal(t, version.V5, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: region.Encode()}}))
 	region.Restore.LostPeriods[0].HistoryID, region.Restore.LostPeriods[0].KeptOffsets = 5, []uint64{6}
 	require.Equal(t, version.V5, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: region.Encode()}}))
 	require.Equal(t, version.V6, getEntryVersion(&wire.Cut{Membership: &wire.Membership{Region: []byte(`{"restore": {"new_field": true}}`)}}))

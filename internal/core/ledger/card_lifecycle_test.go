@@ -207,14 +207,6 @@ func TestSummarizedWriteEndsAHoldThatHadExpiredBefore(t *testing.T) {
 	}
 }
 
-func TestCardOptionsNeedVersion4(t *testing.T) {
-	for _, write := range []ledger.Write{
-		NewAdjustment("a", 1, 0), NewExcessCapture("b", 1, 0), NewSplitCapture("c", FarPayee, NearPayee, 1, 0), newEarlyVoid("d"),
-	} {
-		require.Equal(t, version.V4, ledger.GetCommandVersion(ledger.AppendWrite(nil, &write)), write.PaymentName)
-	}
-}
-
 func TestReplayedExtensionReopensAHoldThatExpiredWithoutIt(t *testing.T) {
 	c := newHeldCluster(t)
 	answered := c.LoseWrites(NewAdjustment("raise", 150, 0), NewCapture(Payer, "first", "hold", 120, true), NewAdjustment("extend", 200, time.Hour))

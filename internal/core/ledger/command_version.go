@@ -24,8 +24,6 @@ var earlierVersions = [...]struct {
 	number version.Number
 	limits commandLimits
 }{
-	{version.Negotiated, commandLimits{commandElapsedTime, postings.KindSummaryDebit, postings.NameRecent, postings.RoleAdvance, postings.ReasonAmountExceedsPayment}},
-	{version.V4, commandLimits{commandEvidence, postings.KindHint, postings.NameRecent, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
 	{version.V5, commandLimits{commandWatchedKeys, postings.KindHint, postings.NameRecent, postings.RoleUnreserved, postings.ToStoredReason(pb.Reason_payee_mismatch)}},
 }
 
@@ -39,7 +37,7 @@ func (used commandLimits) getVersion() version.Number {
 	return version.Latest
 }
 
-// GetCommandVersion returns the cluster version from which the encoded command may be proposed.
+// GetCommandVersion returns the cluster version, at least version.Oldest, from which the encoded command may be proposed.
 func GetCommandVersion(command []byte) version.Number {
 	reader := codec.NewReader(command)
 	used := commandLimits{command: reader.ReadUint8()}
@@ -52,12 +50,6 @@ func GetCommandVersion(command []byte) version.Number {
 		used.role, used.reason = posting.Role, postings.ToStoredReason(posting.Refusal)
 		if posting.HasHoldOption(^(postings.KeepOpen | postings.AllowExcess | postings.AllowMissing)) {
 			return version.Latest
-		}
-		if posting.CrossRegion {
-			return max(version.V5, used.getVersion())
-		}
-		if len(posting.Author) > 0 || len(posting.GetRightsRegions()) > 0 || posting.HasHoldOption(^postings.KeepOpen) || posting.IsSplitCapture() {
-			return max(version.V4, used.getVersion())
 		}
 	}
 	return used.getVersion()

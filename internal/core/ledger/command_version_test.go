@@ -14,37 +14,15 @@ import (
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
-// The numbers are those of the release 72d9fb2.
-func TestCommandVersionCoversEveryEnumeration(t *testing.T) {
+// The numbers are those of the release 74d0812.
+func TestVersion5AllowsOnlyItsOwnCommands(t *testing.T) {
 	requireVersion := func(isReleased bool, command []byte) {
 		t.Helper()
-		require.Equal(t, isReleased, ledger.GetCommandVersion(command) == version.Negotiated, "command %x", command)
+		require.Equal(t, isReleased, ledger.GetCommandVersion(command) == version.V5, "command %x", command)
 	}
 	encodeWrite := func(posting postings.Posting) []byte { return ledger.AppendWrite(nil, &ledger.Write{Posting: posting}) }
 	for value := uint8(3); value < 64; value++ {
-		requireVersion(value <= 13, []byte{value})
-		requireVersion(value <= 3, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Role: postings.RepairRole(value)}))
-		if postings.Kind(value) != postings.KindEscape {
-			requireVersion(value <= 19, encodeWrite(postings.Posting{Kind: postings.Kind(value)}))
-		}
-	}
-	for reason := range pb.Reason_name {
-		requireVersion(reason <= 11, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Refusal: pb.Reason(reason)}))
-	}
-	requireVersion(true, encodeWrite(postings.Posting{Kind: postings.KindDeposit, LocalOnly: true, OpensFrozen: true}))
-	requireVersion(false, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Author: []byte("a")}))
-	require.Equal(t, version.V6, ledger.GetCommandVersion(encodeWrite(postings.Posting{Kind: postings.KindDeposit, CrossRegion: true})))
-}
-
-// The numbers are those of the release d572b19.
-func TestVersion4AllowsItsOwnCommands(t *testing.T) {
-	requireVersion := func(isReleased bool, command []byte) {
-		t.Helper()
-		require.Equal(t, isReleased, ledger.GetCommandVersion(command) <= version.V4, "command %x", command)
-	}
-	encodeWrite := func(posting postings.Posting) []byte { return ledger.AppendWrite(nil, &ledger.Write{Posting: posting}) }
-	for value := uint8(3); value < 64; value++ {
-		requireVersion(value <= 23, []byte{value})
+		requireVersion(value <= 37, []byte{value})
 		requireVersion(value <= 4, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Role: postings.RepairRole(value)}))
 		requireVersion(value <= 7, encodeWrite(postings.Posting{Kind: postings.KindCapture, Detail: postings.AppendCaptureDetail(nil, "hold", postings.HoldOptions(value), nil)}))
 		if postings.Kind(value) != postings.KindEscape {
@@ -54,7 +32,8 @@ func TestVersion4AllowsItsOwnCommands(t *testing.T) {
 	for reason := range pb.Reason_name {
 		requireVersion(reason <= 16, encodeWrite(postings.Posting{Kind: postings.KindDeposit, Refusal: pb.Reason(reason)}))
 	}
-	requireVersion(false, encodeWrite(postings.Posting{Kind: postings.KindDeposit, PaymentName: postings.NewName([]byte("k")), CrossRegion: true}))
+	requireVersion(false, encodeWrite(postings.Posting{Kind: postings.KindDeposit, CrossRegion: true}))
+	requireVersion(true, encodeWrite(postings.Posting{Kind: postings.KindDeposit, PaymentName: postings.NewName([]byte("k")), CrossRegion: true}))
 }
 
 // applyLocalOnlyCommands applies local_only withdrawals of 61, 101 and 60, as 72d9fb2 encodes them, to an account with a local

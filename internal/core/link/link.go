@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -236,7 +235,7 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 		if t.IsDirect(other) && t.peers[other].status != nil {
 			message.Status.DirectMask |= 1 << other
 		}
-		if t.turn.Now < t.peers[other].ackExpiryTime && t.turn.ClusterVersion >= version.V5 {
+		if t.turn.Now < t.peers[other].ackExpiryTime {
 			message.Status.AnsweringMask |= 1 << other
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
@@ -98,12 +97,11 @@ func (o *Outbox) selectProxies(isEligible func(follower *peer) bool) {
 	for _, other := range o.peers {
 		other.proxy.leadsShard = false
 	}
-	usesProxies := o.turn.Tuning.UsesProxies && o.turn.ClusterVersion >= version.V4
 	for shard, leader := range o.turn.Leaders[:o.turn.ShardCount] {
 		if leader.Term == 0 {
 			continue
 		}
-		if o.getPeer(leader.Node).proxy.leadsShard = true; leader.Node == o.turn.Node && usesProxies {
+		if o.getPeer(leader.Node).proxy.leadsShard = true; leader.Node == o.turn.Node && o.turn.Tuning.UsesProxies {
 			// The preferred leader comes last: if it is a follower, it may be slow, or about to lead.
 			followers = append(append(followers, placement[shard][1:]...), placement[shard][0])
 		}

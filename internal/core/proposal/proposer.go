@@ -107,7 +107,7 @@ func (p *Proposer) AddRemoteBatch(origin int, batch stream.Batch) {
 func (p *Proposer) OpenCommand() *Proposal {
 	if len(p.queued) == 0 || len(p.queued[len(p.queued)-1].Entry) >= maxEntrySize {
 		entry := ledger.AppendTime(make([]byte, 0, p.lastEntrySize+64), walltime.Reading{})
-		if number := p.turn.ClusterVersion; number >= version.V4 && number > p.ledger.GetVersion() {
+		if number := p.turn.ClusterVersion; number > p.ledger.GetVersion() {
 			entry = ledger.AppendVersion(entry, number)
 		}
 		if p.turn.ClusterVersion >= version.V6 {
@@ -188,7 +188,6 @@ func (p *Proposer) Flush(spacing time.Duration) {
 		}
 		// The entry starts with a placeholder for the clock.
 		reading.Timestamp = max(reading.Timestamp, p.turn.ObservedClock)
-		reading.MayLag = reading.MayLag && p.turn.ClusterVersion >= version.V4
 		ledger.AppendTime(next.Entry[:0], reading)
 		if !p.log.Propose(next.Entry) {
 			return

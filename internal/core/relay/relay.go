@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -102,7 +101,7 @@ func (n *Network) Send(to config.NodeID, bulk bool, payload []byte) {
 }
 
 func (n *Network) startCheck(target *peer) {
-	if target.check == nil && n.turn.ClusterVersion >= version.V5 {
+	if target.check == nil {
 		target.check = &linkCheck{startTime: n.turn.Now, probeInterval: max(minProbeInterval, min(target.roundTrip*5/4, silenceTimeout))}
 		if !slices.Contains(n.checked, target) {
 			n.checked = append(n.checked, target)

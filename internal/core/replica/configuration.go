@@ -6,7 +6,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -185,11 +184,8 @@ func (h *Host) answerOtherDigest(from config.NodeID, envelope *wire.Envelope) {
 	if h.Now < state.sendTimes[from] {
 		return
 	}
-	if state.sendTimes[from] = h.Now + timing.RemoteResendInterval; h.ClusterVersion >= version.V4 {
-		h.outbox.GetEnvelope(from, false).PlacementRequest = h.summarizePlacements()
-	} else {
-		h.sendConfiguration(from, envelope.ConfigurationVersion)
-	}
+	state.sendTimes[from] = h.Now + timing.RemoteResendInterval
+	h.outbox.GetEnvelope(from, false).PlacementRequest = h.summarizePlacements()
 }
 
 // sendConfiguration sends an empty envelope instead if peerVersion is higher. The peer then sends first, which usually ends the difference.

@@ -130,7 +130,7 @@ func (d *disk) append(key uint32, base bool, record []byte) {
 }
 
 func (d *disk) storeNodeRecord() {
-	d.record.HasWalFiller = d.record.FormatVersion >= version.V5
+	d.record.HasWalFiller = true
 	d.append(nodeRecordKey, true, wire.Marshal(d.record))
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/witness"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -107,7 +106,7 @@ func (h *Host) clearExposure() (err error) {
 // since a cut-off region must survive the rollback of one disk, and could not refute them.
 func (h *Host) isReportingRollback() bool {
 	names, check := h.startup.exposure.fileNames, h.startup.check
-	return len(names) > 0 && !check.HasIncarnation() && h.ClusterVersion >= version.V5 && !h.options.SkipWitnessCheck &&
+	return len(names) > 0 && !check.HasIncarnation() && !h.options.SkipWitnessCheck &&
 		(slices.Contains(names, remoteExposureFile) || check.HasRemoteAnswer())
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -24,7 +23,7 @@ func (h *Host) rebuildOutvotedReplicas() {
 
 // storeUnverifiedCopy appends the node record in the same frame as the snapshot that has made the copy.
 func (h *Host) storeUnverifiedCopy(shard int, isUnverified bool) {
-	if hosted := h.findHosted(shard); hosted != nil && hosted.IsUnverifiedCopy != isUnverified && h.ClusterVersion >= version.V5 {
+	if hosted := h.findHosted(shard); hosted != nil && hosted.IsUnverifiedCopy != isUnverified {
 		hosted.IsUnverifiedCopy = isUnverified
 		h.disk.storeNodeRecord()
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/recreation"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -24,7 +23,7 @@ type recreationState struct {
 // tickRecreation polls the region's nodes, and proposes the re-creation of the replicas of dead ones.
 func (h *Host) tickRecreation() {
 	state := &h.membership.recreation
-	if h.Err != nil || !h.isCoordinatorLeader() || h.Cluster.GetClusterVersion() < version.V4 || h.options.RecreationDelay <= 0 {
+	if h.Err != nil || !h.isCoordinatorLeader() || h.options.RecreationDelay <= 0 {
 		*state = recreationState{}
 		return
 	}

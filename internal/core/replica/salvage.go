@@ -42,8 +42,7 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 	if err != nil {
 		return err
 	}
-	// Below cluster version 5, an earlier release may have written zeros instead of filler.
-	if isWALIntact && wal.IsTailUncertain() && record.GetFormatVersion() >= version.V5 {
+	if isWALIntact && wal.IsTailUncertain() {
 		loss = errors.New("the newest writes of all shards may be lost: the last frame of the write-ahead log is damaged")
 	}
 	fs := storage.SalvageFS{FS: disk, IsLog: isHistoryFile}

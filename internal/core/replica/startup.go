@@ -7,7 +7,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/coordinator"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
 	"woodhaven.example/escrowdb/internal/core/shard"
@@ -172,9 +171,6 @@ func (h *Host) listGroupsBlockingNewDisk() (groups []int) {
 	}
 	// A leader outlasts its followers by up to a second, and the disks of both may be missing for the same reason.
 	return slices.DeleteFunc(groups, func(group int) bool {
-		if h.ClusterVersion < version.V5 { // The leader may not know quorum_nonce.
-			return h.HasLeader(group) && h.Leaders[group].NoticeTime-h.startup.beginTime > timing.ReplyTimeout
-		}
 		return h.HasLeader(group) && h.startup.confirmedGroups[group]
 	})
 }
@@ -219,7 +215,7 @@ func (h *Host) requestLeaderNotices() {
 // requestLeaderNotice sends a notice of term 0 to the replicas of group. The leader answers with its own.
 func (h *Host) requestLeaderNotice(group int) {
 	request := &wire.LeaderNotice{Group: h.Cluster.GetGroupNumber(group)}
-	if !h.startup.check.HasIncarnation() && h.ClusterVersion >= version.V5 {
+	if !h.startup.check.HasIncarnation() {
 		request.QuorumNonce = h.startup.nonce
 	}
 	for _, node := range h.Placement[h.Region][group] {
@@ -286,8 +282,8 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 		table := h.disk.witnessTable
 		table.Observe(from, &wire.DiskPosition{Incarnation: query.NewIncarnation})
 		answer := &wire.WitnessAnswer{Nonce: query.Nonce, Record: table.GetRecord(from)}
-		answer.IsProvisional = h.ClusterVersion >= version.V5 && !h.startup.check.CanVouch(h.Now)
-		if h.ClusterVersion >= version.V5 && from.Region() != h.Region {
+		answer.IsProvisional = !h.startup.check.CanVouch(h.Now)
+		if from.Region() != h.Region {
 			answer.RegionRecords = table.ListRegionRecords(from.Region())
 		}
 		send := func() { h.outbox.GetEnvelope(from, false).WitnessAnswer = answer }
@@ -304,7 +300,7 @@ func (h *Host) receiveWitnessMessages(from config.NodeID, envelope *wire.Envelop
 			h.rejectStaleDisk(err, from, answer.RegionRecords)
 		} else if h.isExposingPreviousDisk(from, answer) {
 			h.RecordFailure(h.storeExposure(h.startup.exposure.evidence.DiskEnd, from, answer.RegionRecords))
-		} else if h.ClusterVersion >= version.V5 && h.startup.check.RecordWitnessedStarts(h.disk.record, from, answer) && h.startup.vouched {
+		} else if h.startup.check.RecordWitnessedStarts(h.disk.record, from, answer) && h.startup.vouched {
 			h.disk.storeNodeRecord()
 		}
 	}

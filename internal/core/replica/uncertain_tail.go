@@ -4,7 +4,6 @@ import (
 	"maps"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -16,8 +15,7 @@ func hasWALFiller(records map[uint32][][]byte) bool {
 
 // loadUncertainTail selects the replicas that must recover what a damaged last frame of the write-ahead log may have held.
 func (h *Host) loadUncertainTail() {
-	// Below cluster version 5, the peers may not answer such a replica.
-	if !h.disk.wal.IsTailUncertain() || h.ClusterVersion < version.V5 {
+	if !h.disk.wal.IsTailUncertain() {
 		return
 	}
 	h.Counters["disk_damages"]++

@@ -86,7 +86,6 @@ func (r *Replicator) grantBackfill(peer int, status *wire.LinkStatus) {
 	flow, subscriptionCount := &r.flows[peer], 0
 	if delay, found := flow.delay.TakeQueueDelay(); found {
 		flow.window.ObserveQueueDelay(delay)
-		status.QueueDelayMs = new(uint32(delay.Milliseconds()))
 	}
 	flow.window.ObserveConsumed(flow.proposedSize)
 	flow.proposedSize = 0

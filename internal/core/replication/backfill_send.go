@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/outbox"
@@ -18,7 +17,7 @@ import (
 const (
 	// sendCostDivisor is how much cheaper than backfillByteCost it is to encrypt and send a byte.
 	sendCostDivisor = 3
-	// ungrantedWindowSize applies to a receiver of cluster version 3, which grants no window.
+	// ungrantedWindowSize applies while the receiver has granted no window.
 	ungrantedWindowSize = 64 << 10
 )
 
@@ -70,10 +69,7 @@ func (r *Replicator) forwardBackfillGrant(peer, origin int) {
 // selectBackfillSender returns the replica after that of previous: the followers from the last, and then the leader. All
 // subscriptions start at one follower, so that the other one keeps the commits fast.
 func (r *Replicator) selectBackfillSender(previous *backfillAssignment) config.NodeID {
-	candidates := []config.NodeID{r.turn.Node}
-	if r.turn.ClusterVersion >= version.V4 {
-		candidates = append(candidates, r.group.ListCurrentFollowers()...)
-	}
+	candidates := append([]config.NodeID{r.turn.Node}, r.group.ListCurrentFollowers()...)
 	if index := slices.Index(candidates, previous.node); previous.id != 0 && index > 0 {
 		return candidates[index-1]
 	}

@@ -3,7 +3,6 @@ package replication
 import (
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/stream"
@@ -186,9 +185,7 @@ func (r *Replicator) continueNetChange(peer, origin int, budget *int) error {
 	limits.BatchSize = r.turn.Tuning.NetChangeBatchSize
 	limits.WindowSize = max(minNetChangeWindowSize, int(netChange.encoder.EstimatedSize/netChangeRoundTripCount))
 	err := r.sendRecords(peer, &netChange.sender, &netChange.encoder.NetChange, cursor, limits, template)
-	// A peer of cluster version 3 keeps only the tail of a complete net change.
-	keepsTail := cursor.Offset > 0 && r.turn.ClusterVersion >= version.V4 ||
-		netChange.encoder.IsComplete && netChange.sender.HasSentAll(&netChange.encoder.NetChange)
+	keepsTail := cursor.Offset > 0 || netChange.encoder.IsComplete && netChange.sender.HasSentAll(&netChange.encoder.NetChange)
 	if err != nil || !keepsTail || r.turn.Now < netChange.tailTime {
 		return err
 	}

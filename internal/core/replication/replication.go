@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/link"
@@ -142,7 +141,7 @@ func (r *Replicator) canSendStream(peer, origin int) bool {
 // markUnreadable tells peer, while the store is down, to take the records of origin that this replica has deleted from another region.
 func (r *Replicator) markUnreadable(peer, origin int, status *wire.LinkStatus) {
 	outgoing, cache := &r.outgoing[peer][origin], r.ledger.History.GetArchive()
-	if cache == nil || !cache.IsStoreDown() || r.turn.ClusterVersion < version.V5 {
+	if cache == nil || !cache.IsStoreDown() {
 		outgoing.needsStore = false
 		return
 	}

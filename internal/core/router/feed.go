@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -18,10 +17,6 @@ import (
 // The restore of any region ends every cursor, since its consumer may have read lost writes in that region's feed earlier.
 func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done func(response *wire.Response)) {
 	shardCount, restoreCount := r.turn.ShardCount, r.turn.Cluster.CountRestores()
-	// A node of version 3 drops the count from every cursor. Keeping it at 0 defers the rejection until no such node is left.
-	if r.turn.ClusterVersion < version.V4 && len(request.Position.GetFeedPositions()) > 0 && request.Position.RestoreCount == 0 {
-		restoreCount = 0
-	}
 	if len(request.Position.GetFeedPositions()) > 0 && request.Position.RestoreCount != restoreCount {
 		done(wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf("cursor has restore_count %d, and the cluster has %d: a region was restored; "+
 			"discard what the feed gave, and rebuild it from the empty cursor", request.Position.RestoreCount, restoreCount)))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/timing"
@@ -35,35 +34,6 @@ func submitAndAnswer(r *Router, request *wire.Request, responses map[wire.Operat
 		}
 	}
 	return result
-}
-
-func TestOldLeaderGetsOnlyRepeatedUnfreezes(t *testing.T) {
-	for lookupCode, expectedCode := range map[wire.Code]wire.Code{wire.Code_NOT_FOUND: wire.Code_UNAVAILABLE, wire.Code_OK: wire.Code_OK} {
-		request := &wire.Request{Operation: wire.Operation_UNFREEZE, Account: "us.a", PaymentId: "us.k"}
-		response := submitAndAnswer(newLeaderlessRouter(version.Negotiated), request,
-			map[wire.Operation]*wire.Response{wire.Operation_GET_PAYMENT: {Code: lookupCode, Payment: &pb.Payment{LiftedFreezeIds: []string{"us.f"}}}, wire.Operation_UNFREEZE: {}})
-		require.Equal(t, expectedCode, response.Code)
-		require.Equal(t, expectedCode == wire.Code_OK, len(response.LiftedFreezeIds) == 1)
-	}
-}
-
-func TestFrozenAccountWithoutFreezesIsNoAnswer(t *testing.T) {
-	for expectedCode, freezes := range map[wire.Code][]*pb.Freeze{wire.Code_UNAVAILABLE: nil, wire.Code_OK: {{Id: "us.f"}}} {
-		response := submitAndAnswer(newLeaderlessRouter(version.Negotiated), &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a"},
-			map[wire.Operation]*wire.Response{wire.Operation_GET_ACCOUNT: {Accounts: []*wire.AccountState{{Frozen: true, Freezes: freezes}}}})
-		require.Equal(t, expectedCode, response.Code)
-	}
-}
-
-func TestCursorOfAnOldNodeIsRejectedOnlyAfterTheUpgrade(t *testing.T) {
-	for clusterVersion, expectedCode := range map[version.Number]wire.Code{version.Negotiated: wire.Code_OK, version.V4: wire.Code_RESTORED} {
-		r := newLeaderlessRouter(clusterVersion)
-		r.turn.Cluster.Regions[0].Restore.Count = 1
-		request := &wire.Request{Operation: wire.Operation_LIST_CHANGES, PageSize: 1, Position: &wire.Position{FeedPositions: []uint64{5}}}
-		response := submitAndAnswer(r, request, map[wire.Operation]*wire.Response{wire.Operation_READ_ARRIVALS: {Feed: &wire.FeedPage{Positions: []uint64{5}}}})
-		require.Equal(t, expectedCode, response.Code)
-		require.Zero(t, response.Feed.GetRestoreCount())
-	}
 }
 
 func TestTimeoutFiresShortlyBeforeTheDeadline(t *testing.T) {

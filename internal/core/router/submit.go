@@ -3,7 +3,6 @@ package router
 import (
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -11,9 +10,6 @@ import (
 func (r *Router) Submit(request *wire.Request, index int, done func(index int, response *wire.Response)) {
 	deadline := r.turn.Now + time.Duration(request.TimeoutMs)*time.Millisecond
 	tokenFailure := r.resolveToken(request)
-	if r.turn.ClusterVersion < version.V4 {
-		done = requireListedFreezes(done)
-	}
 	isPriority := tokenFailure == nil && hasPriority(request, r.countPending()) && r.admission.priorityCount < maxPriorityCalls
 	if isPriority {
 		done = r.admission.trackPriorityCall(done)
@@ -21,15 +17,11 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	switch {
 	case tokenFailure != nil:
 		done(index, tokenFailure)
-	case r.turn.ClusterVersion < version.V4 && findFeatureOfV4(request) != "":
-		done(index, newVersionFailure(findFeatureOfV4(request)))
 	case !request.IsWrite() && r.countPending() >= maxPendingCallsForReads,
 		!isPriority && request.IsFreezeChange() && (r.admission.activeFreezeCount >= maxActiveFreezes || r.countPending() >= maxPendingCallsForReads),
 		!isPriority && !r.admission.admitRequest(r.countPending()) && !r.admission.isWriteLoadLight(request, r.countPending()):
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
-	case r.turn.ClusterVersion < version.V4 && request.Operation == wire.Operation_UNFREEZE:
-		r.repeatUnfreeze(request, deadline, index, done)
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
 		read := &snapshotRead{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
 		read.start()
@@ -42,23 +34,6 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 		r.callShard(int(request.Stream.GetShard()), request, deadline, index, done)
 	default:
 		r.sendClientCall(r.addCall(r.turn.GetShard(request.Account), request, deadline, index, done))
-	}
-}
-
-// findFeatureOfV4 names an operation or a field of request that a leader of version 3 would ignore, or returns "".
-func findFeatureOfV4(request *wire.Request) string {
-	switch {
-	case request.Operation == wire.Operation_UNFREEZE && request.Terms.GetRelatedId() != "":
-		return "freeze_id"
-	case request.HasPlacement():
-		return "rights_regions or a hint"
-	case request.HasCardOptions():
-		return "an adjustment, allow_excess, allow_missing or a capture with payees"
-	case request.Operation == wire.Operation_LIST_HOLDS || request.Operation == wire.Operation_LIST_REFUNDS ||
-		request.CutOff != nil || request.Position.GetFeedStart() > 0 || (request.Statement != nil && request.NewestFirst):
-		return "this read"
-	default:
-		return ""
 	}
 }
 

@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
@@ -18,9 +17,7 @@ const (
 // offerCopyStep paces the history that this replica sends to a new one, or fetches as one. A copy uses the budget of the backfill,
 // which includes the idle CPU time. One step per tick, or about 11 MB/s, exceeds it, since the copy must outrun the shard's writes.
 func (s *Replica) offerCopyStep() {
-	if s.turn.ClusterVersion >= version.V4 {
-		s.group.EnablePacedCopies()
-	}
+	s.group.EnablePacedCopies()
 	if s.group.RunCopyStep(); s.group.HasCopyStep() {
 		s.turn.Backfill.OfferStep(func() bool {
 			s.turn.Backfill.ChargeDeferredWork(time.Duration(s.group.RunCopyStep()) * historyByteCost)

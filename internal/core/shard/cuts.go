@@ -126,7 +126,7 @@ func (t *cutTracker) sendReport() {
 		} else {
 			report.Markers = append(report.Markers, t.ledger.History.GetMarker(origin).Encode(t.topology.RegionCount))
 		}
-		if limit := t.ledger.History.GetApplyLimit(origin, t.tuning.CutSize); limit > 0 && t.topology.ClusterVersion >= version.V5 {
+		if limit := t.ledger.History.GetApplyLimit(origin, t.tuning.CutSize); limit > 0 {
 			report.ApplyLimits = append(append(report.ApplyLimits, make([]uint64, origin-len(report.ApplyLimits))...), limit)
 		}
 	}

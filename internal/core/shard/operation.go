@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -89,7 +88,7 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 		return
 	}
 	if l.freezes.withholdReply(operation, response) {
-		if l.turn.RegionCount > 1 && l.turn.ClusterVersion >= version.V5 {
+		if l.turn.RegionCount > 1 {
 			// A reply without a response makes the router admit another freeze in its stead.
 			l.outbox.SendReply(operation.Caller.Node, operation.CallID, nil)
 		}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -17,24 +16,22 @@ func (l *Leader) proposeHint(operation *call.Operation) {
 		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has hints for %d accounts", l.shard, accounts.MaxHintedAccounts)
 		return
 	}
-	if l.turn.ClusterVersion >= version.V5 {
-		if operation.Hint != nil && operation.Hint.Fence != nil && !l.checkHintFence(operation, key) {
-			return
-		}
-		if l.hintFences.last > l.ledger.GetClock() {
-			open := l.proposer.OpenCommand()
-			open.Entry = ledger.AppendClock(open.Entry, l.hintFences.last)
-		}
+	if operation.Hint != nil && operation.Hint.Fence != nil && !l.checkHintFence(operation, key) {
+		return
+	}
+	if l.hintFences.last > l.ledger.GetClock() {
+		open := l.proposer.OpenCommand()
+		open.Entry = ledger.AppendClock(open.Entry, l.hintFences.last)
 	}
 	l.turn.Counters["hints"]++
 	l.proposeWrite(operation, pb.Reason_none, 0)
 }
 
-// buildAuthor returns the postings.Posting.Author of a write. Cluster version 3 cannot store one.
+// buildAuthor returns the postings.Posting.Author of a write.
 func (l *Leader) buildAuthor(operation *call.Operation) []byte {
 	tokenName := operation.Terms.GetTokenName()
 	switch {
-	case tokenName == "" || l.turn.ClusterVersion < version.V4:
+	case tokenName == "":
 		return nil
 	case operation.Replay != nil:
 		return postings.AppendAuthor(nil, operation.Replay.TokenName, tokenName)

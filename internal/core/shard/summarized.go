@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -13,13 +12,9 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// isRestricted reports whether the shard has unreplayed writes. If an earlier release has opened the region despite them, that
-// starts with version.V5, whose upgrade asks for the operator's consent.
+// isRestricted reports whether the shard has unreplayed writes, even if an earlier release has opened the region despite them.
 func (l *Leader) isRestricted() bool {
-	if restores := &l.ledger.Restores; !restores.HasUnreplayedWrites() && !restores.HasUncountedSummary() {
-		return false
-	}
-	return l.turn.ClusterVersion >= version.V5 || l.turn.Cluster.IsClosed(l.turn.Region)
+	return l.ledger.Restores.HasUnreplayedWrites() || l.ledger.Restores.HasUncountedSummary()
 }
 
 // mayBeUnreplayed reports whether a summary may hide the write with an ID of this region that the history lacks.

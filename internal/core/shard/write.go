@@ -8,7 +8,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
@@ -90,9 +89,8 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 		write.Kind, l.detailBuffer = postings.KindRefund, postings.AppendRefundDetail(l.detailBuffer, operation.GetRelatedName(),
 			operation.Payees)
 	case wire.Operation_FREEZE:
-		if write.Kind = postings.KindFreeze; l.turn.ClusterVersion >= version.V4 {
-			write.RefuseAtFreezeLimit()
-		}
+		write.Kind = postings.KindFreeze
+		write.RefuseAtFreezeLimit()
 	case wire.Operation_UNFREEZE:
 		write.Kind = postings.KindUnfreeze
 		if freezeID := operation.Terms.GetRelatedId(); freezeID != "" {
@@ -111,7 +109,7 @@ func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, rese
 	write := l.buildWrite(operation)
 	if write.Refusal, write.Reserve = refusal, reserve; operation.Replay != nil {
 		write.Answer = l.buildAnswer(operation.Request)
-	} else if l.turn.ClusterVersion >= version.V5 {
+	} else {
 		if write.CrossRegion = operation.PaymentId != "" && l.hasWaitedForPeer(operation); refusal == pb.Reason_insufficient_funds {
 			write.UncoveredAmount = operation.UncoveredAmount
 		}

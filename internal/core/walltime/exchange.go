@@ -54,8 +54,7 @@ func (a *Agreement) FillEnvelope(to config.NodeID, envelope *wire.Envelope, now 
 	}
 }
 
-// ObserveEnvelope records what FillEnvelope added, and reports whether the sender is due an envelope. It ignores the time
-// of a peer of cluster version 3, which sends no echo.
+// ObserveEnvelope records what FillEnvelope added, and reports whether the sender is due an envelope.
 func (a *Agreement) ObserveEnvelope(from config.NodeID, envelope *wire.Envelope, now time.Duration) (isReplyDue bool) {
 	exchange := envelope.Clock
 	if exchange == nil {

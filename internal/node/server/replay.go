@@ -13,7 +13,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -74,9 +73,6 @@ func (s *service) ReplayWrites(ctx context.Context, message *pb.ReplayWritesRequ
 	}
 	if len(message.Writes) == 0 || len(message.Writes) > MaxReplayWrites {
 		return nil, newFieldError("writes length", len(message.Writes), "expected 1 to %d", MaxReplayWrites)
-	}
-	if err := version.Require(s.cluster.Load().GetClusterVersion(), version.V5, "a replay"); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -62,36 +62,11 @@ func (o *Operator) orderAdminRevocation(ctx context.Context, next *config.Cluste
 	return nil
 }
 
-// checkArchiveMajority refuses a change of the archive below version.V5, unless a majority of the nodes has no later one than o.Cluster.
-// One stamp covers all settings there, so the merge with a change on the other side of a partition could revert a URL.
-func (o *Operator) checkArchiveMajority(ctx context.Context, next *config.Cluster) error {
-	if o.Cluster.Archive == nil || next.GetClusterVersion() >= version.V5 || next.Clone().ArchiveStamp == o.Cluster.ArchiveStamp {
-		return nil
-	}
-	answers, answerCount := callNodesWithin(ctx, o, o.listNodeNames(), maxTransferTimeout, fetchConfiguration), 0
-	for _, answer := range answers {
-		if answer.err != nil || o.Cluster.CheckSameCluster(answer.result) != nil {
-			continue
-		}
-		if answerCount++; o.Cluster.Merge(answer.result).ArchiveStamp != o.Cluster.ArchiveStamp {
-			return fmt.Errorf("archive is outdated: %w", config.ErrConcurrentChange)
-		}
-	}
-	if 2*answerCount <= len(answers) {
-		return fmt.Errorf("%d of %d nodes answer, expected a majority: before cluster version %d, a change of the archive can revert "+
-			"a concurrent one", answerCount, len(answers), version.V5)
-	}
-	return nil
-}
-
 func (o *Operator) applyChange(ctx context.Context, next *config.Cluster, isDurable bool, buildRequest func(running *config.Cluster) *config.Cluster) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
 	if err := o.Cluster.CheckSuccessor(next); err != nil {
-		return err
-	}
-	if err := o.checkArchiveMajority(ctx, next); err != nil {
 		return err
 	}
 	if err := o.orderAdminRevocation(ctx, next, buildRequest); err != nil {
@@ -248,5 +223,10 @@ func fetchConfiguration(ctx context.Context, node pb.LedgerClient) (*config.Clus
 	if err != nil {
 		return nil, err
 	}
-	return config.Parse([]byte(response.GetContent()))
+	content := []byte(response.GetContent())
+	if config.HasOutdatedFormat(content) {
+		return nil, fmt.Errorf("the cluster runs below version %d, which is %w; see \"From an earlier release\" in docs/upgrading.md",
+			version.Oldest, version.ErrUnsupported)
+	}
+	return config.Parse(content)
 }

@@ -12,14 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client/clienttest"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 func TestAdminRevocationThatTheFirstNodeRejectsReachesNoOther(t *testing.T) {
@@ -99,37 +97,6 @@ func TestLockedFileDelaysAChangeUntilTheCommandsTimeout(t *testing.T) {
 	defer cancel()
 	require.NoError(t, operator.ApplyDurably(ctx, next))
 	require.Equal(t, []string{"us-3"}, operator.UnconfirmedNodes)
-}
-
-func TestArchiveChangeAtVersion4NeedsAMajority(t *testing.T) {
-	cluster := configtest.NewCluster(1, 3, 3, "us")
-	cluster.ClusterVersion = version.V4
-	archive := cluster.EditArchive()
-	archive.URLs["us"], archive.KeySHA256 = "s3://old", strings.Repeat("0", 64)
-	var applyCount, reachableCount atomic.Int64
-	nodes := []*clienttest.Node{{Name: "us-1"}, {Name: "us-2"}, {Name: "us-3"}}
-	for index, node := range nodes {
-		node.HandleUnary = func(_ context.Context, request any) (any, error) {
-			if int64(index) >= reachableCount.Load() {
-				return nil, status.Error(codes.Unavailable, "the node is cut off")
-			}
-			if _, isRead := request.(*pb.GetConfigurationRequest); isRead {
-				return &pb.Configuration{Content: string(cluster.Encode())}, nil
-			}
-			applyCount.Add(1)
-			return new(pb.ApplyConfigurationResponse), nil
-		}
-	}
-	reachableCount.Store(1)
-	operator, err := Connect(t.Context(), clienttest.StartNodes(t, "us", nodes...), log.New(io.Discard, "", 0))
-	require.NoError(t, err)
-	next := operator.Cluster.NewSuccessor()
-	next.EditArchive().LocalHistory = 1 << 20
-	require.ErrorContains(t, operator.Apply(t.Context(), next), "1 of 3 nodes")
-	require.Zero(t, applyCount.Load())
-	reachableCount.Store(2)
-	require.NoError(t, operator.Apply(t.Context(), next))
-	require.EqualValues(t, 2, applyCount.Load())
 }
 
 func TestConfigurationIsExchangedOverASlowLink(t *testing.T) {

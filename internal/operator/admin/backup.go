@@ -12,7 +12,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
@@ -103,8 +102,7 @@ func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, reg
 func (o *Operator) newStreamFetch(from backup.StreamCopy, rejectsLaterRestore bool) *streamFetch {
 	return &streamFetch{
 		copy: from, endOffset: math.MaxUint64, minimumVersion: o.Cluster.Regions[from.Origin].Restore.Version,
-		// A node of the first release answers with another version.
-		rejectsLaterRestore: rejectsLaterRestore && o.Cluster.GetClusterVersion() >= version.V4,
+		rejectsLaterRestore: rejectsLaterRestore,
 	}
 }
 

@@ -25,13 +25,3 @@ func TestClusterVersionRequiresEveryNode(t *testing.T) {
 	statuses["us-2"].Version.WitnessWireVersions["us-witness"] = 4
 	require.NoError(t, checkVersionSupport(cluster, statuses, 4))
 }
-
-func TestUpgradeNamesTheUnreplayedShardsOfOpenRegions(t *testing.T) {
-	cluster := &config.Cluster{Regions: []config.Region{
-		{Name: "us", Nodes: []config.Node{{Name: "us-1"}, {Name: "us-2"}, {Name: "us-3"}}, Restore: config.Restore{State: config.RestoreOpen}},
-		{Name: "eu", Nodes: []config.Node{{Name: "eu-1"}}, Restore: config.Restore{State: config.RestoreClosed}},
-	}}
-	status := &pb.NodeStatus{Replicas: []*pb.ReplicaStatus{{Group: "shard-0"}, {Group: "shard-1", UnreplayedPaymentCount: 1}}}
-	statuses := map[string]*pb.NodeStatus{"us-1": status, "us-2": status, "eu-1": status}
-	require.Equal(t, []string{"shard-1 of region us"}, listOpenUnreplayedGroups(cluster, statuses))
-}

@@ -148,9 +148,7 @@ func (b *LocalBuilder) replayShard(shard int) error {
 		Ledger: opened, ShardCount: options.ShardCount, Floor: b.plan.Floor, PeerFloors: b.plan.PeerFloors, HoldFloor: b.plan.HoldFloor,
 		RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
 	}
-	if b.Cluster.GetClusterVersion() >= version.V4 {
-		opened.Restores.EnableReplay(b.plan.RestoreTime)
-	}
+	opened.Restores.EnableReplay(b.plan.RestoreTime)
 	b.prepareExtendedReplay(shard)
 	if err = opened.Files.FinishCatchUp(&replay.scheduler); err == nil && point != nil {
 		err = replay.Resume(point)

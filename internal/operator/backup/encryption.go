@@ -11,7 +11,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/storage/objectstore"
 )
 
@@ -121,7 +120,7 @@ func (a *Archive) Encrypt(key credentials.ArchiveKey) error {
 		if err != nil {
 			return err
 		}
-		a.KeySHA256, a.FormatVersion = key.ComputeSHA256(), max(a.FormatVersion, version.V4)
+		a.KeySHA256 = key.ComputeSHA256()
 		if err := a.Save(); err != nil {
 			return err
 		}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/core/stream"
@@ -143,7 +142,7 @@ const maxMarkerAge = 3 * time.Second
 func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config.Cluster, error) {
 	next := cluster.NewSuccessor()
 	var historyID uint64
-	if len(p.PeerRegions) == 0 && next.GetClusterVersion() >= version.V5 {
+	if len(p.PeerRegions) == 0 {
 		historyID = next.StartHistory(stopTime)
 	}
 	for _, region := range p.ListFencedRegions() {
@@ -167,7 +166,7 @@ func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config
 
 // RecordKeptOffsets modifies a result of NewFence that no node has yet. A rebuild that drops uncommitted records outdates the offsets.
 func (p *Planner) RecordKeptOffsets(fence *config.Cluster) {
-	if p.isTrimmed || fence.GetClusterVersion() < version.V5 {
+	if p.isTrimmed {
 		return
 	}
 	for _, region := range p.ListFencedRegions() {

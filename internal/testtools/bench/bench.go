@@ -223,9 +223,6 @@ func (r *run) newChecker() *checker.Checker {
 	return checker.New(checker.Options{
 		Regions: r.regions, DeadlineSlack: deadlineSlack, Exclusive: r.Exclusive, AllAccountsOpen: true, WorkerCount: runtime.GOMAXPROCS(0),
 		StaticRights: r.AssumeStaticRights,
-		GetVersion5Period: func(region int, _ checker.AccountIndex) (earliest, latest time.Duration) {
-			return r.statuses.getVersion5Period(region)
-		},
 		GetAccountID: func(index checker.AccountIndex) string { return r.workload.GetAccountID(int(index)) },
 	})
 }

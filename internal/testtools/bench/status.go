@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/progress"
-	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
@@ -54,8 +52,6 @@ type monitoredRegion struct {
 	nodeCount atomic.Int64
 	// pollMutex orders a node's samples, since a sample out of order would look like a restart.
 	pollMutex sync.Mutex
-	// The region reached cluster version 5 after earliestVersion5 and before latestVersion5. The monitor's mutex guards both.
-	earliestVersion5, latestVersion5 time.Duration
 }
 
 // monitoredNode is a node's last sample.
@@ -72,7 +68,7 @@ func newStatusMonitor(clients []*client.Client, clock clock) *statusMonitor {
 		maxLagBySecond: map[int]float64{}, recovery: recoveryTracker{shards: map[shardKey]shardHealth{}},
 	}
 	for _, regionClient := range clients {
-		monitor.regions = append(monitor.regions, &monitoredRegion{client: regionClient, latestVersion5: math.MaxInt64})
+		monitor.regions = append(monitor.regions, &monitoredRegion{client: regionClient})
 	}
 	return monitor
 }
@@ -120,41 +116,14 @@ func (m *statusMonitor) pollRegion(ctx context.Context, index, second int) {
 	pollCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var nodeCount atomic.Int64
-	var versions []version.Number
-	startTime := m.Now()
 	region.client.VisitStatuses(pollCtx, func(report client.NodeReport) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		versions = append(versions, report.Status.GetVersion().GetClusterVersion())
 		if nodeCount.Add(1); ctx.Err() == nil {
 			m.addSample(report.Name, report.Status, second, m.Now())
 		}
 	})
 	region.nodeCount.Store(nodeCount.Load())
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	region.addVersions(versions, startTime, m.Now())
-}
-
-// addVersions takes the cluster versions of one poll, with 0 for a node that did not answer.
-func (r *monitoredRegion) addVersions(versions []version.Number, startTime, endTime time.Duration) {
-	switch {
-	case len(versions) == 0 || slices.Contains(versions, 0):
-	case slices.Min(versions) >= version.V5:
-		r.latestVersion5 = min(r.latestVersion5, endTime)
-	case slices.Max(versions) < version.V5:
-		r.earliestVersion5 = startTime
-	}
-}
-
-// getVersion5Period is checker.Options.GetVersion5Period. A nil monitor knows no bound.
-func (m *statusMonitor) getVersion5Period(region int) (earliest, latest time.Duration) {
-	if m == nil {
-		return 0, math.MaxInt64
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.regions[region].earliestVersion5, m.regions[region].latestVersion5
 }
 
 // addSample requires mutex. It takes a nil status for a node that did not answer.

@@ -52,10 +52,7 @@ func (f *cardFixture) adjustHold(amount int64, timeout time.Duration, outcome Ou
 	f.send(us, write, outcome)
 }
 
-// voidAfterUpgrade sends a void at delay after the upgrade to cluster version 5. It is answered 10 ns later.
-func (f *cardFixture) voidAfterUpgrade(delay time.Duration, outcome Outcome) {
-	upgradeTime := f.now + 20 - delay
-	f.options.GetVersion5Period = func(int, AccountIndex) (earliest, latest time.Duration) { return upgradeTime, upgradeTime }
+func (f *cardFixture) voidHold(outcome Outcome) {
 	f.send(us, heldWrite.NewFollowUp(heldIndex, pb.PaymentKind_hold_void, "", 0), outcome)
 }
 
@@ -137,9 +134,8 @@ func TestCardRules(t *testing.T) {
 		"expired hold voided":       {func(f *cardFixture) { f.now += time.Hour; f.voidAllowingMissing(Confirmed) }, ""},
 		"expired hold not voided":   {func(f *cardFixture) { f.now += time.Hour; f.voidAllowingMissing(HoldExpired) }, RuleFalseRefusal},
 		"exhausted hold not voided": {func(f *cardFixture) { f.capture(60, true, Confirmed); f.voidAllowingMissing(HoldClosed) }, RuleFalseRefusal},
-		"plain void expired":        {func(f *cardFixture) { f.now += time.Hour; f.voidAfterUpgrade(1, HoldExpired) }, RuleFalseRefusal},
-		"void expired at version 4": {func(f *cardFixture) { f.now += time.Hour; f.voidAfterUpgrade(-11, Confirmed) }, RuleFollowUp},
-		"plain void exhausted":      {func(f *cardFixture) { f.capture(60, true, Confirmed); f.voidAfterUpgrade(1, HoldClosed) }, RuleFalseRefusal},
+		"plain void expired":        {func(f *cardFixture) { f.now += time.Hour; f.voidHold(HoldExpired) }, RuleFalseRefusal},
+		"plain void exhausted":      {func(f *cardFixture) { f.capture(60, true, Confirmed); f.voidHold(HoldClosed) }, RuleFalseRefusal},
 		"hold voided twice":         {func(f *cardFixture) { f.voidAllowingMissing(Confirmed); f.voidAllowingMissing(Confirmed) }, RuleFollowUp},
 
 		"raised hold captured":   {func(f *cardFixture) { f.adjustHold(90, 0, Confirmed); f.capture(90, false, Confirmed) }, ""},

@@ -44,9 +44,6 @@ type Options struct {
 	// StaticRights states that rights move only for a debit that borrows, as with the policies even and shortfall. It
 	// enables RuleLocalRefusal.
 	StaticRights bool
-	// GetVersion5Period bounds the instant from which region decides the account's writes at cluster version 5, where a void ends an
-	// expired or exhausted hold too. If it is nil, that version applies throughout. Above 1 worker, it must be safe for concurrent use.
-	GetVersion5Period func(region int, account AccountIndex) (earliest, latest time.Duration)
 }
 
 // Checker holds the record of one run. It is not safe for concurrent use.

@@ -119,21 +119,11 @@ func (p *checkPass) checkFollowUp(index, parentIndex WriteIndex) {
 	}
 }
 
-// classifyVersion returns false twice if write may have been decided at either version.
-func (c *Checker) classifyVersion(write *writeRecord) (isBeforeVersion5, isAtVersion5 bool) {
-	if c.options.GetVersion5Period == nil {
-		return false, true
-	}
-	earliest, latest := c.options.GetVersion5Period(int(write.owner), write.account)
-	return write.answeredAt < earliest, write.sentAt > latest
-}
-
 // findFalseConfirmation returns why the follow-up at index should have been refused, or "".
 func (p *checkPass) findFalseConfirmation(index, parentIndex WriteIndex, b *followUpBounds) string {
 	write, parent, terms := p.getWrite(index), p.getWrite(parentIndex), p.terms[index]
 	isAdjustment := write.getKind() == pb.PaymentKind_hold_adjustment
 	closedAt, isClosed := p.getCloseTime(p.followUps[parentIndex])
-	isBeforeVersion5, _ := p.classifyVersion(write)
 	switch {
 	case terms.AllowMissing && parent.outcome != Confirmed:
 		return ""
@@ -145,7 +135,7 @@ func (p *checkPass) findFalseConfirmation(index, parentIndex WriteIndex, b *foll
 		return "it does not pay the hold's payee"
 	case b.isEndedBefore || (b.isEndedByOther && p.closesHold(index)):
 		return "the hold was voided, or had a final capture"
-	case terms.AllowExcess, terms.AllowMissing, write.getKind() == pb.PaymentKind_hold_void && !isBeforeVersion5:
+	case terms.AllowExcess, terms.AllowMissing, write.getKind() == pb.PaymentKind_hold_void:
 		return ""
 	case isAdjustment && write.amount < b.earlierSum:
 		return fmt.Sprintf("%d had been captured", b.earlierSum)
@@ -167,8 +157,7 @@ func (p *checkPass) findFalseRefusal(index WriteIndex, parent *writeRecord, b *f
 	write, terms := p.getWrite(index), p.terms[index]
 	isAdjustment := write.getKind() == pb.PaymentKind_hold_adjustment
 	isVoid := write.getKind() == pb.PaymentKind_hold_void
-	_, isAtVersion5 := p.classifyVersion(write)
-	needsOpenHold := !terms.AllowExcess && !terms.AllowMissing && (!isVoid || !isAtVersion5)
+	needsOpenHold := !terms.AllowExcess && !terms.AllowMissing && !isVoid
 	switch outcome := write.outcome; {
 	case terms.AllowExcess && (outcome == HoldExpired || outcome == AmountExceedsHold),
 		terms.AllowMissing && (outcome == HoldExpired || outcome == HoldNotFound):

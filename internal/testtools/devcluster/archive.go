@@ -1,7 +1,6 @@
 package devcluster
 
 import (
-	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -26,12 +25,6 @@ func GetArchiveDirectory(directory string) string {
 func (c *Cluster) configureArchive(isFormatted bool, localHistory uint64) error {
 	if !isFormatted {
 		c.configuration.ClusterVersion = version.Latest
-	}
-	if c.configuration.GetClusterVersion() < version.V4 {
-		if localHistory != 0 {
-			return fmt.Errorf("--local-history needs cluster version %d; omit it, and run `escrowdb cluster upgrade`", version.V4)
-		}
-		return nil
 	}
 	archive := c.configuration.EditArchive()
 	if localHistory != 0 {

@@ -17,7 +17,6 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/objectstore"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
@@ -68,12 +67,6 @@ func TestArchivedHistoryGivesTheSameAnswers(t *testing.T) {
 		store := devcluster.GetArchiveDirectory(cluster.directory)
 		require.NoError(t, os.MkdirAll(store, 0o700))
 		arguments := []string{"cluster", "archive", "--archive", "file://" + store, "--local-history", "16KiB"}
-		configuration, err := devcluster.LoadConfiguration(cluster.directory)
-		require.NoError(t, err)
-		if configuration.GetClusterVersion() < version.V4 {
-			cluster.waitForOutput(t, "the nodes need the new key", arguments...)
-			cluster.waitForOutput(t, "needs cluster version 4", arguments...)
-		}
 		cluster.requireSuccess(t, "cluster", "upgrade")
 		cluster.requireSuccess(t, arguments...)
 		cluster.executeWrites(t, []scriptedWrite{

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,14 +18,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
 	// previousRelease is the commit of the newest release.
 	previousRelease = "74d0812"
-	// secondRelease is the commit of the oldest release that upgrades node by node.
-	secondRelease = "72d9fb2"
+	// thirdRelease is the commit of the newest release that does not run beside this one.
+	thirdRelease = "d572b19"
 )
 
 // buildCommit builds the binary of a commit from the Git history. It skips the test if the checkout has no history, or is
@@ -50,61 +52,39 @@ func buildCommit(t *testing.T, commit string) string {
 	return filepath.Join(directory, "escrowdb")
 }
 
-// TestUpgradeFromSecondRelease follows docs/upgrading.md under load.
-func TestUpgradeFromSecondRelease(t *testing.T) {
+// TestStoppedClusterOfEarlierReleaseMigrates follows docs/upgrading.md, with archived history and an open hold.
+func TestStoppedClusterOfEarlierReleaseMigrates(t *testing.T) {
 	currentPath, err := buildBinary()
 	require.NoError(t, err)
-	previousPath := buildCommit(t, secondRelease)
 	directory, cluster := newReleaseCluster(t)
 	cluster.executable = filepath.Join(directory, "escrowdb")
-	cluster.installBinary(t, previousPath)
-	require.NoError(t, os.Mkdir(cluster.directory, 0o700))
-	cluster.startProcesses(t, "--shards", "2")
-	// The current CLI sends no new unfreeze to that release.
-	for _, write := range writesBeforeBackup {
-		command := cluster.newAnswerCommand(t, write.command)
-		command.Path = previousPath
-		output, err := readAnswer(command)
-		require.NoError(t, err)
-		require.Contains(t, string(output), `"`+write.expectedOutcome+`"`, write.command)
+	cluster.installBinary(t, buildCommit(t, thirdRelease))
+	topologyPath := filepath.Join(directory, "topology.json")
+	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
+	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "2", "--local-history", "16KiB")
+	writes := slices.Concat(writesBeforeBackup, writesOfVersion4, []scriptedWrite{
+		{"account create us.guest --currency USD --opening-balance 1000", "confirmed"},
+		{"hold create us.guest eu.airline 100 --id eu.open", "confirmed"},
+	})
+	cluster.executeWrites(t, writes)
+	cluster.archiveHistory(t)
+	for _, command := range []string{"upgrade", "restart"} {
+		require.Contains(t, cluster.requireFailure(t, "cluster", command), "runs below version 5")
 	}
-	backupArguments := []string{"backup", "--region", "us", filepath.Join(directory, releaseBackupName), "--data-dir", cluster.directory}
-	load := startLoad(t, cluster)
-	load.waitForProgress(t)
-	requirePreviousBackup := func() {
-		output, err := exec.Command(previousPath, backupArguments...).CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	}
-	requirePreviousBackup()
 
+	require.NoError(t, cluster.stopProcesses(syscall.SIGKILL))
 	cluster.installBinary(t, currentPath)
-	cluster.requireSuccess(t, "cluster", "restart", "--region", "eu")
-	cluster.applyFault(t, "stop us-1")
-	cluster.applyFault(t, "start us-1")
-	load.waitForProgress(t)
-	// Freezes, holds and refunds cross between the releases.
+	cluster.startProcesses(t)
+	cluster.waitForOutput(t, fmt.Sprintf(`(?s)(cluster version %d.*){6}`, version.Oldest), "status")
+	waitUntil(t, "the node has rewritten its file", func() bool {
+		content, err := os.ReadFile(filepath.Join(cluster.directory, "us-1.config", "cluster.json"))
+		return err == nil && !config.HasOutdatedFormat(content)
+	})
+	cluster.executeWrites(t, writes)
 	cluster.requireNewWrites(t)
-	cluster.waitForOutput(t, `outdated nodes \[us-2 us-3 `, "cluster", "upgrade")
-	for _, region := range regions {
-		cluster.requireSuccess(t, "cluster", "restart", "--region", region)
-		load.waitForProgress(t)
-	}
-	cluster.requireSuccess(t, backupArguments...)
-	requirePreviousBackup()
-
 	cluster.waitForOutput(t, fmt.Sprintf("The cluster version is %d", version.Latest), "cluster", "upgrade")
-	cluster.waitForOutput(t, fmt.Sprintf(`(?s)(cluster version %d.*){%d}`, version.Latest, 3*len(regions)), "status")
-	cluster.requireUnfreeze(t)
-	load.initialCount += 3 // The payments of requireNewWrites and requireUnfreeze.
-	load.waitForProgress(t)
-	cluster.requireSuccess(t, "cluster", "restart", "--region", "us")
-	load.waitForProgress(t)
-	load.verifyLedger(t)
-
-	output, err := exec.Command(previousPath, backupArguments...).CombinedOutput()
-	require.Error(t, err, "%s", output)
-	require.Contains(t, string(output), version.ErrUnsupported.Error())
-	cluster.requireSuccess(t, backupArguments...)
+	cluster.executeWrites(t, append(writes, scriptedWrite{"hold capture us.guest eu.open 100 --id eu.open-capture", "confirmed"}))
+	cluster.requireBalances(t, map[string]int64{"us.guest": 900})
 	cluster.requireCleanLogs(t)
 }
 
@@ -155,7 +135,7 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 	cluster.applyFault(t, "stop us-1")
 	cluster.applyFault(t, "start us-1")
 	load.waitForProgress(t)
-	// An upgraded leader proposes the commands of version 4.
+	// An upgraded leader proposes the commands of version 5.
 	cluster.requireNewWrites(t)
 	cluster.requireUnfreeze(t)
 	cluster.executeWrites(t, []scriptedWrite{
@@ -192,7 +172,7 @@ func TestBackfillCompletesBetweenReleases(t *testing.T) {
 	require.NoError(t, err)
 	directory, cluster := newReleaseCluster(t)
 	cluster.executable = filepath.Join(directory, "escrowdb")
-	cluster.installBinary(t, buildCommit(t, secondRelease))
+	cluster.installBinary(t, buildCommit(t, previousRelease))
 	topologyPath := filepath.Join(directory, "topology.json")
 	require.NoError(t, errors.Join(os.Mkdir(cluster.directory, 0o700), os.WriteFile(topologyPath, []byte(releaseTopology), 0o600)))
 	cluster.startProcesses(t, "--topology", topologyPath, "--shards", "1")

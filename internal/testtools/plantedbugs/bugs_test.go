@@ -205,7 +205,7 @@ var plantedBugs = []plantedBug{
 		{"core/walltime/shard_clock.go", "if agreement.isFloorCurrent {", "if agreement.HasAgreedTime() {"},
 	}},
 	{"no_relay_between_nodes", "partition", []substitution{
-		{"core/relay/relay.go", "n.turn.ClusterVersion >= version.V5", "n.turn.ClusterVersion > version.Latest"},
+		{"core/relay/relay.go", "if target.check == nil {\n\t\ttarget.check = &linkCheck", "if false {\n\t\ttarget.check = &linkCheck"},
 	}},
 	{"ignore_consistency_token", "", []substitution{
 		{"core/shard/read.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},

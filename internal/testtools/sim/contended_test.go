@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
@@ -45,22 +44,4 @@ func TestTwelveContendedAccountsDecideNearlyEveryDebit(t *testing.T) {
 func TestTwoContendedAccountsDecideEveryDebit(t *testing.T) {
 	timeoutCount := countContendedOutcomes(t, 2, 1000)["DeadlineExceeded"]
 	knownbugs.ExpectFailure(t, "overdrawn-account-never-refuses", func(t require.TestingT) { require.Zero(t, timeoutCount) })
-}
-
-func TestOverdrawnAccountRefusesItsExcessDebitsAtVersion4(t *testing.T) {
-	r := newClockRun(t, 3, func(modified *scenario) { modified.cluster.ClusterVersion = version.V4 })
-	r.openAccounts()
-	outcomeCounts := map[string]int{}
-	for range 100 {
-		for region := range r.regions {
-			r.startOperation(region, r.formatPayment("deposit", region, 100), func(string) {})
-			for range 2 {
-				r.startOperation(region, r.formatPayment("withdraw", region, 100), func(outcome string) { outcomeCounts[outcome]++ })
-				r.runFor(10 * time.Millisecond)
-			}
-		}
-	}
-	r.client.waitForCalls()
-	require.Greater(t, outcomeCounts["none"], 200)
-	knownbugs.ExpectFailure(t, "overdrawn-account-never-refuses", func(t require.TestingT) { require.Zero(t, outcomeCounts["DeadlineExceeded"]) })
 }

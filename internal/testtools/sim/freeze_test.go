@@ -9,9 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
-	"woodhaven.example/escrowdb/internal/testtools/topology"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -82,25 +80,6 @@ func TestAccountListsTheFreezeOfItsOpening(t *testing.T) {
 	require.Equal(t, []string{"us.opening-freeze"}, r.listFreezeIDs(regionUS))
 	require.Equal(t, []string{"us.opening-freeze"},
 		r.unfreezeAccount(regionEU, "eu.u", new("us.opening-freeze")).GetWrite().GetLiftedFreezeIds())
-}
-
-func TestUnfreezeNeedsClusterVersion4(t *testing.T) {
-	t.Parallel()
-	r, regions := &clockRun{simulation: newSimulation(Options{Seed: 1}), t: t}, []string{"us", "eu"}
-	r.scenario = drawScenario(r.random, r.options)
-	r.scenario.topology = &topology.Topology{Regions: regions, Links: []topology.Link{{Between: regions, RoundTripMillis: 80}}}
-	useOneShard(&r.scenario)
-	r.scenario.cluster.ClusterVersion = version.Negotiated
-	r.startCluster()
-	r.openAccounts()
-	r.freezeAccount(regionUS, "us.court")
-	r.freezeAccount(regionUS, "us.card")
-	for expectedMessage, freezeID := range map[string]*string{"a new unfreeze needs 4": nil, "freeze_id needs 4": new("us.card")} {
-		failure := r.unfreezeAccount(regionUS, "us.u", freezeID).GetError()
-		require.EqualValues(t, codes.Unavailable, failure.GetCode())
-		require.Contains(t, failure.GetMessage(), expectedMessage)
-	}
-	require.Equal(t, []string{"us.court", "us.card"}, r.listFreezeIDs(regionUS))
 }
 
 func TestFreezesAreLimitedPerAccountAndPerSnapshot(t *testing.T) {

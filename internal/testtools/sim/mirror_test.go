@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
@@ -61,18 +60,26 @@ func TestThirdRegionTakesTheMirrorWhileTheStoreOfTheNextIsDown(t *testing.T) {
 	f.requireRepairOfDeletedSegments(t)
 }
 
-func useVersion4(modified *scenario) {
-	useRegions(2)(modified)
-	modified.cluster.ClusterVersion = version.V4
-}
-
-func TestSegmentsOfVersion4AreMirroredDespiteADamagedOne(t *testing.T) {
+func TestSegmentsWithoutAMirrorGetOneDespiteADamagedOne(t *testing.T) {
 	t.Parallel()
-	f := startArchiveFixtureWith(t, useVersion4)
+	f := startArchiveFixtureWith(t, useRegions(2))
 	store := f.regions[regionUS].store
 	intact := maps.Clone(store.objects)
+	// The releases up to cluster version 4 have left no mirror.
+	for number := range f.getLeaderLedger(regionUS).History.GetArchiveProgress().UploadedCount {
+		segment, err := f.getLeaderLedger(regionUS).History.DescribeSegment(number)
+		require.NoError(t, err)
+		for _, part := range segment.ListMirrorParts() {
+			delete(f.regions[regionEU].store.objects, part.GetMirrorName(regionUS))
+		}
+	}
 	f.loseSegment(regionUS, 3)
-	f.operator.raiseClusterVersion()
+	replicas := f.listReplicas(regionUS)
+	for _, target := range replicas {
+		target.killProcess()
+	}
+	startProcesses(replicas...)
+	f.runFor(3 * time.Second)
 	f.requireDeletion(f.listReplicas(regionUS)...)
 	f.runFor(20 * time.Second)
 	f.requireMirroredSegments(3)
@@ -84,12 +91,6 @@ func TestSegmentsOfVersion4AreMirroredDespiteADamagedOne(t *testing.T) {
 	}
 	f.runFor(3 * time.Second)
 	f.requireCompleteMirror()
-}
-
-func TestSegmentThatIsLostAtVersion4IsRepaired(t *testing.T) {
-	t.Parallel()
-	f := startArchiveFixtureWith(t, useVersion4)
-	knownbugs.ExpectFailure(t, "k15-lost-segment-not-repaired", f.requireRepairOfDeletedSegments)
 }
 
 func TestLostSegmentOfASingleRegionIsRepaired(t *testing.T) {

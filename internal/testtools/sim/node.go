@@ -306,7 +306,6 @@ func (p *process) runBatch() {
 	p.spareInputs = batch
 	err := p.host.Flush()
 	p.checkElectionSafety()
-	p.recordAppliedVersions()
 	if p.fireTriggers(); err != nil {
 		p.handleError(err)
 	} else if delay, needed := p.host.GetFlushDelay(); needed && (p.flushTime <= p.s.now || p.s.now+delay < p.flushTime) {

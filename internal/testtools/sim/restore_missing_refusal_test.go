@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -92,7 +91,8 @@ func TestRestrictedShardDoesNotDecideARefusedUnfreezeAnew(t *testing.T) {
 
 func TestRestrictedShardWithoutADigestAcceptsAFreezeWithTheSuffix(t *testing.T) {
 	t.Parallel()
-	f := startReplayFixtureAt(t, version.V4)
+	f := startReplayFixture(t)
+	f.omitNameDigests()
 	f.executeWrite(absentFreezeUnfreeze)
 	f.confirmWrite(`freeze_account {account_id: "us.a" id: "us.review"}`)
 	f.confirmWrite(paddingDeposit)

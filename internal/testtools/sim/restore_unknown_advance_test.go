@@ -8,26 +8,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 )
 
-// A restore raises the cluster version, so the earlier one is only added to the configuration.
+// The earlier restore is only added to the configuration.
 func TestRestoreStopsIfASummaryMayHideAnAdvance(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		clusterVersion version.Number
+		hasDigest bool
 		// restoreLag is the start of the earlier restore's lost period, relative to the summarized deposit.
 		restoreLag   time.Duration
 		expectsError bool
 	}{
-		"without a digest":           {version.V4, -time.Second, true},
-		"with a digest":              {version.V5, -time.Second, false},
-		"before the earlier restore": {version.V4, time.Second, false},
+		"without a digest":           {false, -time.Second, true},
+		"with a digest":              {true, -time.Second, false},
+		"before the earlier restore": {false, time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startReplayFixtureAt(t, test.clusterVersion)
+			f := startReplayFixture(t)
+			if !test.hasDigest {
+				f.omitNameDigests()
+			}
 			restoreTimestamp := f.confirmWrite(paddingDeposit).answer.Timestamp + uint64(test.restoreLag)
 			f.runFor(5 * time.Second)
 			f.loss.changeIsolation(-1)
@@ -53,5 +55,16 @@ func TestRestoreStopsIfASummaryMayHideAnAdvance(t *testing.T) {
 			require.NotEmpty(t, report.SummarizedPeriods)
 			require.Equal(t, test.expectsError, len(report.FailedChecks) > 0, "%v", report.FailedChecks)
 		})
+	}
+}
+
+// omitNameDigests makes the running replicas send net changes like those of the releases up to cluster version 4.
+func (s *simulation) omitNameDigests() {
+	for _, target := range s.nodes {
+		for shard := range s.cluster.ShardCount {
+			if target.process.host.GetAppliedVersion(shard) != 0 {
+				target.process.host.GetLedger(shard).NetChanges.OmitsNames = true
+			}
+		}
 	}
 }

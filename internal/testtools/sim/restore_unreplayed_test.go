@@ -10,7 +10,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
@@ -192,7 +191,8 @@ func TestRestrictedShardRejectsOnlyTheUnreplayedIDs(t *testing.T) {
 // A net change of version.V4 does not describe its names, so no time in an ID proves that it is new.
 func TestSummaryOfAnEarlierVersionAdmitsOnlyTheSuffixOfTheRestore(t *testing.T) {
 	t.Parallel()
-	f := startReplayFixtureAt(t, version.V4)
+	f := startReplayFixture(t)
+	f.omitNameDigests()
 	summarized := f.confirmWrite(formatUnitDeposit("us.summarized"))
 	f.summarizeAndRestore()
 	f.setConfiguration(f.cluster.NewRestoreSuccessor(config.RestoreOpen, regionUS))

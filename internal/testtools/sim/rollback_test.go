@@ -337,7 +337,6 @@ func TestRemoteWitnessesVouchAfterThirdHostIsEmptied(t *testing.T) {
 func TestRestartOnEmptyDirectoriesIgnoresLeaderWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	startRollbackRunAt(t, 3, 1, version.V5).restartFollowersOnEmptyDirectories()
-	startRollbackRunAt(t, 3, 1, version.V4).restartFollowersOnEmptyDirectories()
 }
 
 func (r *rollbackRun) restartFollowersOnEmptyDirectories() {

@@ -109,8 +109,6 @@ type simulation struct {
 	usage      *UsageReport
 
 	termWinners map[groupTerm]termWinner
-	// version5Times is nil unless monitorVersions has run.
-	version5Times map[regionShard]time.Duration
 
 	clockMonitor   clockMonitor
 	silenceMonitor silenceMonitor
@@ -186,7 +184,6 @@ func (s *simulation) runPhases() {
 	s.checker = checker.New(checker.Options{
 		Regions: s.scenario.topology.Regions, GetAccountID: traffic.getAccountID,
 		DeadlineSlack: deadlineSlack, Exclusive: true, StaticRights: hasStaticRights,
-		GetVersion5Period: s.monitorVersions(traffic.getAccountID),
 	})
 	s.waitUntilRecovered()
 

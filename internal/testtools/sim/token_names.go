@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -32,7 +31,6 @@ func newTokenNameKey(request *wire.Request) tokenNameKey {
 }
 
 type tokenNameRecord struct {
-	// allowedNames has "" if the cluster version may not have stored a name.
 	allowedNames []string
 	answeredName *string
 	// A restore may lose a write that is not replayed, and a retry then executes it again.
@@ -55,16 +53,6 @@ func (s *simulation) authenticateRequest(request *wire.Request) {
 	}
 	record := cmp.Or(c.writes[key], new(tokenNameRecord))
 	c.writes[key], record.allowedNames = record, append(record.allowedNames, request.Terms.TokenName)
-	if slices.ContainsFunc(s.nodes, (*node).mayRunVersion3) {
-		record.allowedNames = append(record.allowedNames, "")
-	}
-}
-
-func (n *node) mayRunVersion3() bool {
-	if n.process == nil {
-		return n.s.scenario.cluster.GetClusterVersion() < version.V4
-	}
-	return n.process.host.ClusterVersion < version.V4
 }
 
 func (s *simulation) authenticateReplay(request *wire.Request) {

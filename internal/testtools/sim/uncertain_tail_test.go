@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
@@ -106,22 +105,6 @@ func TestDamagedLastFrameLosesNoPayment(t *testing.T) {
 
 func (r *rollbackRun) salvageCopy(target *node) error {
 	return replica.SalvageShards(target.disk.Clone(), r.cluster, "", func(int) *archive.Cache { return nil }, func(replica.SalvagedShard) error { return nil })
-}
-
-// After a return to the previous release, a log has segments with filler and segments with zeros.
-func TestSalvageIgnoresZerosBelowClusterVersion5(t *testing.T) {
-	t.Parallel()
-	r := startRollbackRunAt(t, 3, 1, version.V4)
-	r.us[0].killProcess()
-	names, err := r.us[0].disk.List()
-	require.NoError(t, err)
-	for _, name := range names {
-		content := r.us[0].disk.GetContent(name)
-		if offset := bytes.Index(content, fillerPattern); offset >= 0 && strings.HasPrefix(name, "wal.") {
-			clear(content[offset-offset%walBlockSize:][:walBlockSize])
-		}
-	}
-	require.NoError(t, r.salvageCopy(r.us[0]))
 }
 
 // Both copies of the write are gone, so the region must not continue by itself.

@@ -7,11 +7,7 @@ import (
 const (
 	// upgradeSeedInterval selects the seeds that start at version.Oldest.
 	upgradeSeedInterval = 3
-	// v4SeedInterval selects those of the other seeds that start at version.V4.
-	v4SeedInterval = 10
-	// v5SeedInterval selects those of the remaining seeds that start at version.V5.
-	v5SeedInterval = 4
-	// grownSeedInterval selects those of the rest whose cluster stores its data like one that has gained shards and regions.
+	// grownSeedInterval selects those of the other seeds whose cluster stores its data like one that has gained shards and regions.
 	grownSeedInterval = 7
 )
 
@@ -21,10 +17,6 @@ func (s *simulation) selectClusterVersion() {
 	case s.options.Workload != nil:
 	case s.options.Seed%upgradeSeedInterval == 0:
 		s.scenario.cluster.ClusterVersion = version.Oldest
-	case s.options.Seed%v4SeedInterval == 0:
-		s.scenario.cluster.ClusterVersion = version.V4
-	case s.options.Seed%v5SeedInterval == 0:
-		s.scenario.cluster.ClusterVersion = version.V5
 	case s.options.Seed%grownSeedInterval == 0:
 		cluster := s.scenario.cluster
 		cluster.InitialShardCount, cluster.InitialRegionCount = max(cluster.ShardCount/2, 1), max(len(cluster.Regions)-1, 1)

@@ -24,3 +24,12 @@ func TestClusterVersionRisesUnderLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestClusterStoresDataLikeAGrownOne(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(Options{Seed: grownSeedInterval, Faults: []string{"partition", "power_loss", "empty_disk", "archive"}})
+	require.NoError(t, s.catchFailure(s.runPhases))
+	require.Empty(t, s.checker.Check().Violations)
+	require.Less(t, s.cluster.InitialShardCount, s.cluster.ShardCount)
+	require.Less(t, s.cluster.InitialRegionCount, len(s.cluster.Regions))
+}

@@ -10,7 +10,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
@@ -139,13 +138,4 @@ func TestRetryUnderAnotherTokenKeepsTheFirstAuthor(t *testing.T) {
 			require.Equal(t, [2]string{"first", ""}, [2]string{tokenName, replayTokenName})
 		}
 	}
-}
-
-func TestPlacementsAndAuthorsNeedVersion4(t *testing.T) {
-	deposit := NewWrite(postings.KindDeposit, Alice, "d", 1, nil)
-	deposit.Author = postings.AppendAuthor(nil, "name", "")
-	for _, write := range []ledger.Write{newPlacedOpening(US), newRightsChange("a"), newHint(US, 0, 1), deposit} {
-		require.Equal(t, version.V4, ledger.GetCommandVersion(ledger.AppendWrite(nil, &write)))
-	}
-	require.Equal(t, version.Negotiated, ledger.GetCommandVersion(ledger.AppendWrite(nil, new(newPlacedOpening()))))
 }

@@ -25,7 +25,7 @@ const maxRecordOverhead = binary.MaxVarintLen32 + stream.HashSize
 func (b *Builder) NewEncoder(id uint64) *Encoder {
 	b.sums.flushBuffer()
 	totals := b.totals
-	if b.source.getVersion() < version.V5 {
+	if b.source.getVersion() < version.V5 || b.source.OmitsNames {
 		totals.Names = nil
 	}
 	e := &Encoder{

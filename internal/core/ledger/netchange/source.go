@@ -24,6 +24,9 @@ type Currencies interface {
 
 // Source makes the builders and sum files of one shard.
 type Source struct {
+	// OmitsNames leaves Totals.Names out of every net change, as the releases up to cluster version 4 did. Only tests set it.
+	OmitsNames bool
+
 	streams     Streams
 	accounts    Currencies
 	regionCount int

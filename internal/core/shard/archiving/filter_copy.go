@@ -6,7 +6,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -43,7 +42,7 @@ func (c *filterCopier) cancelCopy() {
 }
 
 func (c *filterCopier) handleTick() {
-	if c.isNeeded = c.isNeeded && !c.ledger.Index.HasCompleteFilter() && c.turn.ClusterVersion >= version.V5; !c.isNeeded {
+	if c.isNeeded = c.isNeeded && !c.ledger.Index.HasCompleteFilter(); !c.isNeeded {
 		c.cancelCopy()
 		return
 	}

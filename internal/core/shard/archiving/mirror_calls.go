@@ -8,7 +8,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -56,7 +55,7 @@ func getStoreDuration(reply *wire.MirrorChunk) time.Duration {
 }
 
 func (m *mirrorCalls) isEnabled() bool {
-	return m.turn.RegionCount > 1 && m.turn.ClusterVersion >= version.V5
+	return m.turn.RegionCount > 1
 }
 
 func (m *mirrorCalls) sendChunk(to config.NodeID, chunk *wire.MirrorChunk) {

@@ -8,7 +8,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/link"
@@ -74,7 +73,7 @@ func (p *Planner) GetHorizon() int { return p.proposed.Horizon }
 
 // Tick proposes what is due. replicatedOffset is the offset before which another region has all of this region's records.
 func (p *Planner) Tick(replicatedOffset uint64) {
-	if p.turn.ClusterVersion < version.V4 || p.ledger.History.GetArchive() == nil {
+	if p.ledger.History.GetArchive() == nil {
 		return
 	}
 	if p.peers.Tick(); p.turn.Tuning.LocalHistory == 0 {
@@ -129,7 +128,7 @@ func (p *Planner) continueChecks() {
 func (p *Planner) requestChecks() {
 	for _, upload := range p.uploads {
 		for _, node := range p.turn.Placement[p.turn.Region][p.ledger.GetShard()] {
-			if node != p.turn.Node && node != upload.uploader && p.turn.ClusterVersion >= version.V5 {
+			if node != p.turn.Node && node != upload.uploader {
 				sendMessage(p.outbox, node, &wire.SegmentUpload{Shard: uint32(p.ledger.GetShard()), Number: upload.objects.Number, Checked: upload.objects})
 			}
 		}

@@ -7,7 +7,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/restorepoint"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -122,14 +121,12 @@ func (w *restorePointWriter) startDueUpload() {
 		return
 	}
 	var sequence uint64
-	if w.turn.ClusterVersion >= version.V5 {
-		if !w.updateTarget(position) {
-			return
-		}
-		next := w.target.nextSequences
-		if sequence = max(next[0], next[1], 1); next[1] < next[0] {
-			position += config.ReplicaCount
-		}
+	if !w.updateTarget(position) {
+		return
+	}
+	next := w.target.nextSequences
+	if sequence = max(next[0], next[1], 1); next[1] < next[0] {
+		position += config.ReplicaCount
 	}
 	w.builder = restorepoint.NewBuilder(w.ledger)
 	uploadID := w.turn.Random.Uint64()

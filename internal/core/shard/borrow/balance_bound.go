@@ -9,7 +9,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -212,7 +211,7 @@ func (b *Borrower) queryBalance(queue *debitQueue, hasFailedBound bool) {
 	if hasFailedBound {
 		interval = reviewInterval
 	}
-	if count > 0 && b.turn.Now-queue.queries[count-1].sendTime < interval || b.turn.ClusterVersion < version.V5 {
+	if count > 0 && b.turn.Now-queue.queries[count-1].sendTime < interval {
 		return
 	}
 	query := &balanceQuery{sendTime: b.turn.Now, debitCount: b.debitCount, position: b.ledger.History.GetArrivalCount()}

@@ -11,7 +11,7 @@ import (
 
 // Commands for shard 0 as the reader, on its one account:
 //
-//	enable                             commits version 4, which the first proposed entry does too
+//	enable                             commits the version, which the first proposed entry does too
 //	read id=ID [timeout=DURATION]
 //	check id=ID                        copies the balance, and then checks the copy
 //	watch id=ID [timeout=DURATION]     holds a watch until release
@@ -22,15 +22,9 @@ import (
 //
 //	round term=N round=N source-term=N [watched]   delivers a round of shard 1, which may list its account
 //	lookup id=ID                                   answers a lookup of the newest transfer
-//	upgrade                                        commits version 5, from which the source stores the watch lists
 
 func (l *testLeader) enableBarrier() {
-	require.NoError(l.T, l.Ledger.Apply(ledger.AppendVersion(nil, version.V4)))
-}
-
-func (l *testLeader) upgradeCluster() {
-	l.Turn.ClusterVersion = version.V5
-	require.NoError(l.T, l.Ledger.Apply(ledger.AppendVersion(nil, version.V5)))
+	require.NoError(l.T, l.Ledger.Apply(ledger.AppendVersion(nil, version.Latest)))
 }
 
 func (l *testLeader) readAccount() {

@@ -1,15 +1,12 @@
 package credit_test
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -32,17 +29,7 @@ const localAccountID, peerAccountID, peerShard = "us.alice", "us.bob", 1
 //
 // barrier_test.go has the commands of the credit barrier.
 func TestScenarios(t *testing.T) {
-	for _, number := range []version.Number{version.V4, version.Latest} {
-		t.Run(fmt.Sprint("version_", number), func(t *testing.T) { runScenarios(t, number) })
-	}
-}
-
-func runScenarios(t *testing.T, number version.Number) {
 	shardtest.RunScenarios(t, 2, func(s *shardtest.Scenario) shardtest.Component {
-		// The files of a source start at version 4, at which a round is answered without a commit.
-		if s.Turn.ClusterVersion = number; strings.Contains(s.T.Name(), "/source_") {
-			s.Turn.ClusterVersion = version.V4
-		}
 		l := &testLeader{Scenario: s, peer: s.OpenLedger(0, peerShard)}
 		l.outgoing = []stream.Cursor{s.Ledger.GetCreditBacklog(peerShard).GetStart()}
 		l.incoming = []stream.Cursor{l.peer.GetCreditBacklog(0).GetStart()}
@@ -66,7 +53,7 @@ func runScenarios(t *testing.T, number version.Number) {
 					l.exchange.ResendCredits(peerShard)
 				},
 				"enable": l.enableBarrier, "read": l.readAccount, "watch": l.watchAccount, "release": l.releaseWatch, "end": l.receiveEnd,
-				"check": l.checkAccount, "round": l.receiveRound, "lookup": l.lookUpTransfer, "upgrade": l.upgradeCluster,
+				"check": l.checkAccount, "round": l.receiveRound, "lookup": l.lookUpTransfer,
 			},
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/background"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
@@ -68,7 +67,7 @@ func (e *Exchange) GetTable() *Table { return e.fetcher.table }
 func (e *Exchange) IsFilling() bool {
 	for shard, progress := range e.fetcher.cursors {
 		if !progress.hasCaughtUp && e.source.findLedger(shard) == nil {
-			return e.turn.ClusterVersion >= version.V4 && !e.fetcher.isFull()
+			return !e.fetcher.isFull()
 		}
 	}
 	return false
@@ -88,9 +87,6 @@ func (e *Exchange) ReceiveMessages(from config.NodeID, envelope *wire.Envelope) 
 
 // Tick sends requests, and offers the pending work to the budgets.
 func (e *Exchange) Tick() {
-	if e.turn.ClusterVersion < version.V4 {
-		return
-	}
 	replicaCount, accountCount, openedCount := e.observeReplicas()
 	if replicaCount == 0 {
 		return // The node cannot lead.

@@ -10,7 +10,6 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -182,9 +181,6 @@ func (r *testRegion) configureNode() {
 	if r.Command.HasArg("backfill-share") {
 		node.backfillShare = float64(r.GetInteger("backfill-share")) / 100
 	}
-	if r.Command.HasArg("version") {
-		node.turn.ClusterVersion = version.Number(r.GetInteger("version"))
-	}
 	if r.Command.HasArg("memory") {
 		node.turn.Tuning.MemorySize = int(r.GetInteger("memory"))
 	}
@@ -201,7 +197,7 @@ func (r *testRegion) deliverPages() {
 //
 //	start shards=N                 replaces the nodes; a file starts with 2 shards
 //	open-many shard=N count=N      opens us.sSHARD-0, us.sSHARD-1, ...
-//	node name=NAME [replaying] [share=PERCENT] [backfill-share=PERCENT] [version=N] [memory=BYTES]
+//	node name=NAME [replaying] [share=PERCENT] [backfill-share=PERCENT] [memory=BYTES]
 //	hold-pages                     withholds pages from the requester
 //	deliver-pages indexes=(N,...)  delivers those of the withheld pages, and ends hold-pages
 //	find account=ID                looks up an account of shard 0 in the requester's table

@@ -13,7 +13,6 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/annotation"
 	"woodhaven.example/escrowdb/internal/base/timing"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
@@ -201,7 +200,7 @@ func TestPageOfAStatementEndsBeforeItsTimeout(t *testing.T) {
 	}
 }
 
-func TestPageOfRefundsEndsBeforeItsTimeoutFromVersion5(t *testing.T) {
+func TestPageOfRefundsEndsBeforeItsTimeout(t *testing.T) {
 	const refundCount = 900
 	c := ledgertest.NewArchivingCluster(t)
 	ledgertest.AddDeposits(c, refundCount)
@@ -214,14 +213,9 @@ func TestPageOfRefundsEndsBeforeItsTimeoutFromVersion5(t *testing.T) {
 	r := newArchivedReader(c)
 	r.ticksPerRound = int(200 * time.Millisecond / timing.TickInterval)
 	request := &wire.Request{Account: ledgertest.Alice, Payees: []*pb.Payee{{To: ledgertest.Shop}}, Terms: &wire.Terms{RelatedId: "us.order"}, PageSize: 1000}
-	servePage := func(clusterVersion version.Number) []*wire.Response {
-		c.ClearCache(ledgertest.US)
-		r.Turn.ClusterVersion = clusterVersion
-		return r.serveRequests(r.reader.ReplyWithRefunds, 2*time.Second, request)
-	}
-	require.Empty(t, servePage(version.V4))
 	for hasMore := true; hasMore; {
-		responses := servePage(version.V5)
+		c.ClearCache(ledgertest.US)
+		responses := r.serveRequests(r.reader.ReplyWithRefunds, 2*time.Second, request)
 		require.Len(t, responses, 1, "the page has timed out")
 		for _, refund := range responses[0].Listing.Refunds {
 			require.Equal(t, fmt.Sprint("us.refund-", request.PageStart), refund.Id)

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/listing"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -83,8 +82,7 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 		}
 		return true, nil
 	}, func() bool {
-		// The router of an earlier release would take a short page for the last one.
-		if len(page.Refunds) == 0 || r.turn.ClusterVersion < version.V5 {
+		if len(page.Refunds) == 0 {
 			return false
 		}
 		page.Next = new(wire.ListingPosition)
