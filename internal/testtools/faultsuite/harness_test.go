@@ -81,6 +81,11 @@ type testCluster struct {
 
 // startCluster starts the first regionCount regions of the default topology, with three nodes and a witness each.
 func startCluster(t *testing.T, regionCount int, nodeArguments ...string) *testCluster {
+	return startClusterWithOptions(t, regionCount, devcluster.Options{NodeArguments: nodeArguments})
+}
+
+// startClusterWithOptions sets the directory, the executable, the ports, the shards and the topology of options.
+func startClusterWithOptions(t *testing.T, regionCount int, options devcluster.Options) *testCluster {
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	layout := topology.NewDefault()
@@ -94,10 +99,9 @@ func startCluster(t *testing.T, regionCount int, nodeArguments ...string) *testC
 	c.epoch, c.regions = time.Now(), layout.Regions
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	c.Cluster, err = devcluster.Start(ctx, devcluster.Options{
-		DataDirectory: directory, Executable: executable, BasePort: new(0), ShardCount: new(shardCount), Topology: layout,
-		NodeArguments: nodeArguments,
-	})
+	options.DataDirectory, options.Executable, options.BasePort = directory, executable, new(0)
+	options.ShardCount, options.Topology = new(shardCount), layout
+	c.Cluster, err = devcluster.Start(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if require.NoError(t, c.Stop()); !t.Failed() {

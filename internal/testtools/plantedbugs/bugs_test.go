@@ -81,6 +81,12 @@ var scenarioBugs = []plantedBug{
 }
 
 var plantedBugs = []plantedBug{
+	{"gateway_is_witness", "kill", []substitution{
+		{"core/witness/witness.go", "region := id.Region(); !node.Gateway {", "region := id.Region(); true {"},
+	}},
+	{"gateway_misses_restore", "restore", []substitution{
+		{"core/replica/gateway.go", "if restoreVersion == h.disk.record.RestoreVersion {", "if true {"},
+	}},
 	{"delete_before_verification", "archive", []substitution{
 		{"storage/archive/upload.go", "err == nil && bytes.Equal(data, o.data)", "true || bytes.Equal(data, o.data)"},
 		{"storage/archive/check.go", "range segments {", "range segments[:0] {"},

@@ -63,7 +63,7 @@ func (o *regionOperator) runStep() {
 	next, moves := admin.PlanStep(s.cluster, o.region, 1+s.random.IntN(3))
 	if s.counters["sim_moves"] += uint64(len(moves)); next != nil {
 		o.applyCluster(next)
-	} else if target := s.drawServer(o.region); s.cluster.GetNode(target.id).State == config.NodeDraining && s.random.drawChance(0.1) {
+	} else if target := s.drawEntryNode(o.region); s.cluster.GetNode(target.id).State == config.NodeDraining && s.random.drawChance(0.1) {
 		next := s.cluster.NewRegionSuccessor(o.region)
 		next.GetNode(target.id).State = config.NodeRemoved
 		o.applyCluster(next)
@@ -86,8 +86,10 @@ func (o *regionOperator) drawNodeChange() *config.Cluster {
 			// The first change replaces a node, so that every run moves a replica.
 			old := next.GetNode(s.cluster.PlaceGroups(o.region)[0][s.random.IntN(config.ReplicaCount)])
 			old.State, settings.Nodes[index].Zone = config.NodeDraining, old.Zone
+		} else if len(home.gateways) > 0 {
+			settings.Nodes[index].Gateway = s.random.drawChance(0.5)
 		}
-	} else if target := next.GetNode(s.drawServer(o.region).id); target.State == "" {
+	} else if target := next.GetNode(s.drawEntryNode(o.region).id); target.State == "" {
 		target.State = config.NodeDraining
 	} else {
 		target.State = ""
@@ -118,7 +120,11 @@ func (o *regionOperator) followMembership(cluster *config.Cluster) {
 	home := o.s.regions[o.region]
 	for index, settings := range cluster.Regions[o.region].Nodes {
 		if target := home.nodes[index]; target.cluster == nil {
-			target.cluster, target.isAbsent, home.servers = cluster, false, append(home.servers, target)
+			if target.cluster, target.isAbsent = cluster, false; settings.Gateway {
+				home.gateways = append(home.gateways, target)
+			} else {
+				home.servers = append(home.servers, target)
+			}
 			o.s.scheduleAfter(0, target.startProcess)
 		} else if settings.State == config.NodeRemoved && !target.isAbsent {
 			target.markAbsent()

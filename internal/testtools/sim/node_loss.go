@@ -71,7 +71,8 @@ func (n *node) destroyMachine() {
 
 func (n *node) markAbsent() {
 	home := n.s.regions[n.id.Region()]
-	n.isAbsent, home.servers = true, slices.DeleteFunc(slices.Clone(home.servers), func(server *node) bool { return server == n })
+	isSelf := func(other *node) bool { return other == n }
+	n.isAbsent, home.servers, home.gateways = true, slices.DeleteFunc(slices.Clone(home.servers), isSelf), slices.DeleteFunc(slices.Clone(home.gateways), isSelf)
 }
 
 // findMissingReplica describes a group of the region that is placed on a destroyed node or is being re-created, or returns "".
