@@ -18,6 +18,10 @@ const (
 	relaxedGatewayUtilization, saturatedGatewayUtilization = 0.45, 0.95
 	// smoothingFactor is the weight of one period's utilization, which the kernel counts in only 20 ticks.
 	smoothingFactor = 0.4
+	// The relief rises by at most reliefStep per period, and stays 0 for the staleSampleCount samples that predate new streams.
+	reliefStep, staleSampleCount = 0.1, 2
+	// maxReliefFactor bounds the messages that a node gets before it notices a surge, or that its machine has become slow.
+	maxReliefFactor = 3
 	// maxLeaderInterval limits the square root rule, so that a payment has the time for its round and its commit.
 	maxLeaderInterval = 15 * time.Millisecond
 	// intervalPerStream limits a loaded node to 1,333 packets per second for its streams, until timing.MaxBatchInterval applies.
@@ -66,6 +70,10 @@ type Pacer struct {
 	isNotServing bool
 	// busyStreams counts the streams that became busy, and operations those of all streams.
 	busyStreams, operations periodCounter
+	// relief, up to 1, is how far the interval of a node with replicas has moved from getLoadedInterval to the shortest. It was
+	// measured with about measuredStreamCount busy streams. More streams would overload the node before a sample shows it, so
+	// they reset the relief.
+	relief, measuredStreamCount float64
 }
 
 // Stream is a Pacer's state for one stream.
@@ -91,8 +99,10 @@ func (c *periodCounter) addEvents(index int64, count int) {
 func (p *Pacer) SetNodeState(state NodeState) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.relief = min(p.relief+reliefStep, 1-getPressure(state.Utilization, relaxedUtilization, loadedUtilization))
 	state.Utilization = p.state.Utilization + smoothingFactor*(min(state.Utilization, 1)-p.state.Utilization)
 	p.state = state
+	p.measuredStreamCount = max(float64(p.busyStreams.previous), (1-reliefStep)*p.measuredStreamCount)
 }
 
 // SetServing sets Advice.IsNotServing, which must not wait for the end of a period.
@@ -117,7 +127,9 @@ func (p *Pacer) ObserveBatch(stream *Stream, operationCount int, now time.Durati
 	if stream.batches.addEvents(index, batchCount); stream.batches.current == busyBatchCount {
 		busyCount = batchCount
 	}
-	p.busyStreams.addEvents(index, busyCount)
+	if p.busyStreams.addEvents(index, busyCount); float64(p.busyStreams.current) > 1.5*p.measuredStreamCount+1 {
+		p.relief = -staleSampleCount * reliefStep
+	}
 	stream.operations.addEvents(index, operationCount)
 	p.operations.addEvents(index, operationCount)
 	isMinor := maxDirectStreamCount*(stream.operations.current+stream.operations.previous) < p.operations.current+p.operations.previous
@@ -129,12 +141,13 @@ func (p *Pacer) ObserveBatch(stream *Stream, operationCount int, now time.Durati
 
 func (p *Pacer) getBatchInterval() time.Duration {
 	if p.state.IsGateway {
-		return p.interpolate(0, timing.MaxBatchInterval, relaxedGatewayUtilization, saturatedGatewayUtilization)
+		return time.Duration(getPressure(p.state.Utilization, relaxedGatewayUtilization, saturatedGatewayUtilization) * float64(timing.MaxBatchInterval))
 	}
 	if p.state.RoundInterval == 0 {
 		return 0
 	}
-	return p.interpolate(p.state.RoundInterval, p.getLoadedInterval(), relaxedUtilization, loadedUtilization)
+	longest := p.getLoadedInterval()
+	return longest - time.Duration(max(0, p.relief)*float64(longest-max(p.state.RoundInterval, longest/maxReliefFactor)))
 }
 
 // getLoadedInterval is the longest useful interval of a node with replicas. The load of a node with one stream has other causes.
@@ -149,7 +162,7 @@ func (p *Pacer) getLoadedInterval() time.Duration {
 	return min(max(interval, time.Duration(streamCount)*intervalPerStream), timing.MaxBatchInterval)
 }
 
-func (p *Pacer) interpolate(shortest, longest time.Duration, lowUtilization, highUtilization float64) time.Duration {
-	fraction := min(max((p.state.Utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
-	return shortest + time.Duration(fraction*float64(longest-shortest))
+// getPressure returns where utilization lies between two others, from 0 to 1.
+func getPressure(utilization, lowUtilization, highUtilization float64) float64 {
+	return min(max((utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
 }

@@ -11,22 +11,16 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-const roundInterval = 6 * time.Millisecond
+const roundInterval, loadDuration = 6 * time.Millisecond, 8 * time.Second
 
-// newPacer returns a Pacer whose smoothed utilization has reached that of state.
-func newPacer(state NodeState) *Pacer {
-	pacer := new(Pacer)
-	for range 200 {
-		pacer.SetNodeState(state)
-	}
-	return pacer
-}
-
-// sendBatches sends a batch of each size on a stream of its own every timing.MaxBatchInterval for one second, and returns the last
-// advice for each.
-func sendBatches(pacer *Pacer, sizes ...int) []Advice {
+// sendBatches sends a batch of each size on a stream of its own every timing.MaxBatchInterval for loadDuration, while the node has
+// state. It returns the last advice for each.
+func sendBatches(pacer *Pacer, state NodeState, sizes ...int) []Advice {
 	streams, advice := make([]Stream, len(sizes)), make([]Advice, len(sizes))
-	for now := time.Duration(0); now < time.Second; now += timing.MaxBatchInterval {
+	for now := time.Duration(0); now < loadDuration; now += timing.MaxBatchInterval {
+		if now%period == 0 {
+			pacer.SetNodeState(state)
+		}
 		pacer.ObserveBatch(new(Stream), 1, now) // A stream with one batch is not busy.
 		for index, size := range sizes {
 			advice[index] = pacer.ObserveBatch(&streams[index], size, now)
@@ -43,34 +37,44 @@ func TestBatchIntervalOfALoadedNodeGrowsWithTheBusyStreams(t *testing.T) {
 		100: {timing.MaxBatchInterval, timing.MaxBatchInterval},
 	} {
 		for isLeader, interval := range map[bool]time.Duration{true: expected.leader, false: expected.follower} {
-			pacer := newPacer(NodeState{RoundInterval: roundInterval, IsLeader: isLeader, Utilization: 0.7})
-			for _, advice := range sendBatches(pacer, slices.Repeat([]int{1}, streamCount)...) {
+			pacer, state := new(Pacer), NodeState{RoundInterval: roundInterval, IsLeader: isLeader, Utilization: 0.7}
+			for _, advice := range sendBatches(pacer, state, slices.Repeat([]int{1}, streamCount)...) {
 				require.Equal(t, interval, advice.BatchInterval, "%d streams, isLeader %v", streamCount, isLeader)
 			}
-			require.Equal(t, roundInterval, pacer.ObserveBatch(new(Stream), 1, time.Second+period).BatchInterval, "after an idle period")
+			require.Equal(t, roundInterval, pacer.ObserveBatch(new(Stream), 1, loadDuration+period).BatchInterval, "after an idle period")
 		}
 	}
 }
 
 func TestBatchIntervalFollowsTheUtilization(t *testing.T) {
 	for utilization, expected := range map[float64]struct{ leader, gateway time.Duration }{
-		0.25: {roundInterval, 0}, 0.6: {17200 * time.Microsecond, 6 * time.Millisecond}, 1.3: {timing.MaxBatchInterval, timing.MaxBatchInterval},
+		0.25: {timing.MaxBatchInterval / maxReliefFactor, 0}, 0.6: {17333 * time.Microsecond, 6 * time.Millisecond}, 1.3: {timing.MaxBatchInterval, timing.MaxBatchInterval},
 	} {
 		sizes := slices.Repeat([]int{1}, 64)
-		leader := sendBatches(newPacer(NodeState{RoundInterval: roundInterval, IsLeader: true, Utilization: utilization}), sizes...)
+		leader := sendBatches(new(Pacer), NodeState{RoundInterval: roundInterval, IsLeader: true, Utilization: utilization}, sizes...)
 		require.InDelta(t, expected.leader, leader[0].BatchInterval, float64(time.Microsecond), "leader at %v", utilization)
-		gateway := sendBatches(newPacer(NodeState{IsGateway: true, Utilization: utilization}), sizes...)
+		gateway := sendBatches(new(Pacer), NodeState{IsGateway: true, Utilization: utilization}, sizes...)
 		require.InDelta(t, expected.gateway, gateway[0].BatchInterval, float64(time.Microsecond), "gateway at %v", utilization)
 	}
 }
 
-func TestPacerWithoutNodeStateAsksForNothing(t *testing.T) {
-	require.Equal(t, make([]Advice, 20), sendBatches(new(Pacer), slices.Repeat([]int{1}, 20)...))
+func TestNewStreamsGetTheLoadedIntervalUntilTheLoadIsMeasured(t *testing.T) {
+	pacer, streams := new(Pacer), make([]Stream, 16)
+	require.Equal(t, roundInterval, sendBatches(pacer, NodeState{RoundInterval: roundInterval, IsLeader: true, Utilization: 0.1}, 1, 1)[0].BatchInterval)
+	var advice Advice
+	for index := range busyBatchCount * len(streams) {
+		advice = pacer.ObserveBatch(&streams[index%len(streams)], 1, loadDuration)
+	}
+	require.Equal(t, timing.MaxBatchInterval, advice.BatchInterval)
+}
+
+func TestNodeWithoutARoundIntervalAsksForNothing(t *testing.T) {
+	require.Equal(t, make([]Advice, 20), sendBatches(new(Pacer), NodeState{}, slices.Repeat([]int{1}, 20)...))
 }
 
 func TestLoadedLeaderSendsOnlyMinorStreamsToGateways(t *testing.T) {
 	countAdvised := func(state NodeState, sizes ...int) int {
-		return len(slices.DeleteFunc(sendBatches(newPacer(state), sizes...), func(advice Advice) bool { return !advice.PrefersGateways }))
+		return len(slices.DeleteFunc(sendBatches(new(Pacer), state, sizes...), func(advice Advice) bool { return !advice.PrefersGateways }))
 	}
 	loaded, fleet := NodeState{IsLeader: true, Utilization: 0.5}, slices.Repeat([]int{2}, 20)
 	require.Zero(t, countAdvised(loaded, 30))

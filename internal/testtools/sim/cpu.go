@@ -45,7 +45,10 @@ type processor struct {
 type timeRange struct{ start, end time.Duration }
 
 func drawProcessor(random source, startTime time.Duration) *processor {
-	return &processor{startTime: startTime, slowdown: 1 + random.Float64()*(maxSlowdown-1), periodEnd: random.drawUniform(quotaPeriod)}
+	return &processor{
+		startTime: startTime, sampleTime: startTime, utilization: 1,
+		slowdown: 1 + random.Float64()*(maxSlowdown-1), periodEnd: random.drawUniform(quotaPeriod),
+	}
 }
 
 // addWork returns the time from now until work of the given cost has ended.
@@ -82,10 +85,11 @@ func (p *processor) getBusyShare(now time.Duration) float64 {
 	return float64(p.totalTime) / float64(now-p.startTime)
 }
 
-// sampleUtilization implements replica.Options.SampleUtilization. As in production, its result is one period old.
+// sampleUtilization implements replica.Options.SampleUtilization. As in production, its result is one period old. The time that
+// startTime exempts counts as loaded, since no machine goes from free to saturated with the same clients.
 func (n *node) sampleUtilization() float64 {
 	p := n.processor
-	if p == nil {
+	if p == nil || n.s.now < p.startTime {
 		return n.s.sampleUtilization()
 	}
 	previous := p.utilization
