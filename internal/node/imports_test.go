@@ -36,6 +36,7 @@ func TestImportsPointDownward(t *testing.T) {
 	for layer, names := range []string{
 		"node",
 		"node/server node/transport node/console credentials storage/objectstore node/statementcsv",
+		"node/httpio",
 		"replica",
 		"shard coordinator",
 		"shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",

@@ -11,6 +11,7 @@ package rawio
 import (
 	"bytes"
 	"errors"
+	"net"
 	"os"
 	"runtime"
 	"slices"
@@ -20,6 +21,22 @@ import (
 // IsEnabled reports whether GOMAXPROCS is 1 on a supported system, and ESCROWDB_RAW_IO is not 0.
 func IsEnabled() bool {
 	return isSupported && runtime.GOMAXPROCS(0) == 1 && os.Getenv("ESCROWDB_RAW_IO") != "0"
+}
+
+// ControlFunc is syscall.RawConn.Control.
+type ControlFunc func(use func(descriptor uintptr)) error
+
+// AdoptClientConnection returns tcp, or if IsEnabled, a replacement that uses raw system calls and is polled in turns. It takes
+// ownership of tcp, also after an error.
+func AdoptClientConnection(tcp *net.TCPConn) (net.Conn, ControlFunc, error) {
+	raw, err := tcp.SyscallConn()
+	switch {
+	case err != nil:
+		return nil, nil, errors.Join(err, tcp.Close())
+	case IsEnabled():
+		return moveToTurnPoller(tcp, raw)
+	}
+	return tcp, raw.Control, nil
 }
 
 // FileID identifies a file. An inode number alone does not, since the files of a volume and of its snapshot have the same ones.

@@ -31,15 +31,29 @@ func TestEnabledByDefaultWithOneProcessor(t *testing.T) {
 }
 
 // connectPair returns a plain connection and its wrapped peer.
-func connectPair(t *testing.T) (*net.TCPConn, net.Conn) {
+func connectPair(t *testing.T) (*net.TCPConn, net.Conn) { return connectPairWith(t, WrapConnection) }
+
+func adoptConnection(connection net.Conn) net.Conn {
+	adopted, _, _ := AdoptClientConnection(connection.(*net.TCPConn))
+	return adopted
+}
+
+// runWithEachWrapper runs test for the connections of peers and for those of clients.
+func runWithEachWrapper(t *testing.T, test func(t *testing.T, wrap func(net.Conn) net.Conn)) {
+	t.Run("peer", func(t *testing.T) { test(t, WrapConnection) })
+	t.Run("client", func(t *testing.T) { test(t, adoptConnection) })
+}
+
+func connectPairWith(t *testing.T, wrap func(net.Conn) net.Conn) (*net.TCPConn, net.Conn) {
 	useOneProcessor(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	dialed, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	accepted, err := WrapListener(listener).Accept()
+	accepted, err := listener.Accept()
 	require.NoError(t, err)
+	accepted = wrap(accepted)
 	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
 	_, isPlain := accepted.(*net.TCPConn)
 	require.Equal(t, isSupported, !isPlain)
@@ -53,34 +67,41 @@ func generateBytes(size int) []byte {
 }
 
 func TestWrappedConnectionImplementsNetConn(t *testing.T) {
-	nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {
-		plain, wrapped := connectPair(t)
-		return wrapped, WrapConnection(plain), func() { _, _ = plain.Close(), wrapped.Close() }, nil
+	runWithEachWrapper(t, func(t *testing.T, wrap func(net.Conn) net.Conn) {
+		nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {
+			plain, wrapped := connectPairWith(t, wrap)
+			other := wrap(plain)
+			return wrapped, other, func() { _, _ = other.Close(), wrapped.Close() }, nil
+		})
 	})
 }
 
 func TestWriteLargerThanTheSocketBufferIsComplete(t *testing.T) {
-	plain, wrapped := connectPair(t)
-	expected := generateBytes(16 << 20)
-	var writer errgroup.Group
-	writer.Go(func() error {
-		defer wrapped.Close()
-		_, err := wrapped.Write(expected)
-		return err
+	runWithEachWrapper(t, func(t *testing.T, wrap func(net.Conn) net.Conn) {
+		plain, wrapped := connectPairWith(t, wrap)
+		expected := generateBytes(16 << 20)
+		var writer errgroup.Group
+		writer.Go(func() error {
+			defer wrapped.Close()
+			_, err := wrapped.Write(expected)
+			return err
+		})
+		actual, err := io.ReadAll(plain)
+		require.NoError(t, err)
+		require.NoError(t, writer.Wait())
+		require.True(t, bytes.Equal(expected, actual))
 	})
-	actual, err := io.ReadAll(plain)
-	require.NoError(t, err)
-	require.NoError(t, writer.Wait())
-	require.True(t, bytes.Equal(expected, actual))
 }
 
 func TestResetIsReportedAsASocketError(t *testing.T) {
-	plain, wrapped := connectPair(t)
-	require.NoError(t, plain.SetLinger(0))
-	require.NoError(t, plain.Close())
-	_, err := wrapped.Read(make([]byte, 1))
-	require.ErrorIs(t, err, syscall.ECONNRESET)
-	require.ErrorAs(t, err, new(*net.OpError))
-	_, err = wrapped.Write([]byte{1})
-	require.ErrorIs(t, err, syscall.EPIPE)
+	runWithEachWrapper(t, func(t *testing.T, wrap func(net.Conn) net.Conn) {
+		plain, wrapped := connectPairWith(t, wrap)
+		require.NoError(t, plain.SetLinger(0))
+		require.NoError(t, plain.Close())
+		_, err := wrapped.Read(make([]byte, 1))
+		require.ErrorIs(t, err, syscall.ECONNRESET)
+		require.ErrorAs(t, err, new(*net.OpError))
+		_, err = wrapped.Write([]byte{1})
+		require.ErrorIs(t, err, syscall.EPIPE)
+	})
 }

@@ -4,6 +4,7 @@ package rawio
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -81,7 +82,7 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 	case err != nil:
 		return 0, err
 	case c.readErrno != 0:
-		return 0, c.wrapError("read", c.readErrno)
+		return 0, newSocketError(c, "read", c.readErrno)
 	case c.readCount == 0 && len(buffer) > 0:
 		return 0, io.EOF
 	}
@@ -112,22 +113,15 @@ func (c *rawConnection) Write(data []byte) (writtenCount int, err error) {
 		return errno != syscall.EAGAIN
 	})
 	if err == nil && errno != 0 {
-		err = c.wrapError("write", errno)
+		err = newSocketError(c, "write", errno)
 	}
 	return writtenCount, err
 }
 
-// wrapError returns the error that a net.TCPConn returns for errno.
-func (c *rawConnection) wrapError(operation string, errno syscall.Errno) error {
-	return &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(operation, errno)}
-}
-
-type rawListener struct{ net.Listener }
-
-// WrapListener applies WrapConnection to each accepted connection.
-func WrapListener(listener net.Listener) net.Listener { return rawListener{listener} }
-
-func (l rawListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	return WrapConnection(connection), err
+// newSocketError returns the error that a net.TCPConn returns for cause.
+func newSocketError(c net.Conn, operation string, cause error) error {
+	if errno, isErrno := errors.AsType[syscall.Errno](cause); isErrno {
+		cause = os.NewSyscallError(operation, errno)
+	}
+	return &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: cause}
 }

@@ -15,8 +15,9 @@ const isSupported = false
 // WrapConnection returns connection.
 func WrapConnection(connection net.Conn) net.Conn { return connection }
 
-// WrapListener returns listener.
-func WrapListener(listener net.Listener) net.Listener { return listener }
+func moveToTurnPoller(tcp *net.TCPConn, raw syscall.RawConn) (net.Conn, ControlFunc, error) {
+	return tcp, raw.Control, nil
+}
 
 // WriteNonblocking is syscall.Write.
 func WriteNonblocking(descriptor int, data []byte) (int, error) {

@@ -50,11 +50,8 @@ func (s *service) submitWithinLimit(
 	if !hasSlot {
 		return callLimitFailure, ConvertError(callLimitFailure)
 	}
-	defer s.queue.releaseSlot()
-	if !request.IsWrite() {
-		s.queue.readCount.Add(1)
-		defer s.queue.readCount.Add(-1)
-	}
+	s.queue.countRead(request, 1)
+	defer s.queue.releaseSlotOf(request)
 	if err := s.checkToken(getCallOptions(ctx)); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // callQueue counts the JSON requests and unary gRPC calls in flight, and holds those that exceed the backend's admission
@@ -82,7 +84,7 @@ func (q *callQueue) hasWriteReserve() bool {
 }
 
 // acquireSlot returns false if maxUnaryCalls are in flight below the admission limit, if the queue is full, or if endTime or the
-// end of ctx comes first. Otherwise the caller must call releaseSlot.
+// end of ctx comes first. Otherwise the caller must call countRead, and later releaseSlotOf.
 func (q *callQueue) acquireSlot(ctx context.Context, endTime time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -110,7 +112,25 @@ func (q *callQueue) acquireSlot(ctx context.Context, endTime time.Time) bool {
 	}
 }
 
-func (q *callQueue) releaseSlot() {
+// tryAcquireFreeSlot takes a slot for request if acquireSlot would return one at once.
+func (q *callQueue) tryAcquireFreeSlot(request *wire.Request) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.waiters.Len() > 0 || !q.hasSlotLocked() || !q.takeSlotLocked(maxUnaryCalls) {
+		return false
+	}
+	q.countRead(request, 1)
+	return true
+}
+
+func (q *callQueue) countRead(request *wire.Request, change int64) {
+	if !request.IsWrite() {
+		q.readCount.Add(change)
+	}
+}
+
+func (q *callQueue) releaseSlotOf(request *wire.Request) {
+	q.countRead(request, -1)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.activeCount--

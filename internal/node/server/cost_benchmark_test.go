@@ -68,10 +68,10 @@ func BenchmarkStreamReads(b *testing.B) {
 	cluster := configtest.NewCluster(1, config.ReplicaCount, config.ReplicaCount, "us", "eu", "sa", "ap", "af")
 	renderer := resultRenderer{converter: NewConverter(cluster, 0)}
 	var batch boundedBatch
+	var output []byte
 	for b.Loop() {
 		require.NoError(b, batch.UnmarshalVT(input))
-		output, err := Codec{}.Marshal(renderer.renderResults(completions))
+		output, err = appendMessage(output[:0], renderer.renderResults(completions))
 		require.NoError(b, err)
-		output.Free()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strings"
@@ -63,7 +62,7 @@ func (f *fixture) listInvalidHeaders() map[string]string {
 
 // listMethods returns every method of every service that the gRPC server has registered.
 func (f *fixture) listMethods(t *testing.T) (methods []protoreflect.MethodDescriptor) {
-	for name := range f.server.grpcServer.GetServiceInfo() {
+	for name := range newGRPCRouter(f.server.service).GetServiceInfo() {
 		descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
 		require.NoError(t, err)
 		serviceMethods := descriptor.(protoreflect.ServiceDescriptor).Methods()
@@ -94,15 +93,17 @@ func (f *fixture) callMethod(t *testing.T, method protoreflect.MethodDescriptor,
 	return status.Code(stream.RecvMsg(&emptypb.Empty{}))
 }
 
-func (f *fixture) callRoute(t *testing.T, handler http.Handler, pattern, header string) int {
+func (f *fixture) callRoute(t *testing.T, pattern, header string) int {
 	method, path, _ := strings.Cut(pathParameter.ReplaceAllString(strings.TrimSuffix(pattern, "{$}"), "us.a"), " ")
-	request := httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader("{}"))
+	request, err := http.NewRequestWithContext(t.Context(), method, f.httpURL+path, strings.NewReader("{}"))
+	require.NoError(t, err)
 	if header != "" {
 		request.Header.Set(authorizationHeader, header)
 	}
-	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
-	return recorder.Code
+	response, err := f.httpClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
 }
 
 // listPatterns returns the JSON routes of method, such as "GET /v1/audit".
@@ -123,7 +124,7 @@ func listPatterns(t *testing.T, method protoreflect.MethodDescriptor) (patterns 
 func TestEveryMethodAndJSONRouteChecksCredentials(t *testing.T) {
 	backend := &fixedBackend{response: &wire.Response{Code: wire.Code_UNAVAILABLE}}
 	f := startFixture(t, backend, nil)
-	handler, invalidHeaders := f.server.httpServer.Handler, f.listInvalidHeaders()
+	invalidHeaders := f.listInvalidHeaders()
 	adminHeader, _ := f.addAdminToken()
 	for _, method := range f.listMethods(t) {
 		t.Run(string(method.FullName()), func(t *testing.T) {
@@ -135,7 +136,7 @@ func TestEveryMethodAndJSONRouteChecksCredentials(t *testing.T) {
 			requireRejection := func(name, header string, expectedCode codes.Code, expectedStatus int) {
 				require.Equal(t, expectedCode, f.callMethod(t, method, header), name)
 				for _, pattern := range listPatterns(t, method) {
-					require.Equal(t, expectedStatus, f.callRoute(t, handler, pattern, header), "%s: %s", pattern, name)
+					require.Equal(t, expectedStatus, f.callRoute(t, pattern, header), "%s: %s", pattern, name)
 				}
 			}
 			for name, header := range invalidHeaders {
@@ -181,25 +182,23 @@ func TestEveryStreamOperationChecksItsScope(t *testing.T) {
 
 func TestEveryOtherRouteChecksCredentialsOrIsListedAsPublic(t *testing.T) {
 	publicPatterns := []string{"GET /healthz", "GET /readyz", "GET /openapi.json", "GET /{$}", "GET /console/{file}"}
-	f := startFixture(t, &fixedBackend{response: &wire.Response{Status: &pb.NodeStatus{Ready: true, Serving: true}}}, nil)
 	// A node with TLS is one that other hosts can reach.
+	f := startTLSFixture(t, &fixedBackend{response: &wire.Response{Status: &pb.NodeStatus{Ready: true, Serving: true}}})
 	service, tlsConfig, logger := f.server.service, &tls.Config{}, slog.New(slog.DiscardHandler)
-	httpServer, err := newHTTPServer(service, tlsConfig, logger)
-	require.NoError(t, err)
 	invalidHeaders := f.listInvalidHeaders()
 	for _, route := range service.listRoutes(tlsConfig, logger) {
 		if slices.Contains(publicPatterns, route.pattern) {
 			continue
 		}
 		for name, header := range invalidHeaders {
-			require.Equal(t, http.StatusUnauthorized, f.callRoute(t, httpServer.Handler, route.pattern, header), "%s: %s",
+			require.Equal(t, http.StatusUnauthorized, f.callRoute(t, route.pattern, header), "%s: %s",
 				route.pattern, name)
 		}
 		if !strings.HasPrefix(route.pattern, "GET ") {
-			require.Equal(t, http.StatusForbidden, f.callRoute(t, httpServer.Handler, route.pattern, f.readHeader), route.pattern)
+			require.Equal(t, http.StatusForbidden, f.callRoute(t, route.pattern, f.readHeader), route.pattern)
 		}
 	}
-	require.Equal(t, http.StatusOK, f.callRoute(t, httpServer.Handler, "GET /metrics", f.readHeader))
+	require.Equal(t, http.StatusOK, f.callRoute(t, "GET /metrics", f.readHeader))
 }
 
 func TestRevocationEndsEveryOpenStream(t *testing.T) {

@@ -29,8 +29,8 @@ func newFieldError(field string, value any, format string, arguments ...any) err
 	}
 }
 
-// detailedError is a status with ErrorDetails. Its text lacks the prefix "rpc error: code = ...", since the gateway copies the
-// text of a decoder's error into its response.
+// detailedError is a status with ErrorDetails. Its text lacks the prefix "rpc error: code = ...", since other errors
+// quote it.
 type detailedError struct {
 	code    codes.Code
 	message string

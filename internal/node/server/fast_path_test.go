@@ -11,9 +11,10 @@ import (
 )
 
 func TestEverySpellingOfABodyIDIsComparedWithThePath(t *testing.T) {
-	pathParameters := map[string]string{"account_id": "us.a", "hold_id": "us.h"}
-	for _, name := range []string{"account_id", "accountId", "ACCOUNT_ID", `\u0061ccount_id`, "hold_id", "holdId"} {
-		require.ErrorContains(t, validateBodyIDs([]byte(`{"`+name+`":"us.other"}`), pathParameters), "the path names", name)
+	f := startFixture(t, &fixedBackend{response: new(wire.Response)}, nil)
+	for _, name := range []string{"account_id", "accountId", `\u0061ccount_id`, "hold_id", "holdId"} {
+		_, body := f.sendHTTP(t, "POST /v1/accounts/us.a/holds/us.h/voids", `{"`+name+`":"us.other"}`)
+		require.Contains(t, body, "the path names", name)
 	}
 }
 

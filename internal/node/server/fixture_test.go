@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -82,6 +83,8 @@ type fixture struct {
 	server      *Server
 	httpAddress string
 	grpcAddress string
+	httpURL     string
+	httpClient  *http.Client
 	connection  *grpc.ClientConn
 	client      pb.LedgerClient
 	readHeader  string
@@ -99,10 +102,11 @@ func startFixture(t testing.TB, backend Backend, tlsConfig *tls.Config) *fixture
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	f.httpAddress, f.grpcAddress = httpListener.Addr().String(), grpcListener.Addr().String()
+	f.httpURL, f.httpClient = "http://"+f.httpAddress, http.DefaultClient
 	f.server, err = Start(Options{Cluster: cluster, Backend: backend, TLS: tlsConfig}, httpListener, grpcListener)
 	require.NoError(t, err)
 	f.connection, err = grpc.NewClient(f.grpcAddress, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(Codec{})))
+		grpc.WithNoProxy())
 	require.NoError(t, err)
 	f.client = pb.NewLedgerClient(f.connection)
 	t.Cleanup(func() {
@@ -112,17 +116,37 @@ func startFixture(t testing.TB, backend Backend, tlsConfig *tls.Config) *fixture
 	return f
 }
 
+// startTLSFixture returns a fixture whose JSON requests use HTTP/2. Its gRPC client does not work.
+func startTLSFixture(t testing.TB, backend Backend) *fixture {
+	certificateSource := httptest.NewUnstartedServer(nil)
+	certificateSource.EnableHTTP2 = true
+	certificateSource.StartTLS()
+	t.Cleanup(certificateSource.Close)
+	f := startFixture(t, backend, certificateSource.TLS)
+	f.httpURL, f.httpClient = "https://"+f.httpAddress, certificateSource.Client()
+	return f
+}
+
+// makeListenerBusy opens as many connections as make a node deduct a request's wait in its socket.
+func (f *fixture) makeListenerBusy(t *testing.T) {
+	for range 1024 {
+		connection, err := net.Dial("tcp", f.httpAddress)
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+	}
+}
+
 // sendHTTP sends route, such as "GET /healthz", with the write token. headers are pairs of name and value.
 func (f *fixture) sendHTTP(t *testing.T, route, body string, headers ...string) (httpStatus int, responseBody string) {
 	method, path, _ := strings.Cut(route, " ")
-	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+f.httpAddress+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(t.Context(), method, f.httpURL+path, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded") // curl's default
 	request.Header.Set(authorizationHeader, f.writeHeader)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := f.httpClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)

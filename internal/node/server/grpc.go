@@ -2,100 +2,304 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/encoding"
-	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/tap"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/node/httpio"
 )
 
 // MaxMessageSize is the limit on one gRPC request message, in bytes.
 const MaxMessageSize = 4 << 20
 
-// streamWorkerCount goroutines serve calls on stacks that have already grown. A call that finds none idle gets a new one.
-const streamWorkerCount = 64
+const (
+	// messagePrefixSize is that of the compression flag and the length before each message.
+	messagePrefixSize = 5
+	// maxUnreadStreamSize is the size of unread responses above which a stream receives no further message.
+	maxUnreadStreamSize = 4 << 20
+	grpcContentType     = "application/grpc"
+)
 
-func newGRPCServer(service *service, tlsConfig *tls.Config) *grpc.Server {
-	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(Codec{}),
-		// Unlike an interceptor, a tap handle rejects a call before its message is received and decoded.
-		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-			if isHealthMethod(info.FullMethodName) {
-				return ctx, nil
-			}
-			return service.parseHeaders(ctx, info.Header.Get)
-		}),
-		grpc.StreamInterceptor(service.interceptStream),
-		grpc.NumStreamWorkers(streamWorkerCount),
-		grpc.MaxRecvMsgSize(MaxMessageSize),
-		grpc.MaxHeaderListSize(maxHeaderSize),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		// Static windows disable bandwidth estimation, which sends a ping per round trip.
-		grpc.StaticStreamWindowSize(MaxMessageSize),
-		grpc.StaticConnWindowSize(4 * MaxMessageSize),
-		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	}
-	if tlsConfig != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(tlsConfig)))
-	}
-	server := grpc.NewServer(options...)
-	pb.RegisterLedgerServer(server, service)
-	healthpb.RegisterHealthServer(server, &healthService{service: service})
-	reflection.Register(server)
-	return server
+var (
+	grpcHeader = []httpio.Field{{Name: "content-type", Value: grpcContentType}}
+	okTrailer  = []httpio.Field{{Name: "grpc-status", Value: "0"}}
+	// timeoutUnits are the suffixes of a grpc-timeout.
+	timeoutUnits = [...]time.Duration{'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': 1, 255: 0}
+	// bufferPool holds the buffers into which responses are encoded.
+	bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// grpcRouter serves the generated descriptions of gRPC services over package httpio. It implements reflection.GRPCServer.
+type grpcRouter struct {
+	service *service
+	// methods has keys such as "/escrowdb.v1.Ledger/Transfer".
+	methods  map[string]*method
+	services map[string]grpc.ServiceInfo
 }
 
-// Codec is the standard protobuf codec, except that it uses a message's vtprotobuf methods if it has them.
-type Codec struct{}
+func newGRPCRouter(service *service) *grpcRouter {
+	router := &grpcRouter{service: service, methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{}}
+	pb.RegisterLedgerServer(router, service)
+	healthpb.RegisterHealthServer(router, &healthService{service: service})
+	reflection.Register(router)
+	return router
+}
 
-// messagePool has more size classes than gRPC's default pool, which clears 1 MiB for each message above 32 KiB. The constructor
-// fails only for an exponent above the word size.
-var messagePool, _ = mem.NewBinaryTieredBufferPool(8, 12, 14, 15, 16, 17, 18, 19, 20)
+func (r *grpcRouter) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	r.services[description.ServiceName] = grpc.ServiceInfo{Metadata: description.Metadata}
+	// Load balancers and kubelets send no token.
+	prefix, isPublic := "/"+description.ServiceName+"/", description.ServiceName == healthpb.Health_ServiceDesc.ServiceName
+	for _, unary := range description.Methods {
+		r.methods[prefix+unary.MethodName] = &method{
+			implementation: implementation, unary: unary.Handler, isPublic: isPublic, isInline: slices.Contains(inlineMethods, unary.MethodName),
+		}
+	}
+	for _, stream := range description.Streams {
+		r.methods[prefix+stream.StreamName] = &method{implementation: implementation, stream: stream.Handler, isPublic: isPublic}
+	}
+}
 
-// Name implements encoding.CodecV2.
-func (Codec) Name() string { return protocodec.Name }
+func (r *grpcRouter) GetServiceInfo() map[string]grpc.ServiceInfo { return r.services }
 
-// Marshal implements encoding.CodecV2.
-func (Codec) Marshal(value any) (mem.BufferSlice, error) {
-	message, ok := value.(interface {
+// openCall is an httpio.Handler.
+func (r *grpcRouter) openCall(request *httpio.Request) httpio.Call {
+	if types := request.GetHeader("content-type"); request.Method != http.MethodPost || len(types) == 0 || !strings.HasPrefix(types[0], grpcContentType) {
+		_ = request.Send(newErrorResponse(http.StatusUnsupportedMediaType, status.Error(codes.InvalidArgument,
+			"this port serves gRPC, and expects a POST with the content type "+grpcContentType+"; the JSON API has its own port")))
+		return nil
+	}
+	c := new(grpcCall)
+	err := c.open(r.service, request, r.methods[request.Target], c)
+	if err == nil && c.method == nil {
+		err = status.Errorf(codes.Unimplemented, "unknown method %s", quoteValue(request.Target))
+	} else if err == nil {
+		err = c.parseTimeout()
+	}
+	switch {
+	case err != nil:
+		c.sendResponse(nil, err)
+		return nil
+	case c.method.unary != nil:
+		request.MaxBodySize = messagePrefixSize + MaxMessageSize
+	default:
+		request.IsStreamed = true
+		c.runBlocking(c.serveStream)
+	}
+	return c
+}
+
+type grpcCall struct{ call }
+
+func (c *grpcCall) parseTimeout() error {
+	const maxDigitCount, maxTimeout = 8, 100 * 365 * 24 * time.Hour
+	for _, text := range c.request.GetHeader("grpc-timeout") {
+		digitCount := len(text) - 1
+		count, err := strconv.ParseUint(text[:max(0, digitCount)], 10, 32)
+		if err != nil || digitCount > maxDigitCount || timeoutUnits[text[digitCount]] == 0 {
+			return newFieldError("grpc-timeout", text, "expected up to %d digits and a unit", maxDigitCount)
+		}
+		unit := timeoutUnits[text[digitCount]]
+		c.deadline = time.Now().Add(min(time.Duration(count), maxTimeout/unit) * unit)
+	}
+	return nil
+}
+
+// parseMessagePrefix returns the size of the message that follows.
+func parseMessagePrefix(prefix []byte) (int, error) {
+	switch size := binary.BigEndian.Uint32(prefix[1:]); {
+	case prefix[0] != 0:
+		return 0, status.Error(codes.Unimplemented, "the request message is compressed, expected no compression")
+	case size > MaxMessageSize:
+		// RESOURCE_EXHAUSTED, which gRPC libraries return here, would tell the client to retry.
+		return 0, status.Errorf(codes.InvalidArgument, "the request message has %d bytes, and the limit is %d", size, MaxMessageSize)
+	default:
+		return int(size), nil
+	}
+}
+
+var errMessageCount = status.Error(codes.InvalidArgument, "invalid request body: expected exactly one complete gRPC message")
+
+// HandleBody implements httpio.Call.
+func (c *grpcCall) HandleBody(body []byte, err error) {
+	if err != nil && !errors.Is(err, httpio.ErrBodyTooLarge) {
+		c.sendResponse(nil, convertBodyError(err))
+	} else if len(body) < messagePrefixSize {
+		c.sendResponse(nil, errMessageCount)
+	} else if size, err := parseMessagePrefix(body); err != nil {
+		c.sendResponse(nil, err)
+	} else if size != len(body)-messagePrefixSize {
+		c.sendResponse(nil, errMessageCount)
+	} else {
+		c.invokeUnary(body[messagePrefixSize:])
+	}
+}
+
+// decodeRequest prefers a message's vtprotobuf methods.
+func (*grpcCall) decodeRequest(body []byte, message any) (err error) {
+	if fast, isFast := message.(interface{ UnmarshalVT([]byte) error }); isFast {
+		err = fast.UnmarshalVT(body)
+	} else {
+		err = proto.Unmarshal(body, message.(proto.Message))
+	}
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "invalid request message: %v", err)
+	}
+	return nil
+}
+
+// appendMessage appends message with its prefix.
+func appendMessage(data []byte, message any) (_ []byte, err error) {
+	start := len(data) + messagePrefixSize
+	data = append(data, make([]byte, messagePrefixSize)...)
+	if fast, isFast := message.(interface {
 		SizeVT() int
 		MarshalToSizedBufferVT([]byte) (int, error)
-	})
-	if !ok {
-		return encoding.GetCodecV2(protocodec.Name).Marshal(value)
+	}); isFast {
+		size := fast.SizeVT()
+		data = slices.Grow(data, size)[:start+size]
+		_, err = fast.MarshalToSizedBufferVT(data[start:])
+	} else {
+		data, err = proto.MarshalOptions{}.MarshalAppend(data, message.(proto.Message))
 	}
-	size := message.SizeVT()
-	if mem.IsBelowBufferPoolingThreshold(size) {
-		data := make([]byte, size)
-		_, err := message.MarshalToSizedBufferVT(data)
-		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "cannot encode the response: %v", err)
 	}
-	data := messagePool.Get(size)
-	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
-		messagePool.Put(data)
-		return nil, err
-	}
-	return mem.BufferSlice{mem.NewBuffer(data, messagePool)}, nil
+	binary.BigEndian.PutUint32(data[start-4:], uint32(len(data)-start))
+	return data, nil
 }
 
-// Unmarshal implements encoding.CodecV2.
-func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
-	message, ok := value.(interface{ UnmarshalVT([]byte) error })
-	if !ok {
-		return encoding.GetCodecV2(protocodec.Name).Unmarshal(data, value)
+func (c *grpcCall) sendMessage(message any, trailer []httpio.Field) error {
+	buffer := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffer)
+	var err error
+	if *buffer, err = appendMessage((*buffer)[:0], message); err != nil {
+		return err
 	}
-	buffer := data.MaterializeToBuffer(messagePool)
-	defer buffer.Free()
-	return message.UnmarshalVT(buffer.ReadOnlyData())
+	if c.request.Send(&httpio.Response{
+		Status: http.StatusOK, Header: joinFields(grpcHeader, c.header), Body: *buffer, Trailer: trailer, IsLast: trailer != nil,
+	}) != nil {
+		return errCanceled
+	}
+	return nil
+}
+
+// joinFields modifies neither argument.
+func joinFields(common, extra []httpio.Field) []httpio.Field {
+	return append(slices.Clip(common), extra...)
+}
+
+// sendResponse takes a nil message at the end of a stream.
+func (c *grpcCall) sendResponse(message any, err error) {
+	if err == nil && message != nil {
+		if err = c.sendMessage(message, joinFields(okTrailer, c.trailer)); err == nil {
+			return
+		}
+	}
+	response := httpio.Response{Status: http.StatusOK, Header: joinFields(grpcHeader, c.header), Trailer: appendStatus(c.trailer, err), IsLast: true}
+	// A client can retry by itself only if the status is the whole response.
+	if !c.request.HasSentHeader() {
+		response.Header, response.Trailer = joinFields(response.Header, response.Trailer), nil
+	}
+	_ = c.request.Send(&response) // It fails only if the client has gone.
+}
+
+func appendStatus(fields []httpio.Field, err error) []httpio.Field {
+	result, isStatus := status.FromError(err)
+	if !isStatus {
+		result = status.FromContextError(err)
+	}
+	fields = append(fields, httpio.Field{Name: "grpc-status", Value: strconv.Itoa(int(result.Code()))},
+		httpio.Field{Name: "grpc-message", Value: url.PathEscape(strings.ToValidUTF8(result.Message(), "\uFFFD"))})
+	if source := result.Proto(); len(source.GetDetails()) > 0 {
+		// Details are optional, and a message that is not UTF-8 cannot be encoded.
+		if encoded, err := proto.Marshal(source); err == nil {
+			fields = append(fields, httpio.Field{Name: "grpc-status-details-bin", Value: base64.RawStdEncoding.EncodeToString(encoded)})
+		}
+	}
+	return fields
+}
+
+func (c *grpcCall) serveStream(ctx context.Context) (any, error) {
+	stream := grpcStream{c, ctx}
+	if c.method.isPublic {
+		return nil, c.method.stream(c.method.implementation, stream)
+	}
+	return nil, c.service.serveRevocableStream(c.method.implementation, stream, c.method.stream)
+}
+
+// grpcStream implements grpc.ServerStream. SendMsg never blocks; RecvMsg waits for a client that does not read instead.
+type grpcStream struct {
+	call *grpcCall
+	ctx  context.Context //nolint:containedctx // grpc.ServerStream requires it.
+}
+
+func (s grpcStream) Context() context.Context  { return s.ctx }
+func (s grpcStream) SendMsg(message any) error { return s.call.sendMessage(message, nil) }
+func (s grpcStream) SetTrailer(values metadata.MD) {
+	s.call.trailer = appendMetadata(s.call.trailer, values)
+}
+
+func (s grpcStream) SetHeader(values metadata.MD) error {
+	s.call.header = appendMetadata(s.call.header, values)
+	return nil
+}
+
+func (s grpcStream) SendHeader(values metadata.MD) error {
+	return s.call.request.Send(&httpio.Response{Status: http.StatusOK, Header: appendMetadata(joinFields(grpcHeader, s.call.header), values)})
+}
+
+// appendMetadata supports no binary values.
+func appendMetadata(fields []httpio.Field, values metadata.MD) []httpio.Field {
+	for name, texts := range values {
+		for _, text := range texts {
+			fields = append(fields, httpio.Field{Name: name, Value: text})
+		}
+	}
+	return fields
+}
+
+func (s grpcStream) RecvMsg(message any) error {
+	request := s.call.request
+	prefix, err := request.ReadExactly(messagePrefixSize)
+	if errors.Is(err, io.EOF) {
+		return io.EOF
+	} else if err != nil {
+		return convertStreamError(err)
+	}
+	size, err := parseMessagePrefix(prefix)
+	if err != nil {
+		return err
+	}
+	if err := request.WaitForClient(maxUnreadStreamSize); err != nil {
+		return errCanceled
+	}
+	body, err := request.ReadExactly(size)
+	if err != nil {
+		return convertStreamError(err)
+	}
+	return s.call.decodeRequest(body, message)
+}
+
+func convertStreamError(err error) error {
+	if errors.Is(err, httpio.ErrCanceled) {
+		return errCanceled
+	}
+	return status.Error(codes.InvalidArgument, "the stream ends inside a message")
 }

@@ -19,8 +19,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
@@ -278,26 +276,6 @@ func BenchmarkExecute(b *testing.B) {
 					require.NoError(b, err)
 					resultCount += len(message.Results)
 				}
-			}
-		})
-	}
-}
-
-// BenchmarkCodec compares the codecs on the server's work for a batch of 128 transfers: decode it, encode its results.
-func BenchmarkCodec(b *testing.B) {
-	input, err := newTransferBatch(0, 128).MarshalVT()
-	require.NoError(b, err)
-	completions := slices.Repeat([]completion{{
-		request: &wire.Request{PaymentId: "us.k100"}, response: &wire.Response{Timestamp: 1 << 60},
-	}}, 128)
-	results := new(resultRenderer).renderResults(completions)
-	for name, codec := range map[string]encoding.CodecV2{"standard": encoding.GetCodecV2("proto"), "vtprotobuf": Codec{}} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				require.NoError(b, codec.Unmarshal(mem.BufferSlice{mem.SliceBuffer(input)}, new(pb.OperationBatch)))
-				output, err := codec.Marshal(results)
-				require.NoError(b, err)
-				output.Free()
 			}
 		})
 	}

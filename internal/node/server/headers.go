@@ -12,6 +12,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // DefaultTimeout applies to an operation without a timeout.
@@ -49,56 +50,65 @@ type callOptions struct {
 	acceptsLargeResponse bool
 	// hintFence is nil unless the client repeats a hint with each new fence itself.
 	hintFence *uint64
+	// isVersionCheck means that a status needs only what the server knows itself.
+	isVersionCheck bool
+	// call is nil outside the methods that a client has called.
+	call *call
 }
 
 type callOptionsKey struct{}
 
-// parseHeaders authenticates a call and returns ctx with its callOptions. It runs before the body is read.
+// parseHeaders returns ctx with the callOptions of a request that has no call.
 func (s *service) parseHeaders(ctx context.Context, getValues func(name string) []string) (context.Context, error) {
-	var options callOptions
+	options := new(callOptions)
+	return context.WithValue(ctx, callOptionsKey{}, options), s.parseOptions(getValues, options)
+}
+
+// parseOptions authenticates a call and fills options. It runs before the body is read.
+func (s *service) parseOptions(getValues func(name string) []string, options *callOptions) error {
 	var err error
-	if err = s.authenticateCall(getValues(authorizationHeader), &options); err != nil {
-		return ctx, s.metrics.countRejection(err)
+	if err = s.authenticateCall(getValues(authorizationHeader), options); err != nil {
+		return s.metrics.countRejection(err)
 	}
-	markConnectionAuthenticated(ctx)
 	for _, name := range getValues(regionHeader) {
 		cluster, ownRegion := options.cluster, s.node.Region()
 		if region, isKnown := cluster.FindRegion(name); isKnown && region != ownRegion {
-			return ctx, status.Errorf(codes.Unavailable, "this is node %s of region %s, and the client expects region %s; update its endpoints",
+			return status.Errorf(codes.Unavailable, "this is node %s of region %s, and the client expects region %s; update its endpoints",
 				cluster.GetNodeOrTombstone(s.node).Name, cluster.Regions[ownRegion].Name, name)
 		}
 	}
 	options.token = strings.Join(getValues(tokenHeader), ",")
 	if err = s.converter.ValidateToken(tokenHeader, options.token); err != nil {
-		return ctx, err
+		return err
 	}
 	for _, text := range getValues(timeoutHeader) {
 		options.timeout, err = time.ParseDuration(text)
 		if err != nil || options.timeout <= 0 || options.timeout > timing.MaxRequestTimeout {
-			return ctx, newFieldError(timeoutHeader, text,
+			return newFieldError(timeoutHeader, text,
 				"expected a positive duration such as 500ms, at most %.0fs", timing.MaxRequestTimeout.Seconds())
 		}
 	}
 	for _, text := range getValues(batchIntervalHeader) {
 		options.batchInterval, err = time.ParseDuration(text)
 		if err != nil || options.batchInterval < 0 || options.batchInterval > timing.MaxBatchInterval {
-			return ctx, newFieldError(batchIntervalHeader, text, "expected a duration from 0s to %v", timing.MaxBatchInterval)
+			return newFieldError(batchIntervalHeader, text, "expected a duration from 0s to %v", timing.MaxBatchInterval)
 		}
 	}
 	for _, text := range getValues(acceptPaceHeader) {
 		if options.acceptsPace = text == "true"; !options.acceptsPace && text != "false" {
-			return ctx, newFieldError(acceptPaceHeader, text, "expected true or false")
+			return newFieldError(acceptPaceHeader, text, "expected true or false")
 		}
 	}
 	for _, text := range getValues(hintFenceHeader) {
 		fence, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
-			return ctx, newFieldError(hintFenceHeader, text, "expected 0, or the value of an earlier response's trailer")
+			return newFieldError(hintFenceHeader, text, "expected 0, or the value of an earlier response's trailer")
 		}
 		options.hintFence = &fence
 	}
 	options.acceptsLargeResponse = slices.Contains(getValues(acceptLargeHeader), "true")
-	return context.WithValue(ctx, callOptionsKey{}, &options), nil
+	options.isVersionCheck = len(getValues(version.CheckHeader)) > 0
+	return nil
 }
 
 // authenticateCall sets the secret, the token name and the scope of options.
@@ -133,10 +143,12 @@ func (s *service) hasExpired(expireTime time.Time) bool {
 	return !expireTime.IsZero() && s.getTimeUntil(expireTime) <= 0
 }
 
-// getCallOptions returns the options that parseHeaders stored. It panics for a call that was not authenticated.
+// getCallOptions returns the options that parseOptions filled. It panics for a call that was not authenticated.
 func getCallOptions(ctx context.Context) *callOptions {
 	return ctx.Value(callOptionsKey{}).(*callOptions)
 }
+
+func (o *callOptions) isAuthenticated() bool { return o.cluster != nil }
 
 func (o *callOptions) requireScope(required config.Scope) error {
 	if !o.scope.Allows(required) {

@@ -19,12 +19,6 @@ const healthWatchInterval = 250 * time.Millisecond
 // healthServiceNames have the node's readiness as their status. The empty name stands for the whole server.
 var healthServiceNames = []string{"", pb.Ledger_ServiceDesc.ServiceName}
 
-// isHealthMethod reports whether a gRPC method needs no token, since load balancers and kubelets send none.
-func isHealthMethod(name string) bool {
-	return name == healthpb.Health_Check_FullMethodName || name == healthpb.Health_Watch_FullMethodName ||
-		name == healthpb.Health_List_FullMethodName
-}
-
 // checkReadiness returns the reason why the node should get no requests, or nil. One shard without a leader is no such
 // reason: every node would fail the check, and a load balancer would stop the other shards too.
 func (s *service) checkReadiness(ctx context.Context) error {

@@ -6,14 +6,13 @@ import (
 	"strconv"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/node/httpio"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -25,7 +24,8 @@ const (
 
 func (s *service) SetPlacementHint(ctx context.Context, message *pb.PlacementHint) (*pb.PlacementHint, error) {
 	// A hint has no ID. One that waited out a pause of this node would replace the hints that its client has sent since.
-	if timeout := getCallOptions(ctx).selectTimeout(ctx); measureSocketDelay(ctx) > timeout {
+	options := getCallOptions(ctx)
+	if timeout := options.selectTimeout(ctx); options.call != nil && options.call.request.MeasureSocketDelay() > timeout {
 		return nil, s.metrics.countRejection(status.Errorf(codes.DeadlineExceeded, "the hint waited in the node's socket for over its timeout of %v", timeout))
 	}
 	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertPlacementHint, s.converter.renderHint)
@@ -34,8 +34,9 @@ func (s *service) SetPlacementHint(ctx context.Context, message *pb.PlacementHin
 // submitHint is submitWithinLimit for a hint, which the leader first answers with a fence. A gRPC client with the Hint-Fence header gets
 // that in a trailer. For any other, this node repeats the hint unless the call has ended.
 func (s *service) submitHint(ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration) (*wire.Response, error) {
-	fence := getCallOptions(ctx).hintFence
-	isFencedByClient := fence != nil && grpc.ServerTransportStreamFromContext(ctx) != nil
+	options := getCallOptions(ctx)
+	fence := options.hintFence
+	isFencedByClient := fence != nil && options.call != nil && options.call.isGRPC()
 	if !isFencedByClient {
 		fence = new(uint64)
 	}
@@ -47,7 +48,8 @@ func (s *service) submitHint(ctx context.Context, request *wire.Request, receive
 		case err != nil || response.HintFence == 0:
 			return response, err
 		case isFencedByClient:
-			return response, grpc.SetTrailer(ctx, metadata.Pairs(hintFenceHeader, strconv.FormatUint(response.HintFence, 10)))
+			options.call.trailer = append(options.call.trailer, httpio.Field{Name: hintFenceHeader, Value: strconv.FormatUint(response.HintFence, 10)})
+			return response, nil
 		case ctx.Err() != nil:
 			return nil, status.FromContextError(ctx.Err()).Err()
 		case time.Since(receiveTime) >= timeout:

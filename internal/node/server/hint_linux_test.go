@@ -1,40 +1,38 @@
 package server
 
 import (
-	"context"
+	"bufio"
+	"fmt"
 	"net"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/wire"
 )
 
 func TestHintThatOutwaitedItsTimeoutInTheSocketIsNotExecuted(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer client.Close()
-	socket, err := listener.Accept()
-	require.NoError(t, err)
-	defer socket.Close()
-	_, err = client.Write([]byte{0})
-	require.NoError(t, err)
-	time.Sleep(100 * time.Millisecond)
-
-	connection := &queueingConnection{Conn: socket, listener: newQueueingListener(nil)}
-	for timeout, expected := range map[time.Duration]codes.Code{20 * time.Millisecond: codes.DeadlineExceeded, time.Minute: codes.OK} {
-		ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, connection.LocalAddr())
-		ctx = context.WithValue(ctx, callOptionsKey{}, &callOptions{scope: config.ScopeWrite, timeout: timeout})
-		_, err := newFixedService(t.Context(), wire.Code_OK).SetPlacementHint(ctx, &pb.PlacementHint{AccountId: "us.a"})
-		require.Equal(t, expected, status.Code(err))
+	for timeout, expected := range map[string]int{"20ms": http.StatusGatewayTimeout, "60s": http.StatusOK} {
+		backend := make(manualBackend)
+		f := startFixture(t, backend, nil)
+		connection, err := net.Dial("tcp", f.httpAddress)
+		require.NoError(t, err)
+		// A pipelined request is not read until the preceding one is answered.
+		const format = "POST /v1/accounts/us.a/placement-hints HTTP/1.1\r\nAuthorization: %s\r\nRequest-Timeout: %s\r\nContent-Length: 2\r\n\r\n{}"
+		_, err = fmt.Fprintf(connection, format+format, f.writeHeader, "60s", f.writeHeader, timeout)
+		require.NoError(t, err)
+		first := <-backend
+		time.Sleep(100 * time.Millisecond) // The kernel's clock cannot be simulated.
+		if first.confirmAll(); expected == http.StatusOK {
+			(<-backend).confirmAll()
+		}
+		reader := bufio.NewReader(connection)
+		for _, expectedStatus := range []int{http.StatusOK, expected} {
+			response, err := http.ReadResponse(reader, nil)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, expectedStatus, response.StatusCode)
+		}
+		require.NoError(t, connection.Close())
 	}
 }

@@ -62,7 +62,7 @@ func TestEmptyReasonLeavesMetadataUnchanged(t *testing.T) {
 func TestEachStatementPageHasItsOwnTimeoutOnABusyListener(t *testing.T) {
 	backend := make(manualBackend)
 	f := startFixture(t, backend, nil)
-	f.server.httpListener.connectionCount.Add(minBusyConnectionCount)
+	f.makeListenerBusy(t)
 	const firstPageDuration = 100 * time.Millisecond
 	delays := make(chan time.Duration, 1)
 	go func() {

@@ -6,11 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -20,73 +19,45 @@ import (
 	"woodhaven.example/escrowdb/internal/base/flatjson"
 )
 
-// typicalResponseSize is enough for the outcome of a write, and for an account without metadata.
-const typicalResponseSize = 320
+// MarshalJSON returns message as the HTTP API writes it: one line of protojson with snake_case names and explicit zero values.
+func MarshalJSON(message proto.Message) ([]byte, error) { return appendJSON(nil, message) }
 
-// jsonMarshaler is protojson with snake_case names, explicit zero values, and integers in integer notation only.
-type jsonMarshaler struct {
-	runtime.JSONPb
-}
-
-func newJSONMarshaler() *jsonMarshaler {
-	return &jsonMarshaler{runtime.JSONPb{
-		MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true},
-	}}
-}
-
-// MarshalJSON returns message as the HTTP API writes it.
-func MarshalJSON(message proto.Message) ([]byte, error) { return newJSONMarshaler().Marshal(message) }
-
-// UnmarshalJSON reads message as the HTTP API does.
+// UnmarshalJSON reads message as the HTTP API does, with integers in integer notation only.
 func UnmarshalJSON(data []byte, message proto.Message) error { return unmarshalStrict(data, message) }
 
-// Marshal returns one line of JSON.
-func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
-	data, err := m.marshalCompact(value)
-	if err != nil {
-		return nil, err
+// appendJSON is MarshalJSON into empty, which has the length 0.
+func appendJSON(empty []byte, message proto.Message) ([]byte, error) {
+	data, isSupported := flatjson.AppendMessage(empty, message)
+	if !isSupported {
+		spaced, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(message)
+		// protojson varies its whitespace between builds on purpose.
+		compact := bytes.NewBuffer(empty)
+		if err = cmp.Or(err, json.Compact(compact, spaced)); err != nil {
+			return nil, status.Errorf(codes.Internal, "cannot encode the response: %v", err)
+		}
+		data = compact.Bytes()
 	}
-	data = append(data, '\n')
 	// A protobuf enum value cannot be named "". The pattern cannot start inside a string, where a backslash precedes each
 	// quote, nor occur in metadata, whose keys are sorted.
-	return bytes.ReplaceAll(data, []byte(`,"status":"confirmed","reason":"none"`), []byte(`,"status":"confirmed","reason":""`)), nil
-}
-
-func (m *jsonMarshaler) marshalCompact(value any) ([]byte, error) {
-	if message, isMessage := value.(proto.Message); isMessage {
-		if data, isSupported := flatjson.AppendMessage(make([]byte, 0, typicalResponseSize), message); isSupported {
-			return data, nil
-		}
+	if pattern := []byte(`,"status":"confirmed","reason":"none"`); bytes.Contains(data, pattern) {
+		data = append(data[:0], bytes.ReplaceAll(data, pattern, []byte(`,"status":"confirmed","reason":""`))...)
 	}
-	data, err := m.JSONPb.Marshal(value)
-	if err != nil {
-		return nil, err
+	return append(data, '\n'), nil
+}
+
+// decodeBody reads the body of a JSON route.
+func decodeBody(data []byte, message proto.Message) error {
+	if _, isReplay := message.(*pb.ReplayWritesRequest); isReplay {
+		data = removeEmptyReasons(data)
 	}
-	// protojson varies its whitespace between builds on purpose.
-	var compact bytes.Buffer
-	err = json.Compact(&compact, data)
-	return compact.Bytes(), err
+	err := unmarshalStrict(data, message)
+	if _, isStatus := status.FromError(err); !isStatus {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return err
 }
 
-// NewDecoder returns a decoder that reads all of reader as one message.
-func (m *jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
-	return runtime.DecoderFunc(func(value any) error {
-		message, isMessage := value.(proto.Message)
-		if !isMessage {
-			return fmt.Errorf("cannot decode a request body into %T, expected a protobuf message", value)
-		}
-		data, err := io.ReadAll(reader)
-		if err != nil {
-			return err
-		}
-		if _, isReplay := message.(*pb.ReplayWritesRequest); isReplay {
-			data = removeEmptyReasons(data)
-		}
-		return unmarshalStrict(data, message)
-	})
-}
-
-// removeEmptyReasons deletes the reason that Marshal writes as "" from each answer in the body of ReplayWrites. It returns a
+// removeEmptyReasons deletes the reason that MarshalJSON writes as "" from each answer in the body of ReplayWrites. It returns a
 // malformed body unchanged.
 func removeEmptyReasons(data []byte) []byte {
 	var body map[string][]map[string]json.RawMessage
@@ -149,37 +120,6 @@ func isPlainValue(value any, field protoreflect.FieldDescriptor) bool {
 func isPlainInteger(text string) bool {
 	_, err := strconv.ParseInt(text, 10, 64)
 	return err == nil
-}
-
-// validateBodyIDs rejects an account_id or hold_id in body that differs from the one in the path. The gateway would
-// discard it.
-func validateBodyIDs(body []byte, pathParameters map[string]string) error {
-	if len(pathParameters) == 0 || !mayContainPathID(body) {
-		return nil
-	}
-	var fields struct {
-		SnakeCaseAccount string `json:"account_id"`
-		CamelCaseAccount string `json:"accountId"`
-		SnakeCaseHold    string `json:"hold_id"`
-		CamelCaseHold    string `json:"holdId"`
-	}
-	// The route's decoder reports malformed JSON.
-	_ = json.Unmarshal(body, &fields)
-	for _, field := range [...]struct{ noun, name, value string }{
-		{"account", "account_id", cmp.Or(fields.SnakeCaseAccount, fields.CamelCaseAccount)},
-		{"hold", "hold_id", cmp.Or(fields.SnakeCaseHold, fields.CamelCaseHold)},
-	} {
-		if expected := pathParameters[field.name]; expected != "" && field.value != "" && field.value != expected {
-			return newFieldError(field.name, field.value, "the path names %s %s", field.noun, quoteValue(expected))
-		}
-	}
-	return nil
-}
-
-// mayContainPathID is false if no name in body can match a field of validateBodyIDs, in any case or with escapes.
-func mayContainPathID(body []byte) bool {
-	body = bytes.ToLower(body)
-	return bytes.Contains(body, []byte(`"account`)) || bytes.Contains(body, []byte(`"hold`)) || bytes.ContainsRune(body, '\\')
 }
 
 // marshalError returns the JSON form of OperationError. Unlike protojson, it accepts invalid UTF-8 in the message.

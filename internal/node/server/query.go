@@ -2,85 +2,50 @@ package server
 
 import (
 	"maps"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/types/dynamicpb"
-
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 // queryFields lists the request fields that a route reads from the query string.
 type queryFields []protoreflect.FieldDescriptor
 
-// queryFieldsByRoute has keys such as "GET /v1/accounts/{account_id}/entries". Other routes take no query parameters.
-var queryFieldsByRoute = indexQueryFields()
-
-func indexQueryFields() map[string]queryFields {
-	statementFields := new(pb.GetStatementRequest).ProtoReflect().Descriptor().Fields()
-	fieldsByRoute := map[string]queryFields{
-		"GET " + statementCSVPath: {statementFields.ByName("start_time"), statementFields.ByName("end_time")},
+// decodeQuery sets the fields of message that rawQuery names. It rejects a parameter that the route does not read.
+func (f queryFields) decodeQuery(rawQuery string, message proto.Message) error {
+	if rawQuery == "" {
+		return nil
 	}
-	methods := pb.File_api_escrowdb_v1_ledger_proto.Services().ByName("Ledger").Methods()
-	for methodIndex := range methods.Len() {
-		method := methods.Get(methodIndex)
-		path := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule).GetGet()
-		if path == "" {
-			continue
-		}
-		route, fields := "GET "+path, method.Input().Fields()
-		for fieldIndex := range fields.Len() {
-			if field := fields.Get(fieldIndex); !strings.Contains(path, "{"+field.TextName()+"}") {
-				fieldsByRoute[route] = append(fieldsByRoute[route], field)
-			}
-		}
-	}
-	return fieldsByRoute
-}
-
-// parseQuery returns the query parameters of a request that the gateway has routed. It rejects a parameter that the
-// route does not read, which the gateway would ignore, and a malformed one, for which it would show its parser's error.
-func parseQuery(request *http.Request) (url.Values, error) {
-	query, err := url.ParseQuery(request.URL.RawQuery)
+	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
-		return nil, newFieldError("query", request.URL.RawQuery, "expected percent-encoded name=value pairs, separated by &")
+		return newFieldError("query", rawQuery, "expected percent-encoded name=value pairs, separated by &")
 	}
-	if len(query) == 0 {
-		return query, nil
-	}
-	pattern, _ := runtime.HTTPPattern(request.Context())
-	// Pattern.String writes the path variable {id} as {id=*}.
-	fields := queryFieldsByRoute[request.Method+" "+strings.ReplaceAll(pattern.String(), "=*}", "}")]
-	isSet := map[protoreflect.FieldNumber]bool{}
+	setFields := make([]protoreflect.FieldNumber, 0, 8)
 	for _, name := range slices.Sorted(maps.Keys(query)) {
-		switch field, err := fields.findField(name); {
+		switch field, err := f.findField(name); {
 		case err != nil:
-			return nil, err
+			return err
 		case slices.Equal(query[name], []string{""}):
 			// An empty parameter, as in "?page_size=", counts as absent.
-			delete(query, name)
-		case len(query[name]) > 1 || isSet[field.Number()]:
-			return nil, status.Errorf(codes.InvalidArgument, "duplicate query parameter %q: expected it at most once", name)
+		case len(query[name]) > 1 || slices.Contains(setFields, field.Number()):
+			return status.Errorf(codes.InvalidArgument, "duplicate query parameter %q: expected it at most once", name)
 		default:
-			if err := validateQueryValue(name, query.Get(name), field); err != nil {
-				return nil, err
+			if err := decodeQueryValue(name, query.Get(name), field, message); err != nil {
+				return err
 			}
-			isSet[field.Number()] = true
+			setFields = append(setFields, field.Number())
 		}
 	}
-	return query, nil
+	return nil
 }
 
-func validateQueryValue(name, text string, field protoreflect.FieldDescriptor) error {
-	if runtime.PopulateFieldFromPath(dynamicpb.NewMessage(field.ContainingMessage()), name, text) == nil {
+func decodeQueryValue(name, text string, field protoreflect.FieldDescriptor, message proto.Message) error {
+	if runtime.PopulateFieldFromPath(message, name, text) == nil {
 		return nil
 	}
 	form, _ := findValueForm(field)
@@ -90,7 +55,7 @@ func validateQueryValue(name, text string, field protoreflect.FieldDescriptor) e
 	return newFieldError(name, text, "expected %s", form.description)
 }
 
-// findField accepts snake_case and camelCase, as the gateway does.
+// findField accepts snake_case and camelCase, as protojson does.
 func (f queryFields) findField(name string) (protoreflect.FieldDescriptor, error) {
 	var expectedNames []string
 	for _, field := range f {

@@ -12,7 +12,7 @@ import (
 func TestBusyNodeDeductsTheWaitToBeReadFromTheTimeout(t *testing.T) {
 	backend := make(manualBackend, 1)
 	f := startFixture(t, backend, nil)
-	f.server.httpListener.connectionCount.Store(minBusyConnectionCount)
+	f.makeListenerBusy(t)
 	connection, err := net.Dial("tcp", f.httpAddress)
 	require.NoError(t, err)
 	defer connection.Close()

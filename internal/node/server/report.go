@@ -58,7 +58,7 @@ func (s *service) encodeNodeReport(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodeStatus, err := newJSONMarshaler().Marshal(response.Status)
+	nodeStatus, err := MarshalJSON(response.Status)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func writeReport(writer http.ResponseWriter, body []byte, err error) {
 // newReportClient returns a client that uses no proxy and follows no redirect, since its requests carry a token.
 func newReportClient(tlsConfig *tls.Config) *http.Client {
 	return &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: tlsConfig, IdleConnTimeout: readTimeout, TLSHandshakeTimeout: handshakeTimeout},
+		Transport:     &http.Transport{TLSClientConfig: tlsConfig, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Timeout:       reportTimeout,
 	}

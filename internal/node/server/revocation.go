@@ -88,12 +88,9 @@ func (s *service) watchToken(ctx context.Context, revoke func()) {
 	}
 }
 
-// interceptStream makes a stream reject the messages that arrive after its token was revoked. A handler that must also
+// serveRevocableStream makes a stream reject the messages that arrive after its token was revoked. A handler that must also
 // end an idle stream waits for callOptions.revoked.
-func (s *service) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if isHealthMethod(info.FullMethod) {
-		return handler(server, stream)
-	}
+func (s *service) serveRevocableStream(server any, stream grpc.ServerStream, handler grpc.StreamHandler) error {
 	revoked, revoke := context.WithCancel(context.Background())
 	defer revoke()
 	getCallOptions(stream.Context()).revoked = revoked

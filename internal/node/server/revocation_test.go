@@ -25,7 +25,7 @@ func TestMessageAfterRevocationIsRejectedByEveryMethod(t *testing.T) {
 	backend := &fixedBackend{response: &wire.Response{Code: wire.Code_UNAVAILABLE}}
 	f := startFixture(t, backend, nil)
 	for _, method := range f.listMethods(t) {
-		if isHealthMethod("/" + string(method.Parent().FullName()) + "/" + string(method.Name())) {
+		if method.Parent().FullName() == "grpc.health.v1.Health" {
 			continue
 		}
 		header, revoke := f.addAdminToken()
@@ -50,7 +50,7 @@ func TestTokenThatExpiresInTheCallQueueExecutesNothing(t *testing.T) {
 		require.NoError(t, err)
 		s.queue.setAdmission(1, time.Millisecond)
 		require.True(t, s.queue.tryAcquireSlot(1))
-		time.AfterFunc(200*time.Millisecond, s.queue.releaseSlot)
+		time.AfterFunc(200*time.Millisecond, func() { s.queue.releaseSlotOf(&wire.Request{Operation: wire.Operation_DEPOSIT}) })
 		_, err = s.Deposit(ctx, &pb.DepositRequest{AccountId: "us.a", Id: "us.k", Amount: 1})
 		require.Equal(t, codes.Unauthenticated, status.Code(err))
 		require.Nil(t, s.backend.(*fixedBackend).getLastRequest())

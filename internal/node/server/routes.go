@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/api"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/node/console"
+	"woodhaven.example/escrowdb/internal/node/httpio"
 )
 
 // scopePublic marks a route that needs no token.
@@ -21,7 +22,7 @@ type route struct {
 	handler http.HandlerFunc
 }
 
-// listRoutes returns the routes outside the API. A nil tlsConfig means that the node listens on loopback only.
+// listRoutes returns the routes that are no methods. A nil tlsConfig means that the node listens on loopback only.
 func (s *service) listRoutes(tlsConfig *tls.Config, logger *slog.Logger) []route {
 	metricsScope := config.ScopeRead
 	if tlsConfig == nil {
@@ -34,6 +35,7 @@ func (s *service) listRoutes(tlsConfig *tls.Config, logger *slog.Logger) []route
 			writeJSON(writer, http.StatusOK, api.OpenAPIDocument)
 		}},
 		{"GET /metrics", metricsScope, newMetricsHandler(s, logger).ServeHTTP},
+		{"GET " + statementCSVPath, config.ScopeRead, s.serveStatementCSV},
 		{"GET /{$}", scopePublic, console.ServeFile},
 		{"GET /console/{file}", scopePublic, console.ServeFile},
 		{"GET " + nodeReportPath, config.ScopeRead, s.serveNodeReport},
@@ -49,6 +51,7 @@ func (s *service) protectRoute(r route) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, err := s.parseHeaders(request.Context(), request.Header.Values)
 		if err == nil {
+			httpio.MarkAuthenticated(writer)
 			err = getCallOptions(ctx).requireScope(r.scope)
 		}
 		if err != nil {

@@ -48,7 +48,7 @@ func TestNarrowScopesAllowExactlyTheirOperations(t *testing.T) {
 			}
 			require.Equal(t, isDenied, code == codes.PermissionDenied, "%s with scope %v", method.Name(), scope)
 			for _, pattern := range listPatterns(t, method) {
-				require.Equal(t, isDenied, f.callRoute(t, f.server.httpServer.Handler, pattern, header) == http.StatusForbidden, pattern)
+				require.Equal(t, isDenied, f.callRoute(t, pattern, header) == http.StatusForbidden, pattern)
 			}
 		}
 		for name, isDenied := range f.listDeniedOperations(t, header) {

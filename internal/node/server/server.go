@@ -12,15 +12,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"slices"
-	"sync"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/pace"
+	"woodhaven.example/escrowdb/internal/node/httpio"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -51,16 +48,12 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Server is a running pair of HTTP and gRPC servers.
+// Server serves the API on a pair of listeners.
 type Server struct {
-	service      *service
-	httpServer   *http.Server
-	httpListener *queueingListener
-	grpcServer   *grpc.Server
-	nodeTLS      *tls.Config
-	stopStreams  context.CancelFunc
-	stopOnce     sync.Once
-	serving      sync.WaitGroup
+	service     *service
+	transport   *httpio.Server
+	nodeTLS     *tls.Config
+	stopStreams context.CancelFunc
 }
 
 // Start serves the API on both listeners until Stop, which closes them.
@@ -74,6 +67,10 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	if o.Logger == nil {
 		o.Logger = slog.Default()
 	}
+	limits, err := readLimits()
+	if err != nil {
+		return nil, err
+	}
 	stopping, stopStreams := context.WithCancel(context.Background())
 	service := &service{
 		converter:    NewConverter(o.Cluster, o.Node.Region()),
@@ -83,6 +80,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 		node:         o.Node,
 		startTime:    time.Now(),
 		metrics:      newRequestMetrics(),
+		logger:       o.Logger,
 		pacer:        o.Pacer,
 	}
 	service.slowRequests.logger = o.Logger
@@ -91,34 +89,12 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	service.converter.running = &service.cluster
 	service.reportClient.Store(newReportClient(o.NodeTLS))
 	service.announceReload()
-	httpServer, err := newHTTPServer(service, o.TLS, o.Logger)
-	if err != nil {
-		stopStreams()
-		return nil, err
-	}
-	s := &Server{
-		service: service, httpServer: httpServer, httpListener: newQueueingListener(httpListener),
-		grpcServer: newGRPCServer(service, o.TLS), nodeTLS: o.NodeTLS, stopStreams: stopStreams,
-	}
-	s.serving.Go(func() {
-		listener := newLimitedListener(s.httpListener, maxConnections)
-		var err error
-		if o.TLS == nil {
-			err = s.httpServer.Serve(listener)
-		} else {
-			err = s.httpServer.ServeTLS(listener, "", "")
-		}
-		if !errors.Is(err, http.ErrServerClosed) {
-			o.Logger.Error("HTTP server failed", "address", listener.Addr(), "error", err)
-		}
-	})
-	s.serving.Go(func() {
-		err := s.grpcServer.Serve(newLimitedListener(grpcListener, maxConnections))
-		if err != nil && !errors.Is(err, grpc.ErrServerStopped) {
-			o.Logger.Error("gRPC server failed", "address", grpcListener.Addr(), "error", err)
-		}
-	})
-	return s, nil
+	grpcRouter := newGRPCRouter(service)
+	transport := httpio.Start(httpio.Options{TLS: o.TLS, Limits: limits, Logger: o.Logger, Endpoints: []httpio.Endpoint{
+		{Listener: httpListener, Handler: newJSONRouter(service, grpcRouter.methods, o.TLS).openCall},
+		{Listener: grpcListener, Handler: grpcRouter.openCall, IsGRPC: true},
+	}})
+	return &Server{service: service, transport: transport, nodeTLS: o.NodeTLS, stopStreams: stopStreams}, nil
 }
 
 // SetCluster switches to a successor of the running configuration, and ends the streams whose tokens it lacks.
@@ -139,11 +115,6 @@ func (s *Server) SetAdmission(limit int, writeLatency time.Duration) {
 // Stop the Backend afterwards. It is safe to call Stop more than once.
 func (s *Server) Stop(ctx context.Context) {
 	s.stopStreams()
-	defer context.AfterFunc(ctx, s.grpcServer.Stop)()
-	s.stopOnce.Do(func() { s.serving.Go(s.grpcServer.GracefulStop) })
-	if s.httpServer.Shutdown(ctx) != nil {
-		s.httpServer.Close()
-	}
-	s.serving.Wait()
+	s.transport.Stop(ctx)
 	s.service.reportClient.Load().CloseIdleConnections()
 }

@@ -2,16 +2,15 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -32,6 +31,7 @@ type service struct {
 	startTime time.Time
 	metrics   *requestMetrics
 	pacer     *pace.Pacer
+	logger    *slog.Logger
 	// reportClient is replaced after each revocation of a certificate, which only a handshake checks.
 	reportClient atomic.Pointer[http.Client]
 
@@ -86,7 +86,7 @@ func (s *service) GetAudit(ctx context.Context, message *pb.GetAuditRequest) (*p
 }
 
 func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (*pb.NodeStatus, error) {
-	if len(metadata.ValueFromIncomingContext(ctx, version.CheckHeader)) > 0 {
+	if getCallOptions(ctx).isVersionCheck {
 		if err := s.authorizeCall(ctx, config.ScopeRead); err != nil {
 			return nil, err
 		}
@@ -100,7 +100,7 @@ func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (
 	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertGetStatus, renderStatus)
 }
 
-// executeUnary authorizes, validates and executes message, and renders the response.
+// executeUnary authorizes, validates and executes message, and renders the response. In an inline call it returns errPending instead of waiting.
 func executeUnary[Message, Result any](
 	ctx context.Context, s *service, scope config.Scope, message *Message,
 	convert func(*Message, *wire.Request) error, render func(*wire.Request, *wire.Response) *Result,
@@ -114,28 +114,54 @@ func executeUnary[Message, Result any](
 		return nil, s.metrics.countRejection(err)
 	}
 	request.SetTokenName(options.tokenName)
-	startTime, timeout := getReceiveTime(ctx), options.selectTimeout(ctx)
+	if inline, isInline := ctx.(*call); isInline {
+		inline.submitInline(request, func(response *wire.Response) any { return render(request, response) })
+		return nil, errPending
+	}
+	startTime := time.Now()
+	if options.call != nil {
+		startTime = options.call.receiveTime
+	}
+	response, err := s.executeCall(ctx, request, startTime, options.selectTimeout(ctx))
+	if err != nil {
+		return nil, err
+	}
+	return render(request, response), nil
+}
+
+// executeCall returns a response with code OK, or a gRPC status.
+func (s *service) executeCall(ctx context.Context, request *wire.Request, startTime time.Time, timeout time.Duration) (*wire.Response, error) {
 	submit := s.submitWithinLimit
 	if request.Operation == wire.Operation_SET_HINT {
 		submit = s.submitHint
 	}
 	response, err := submit(ctx, request, startTime, timeout)
+	return response, s.finishCall(ctx, request, response, err, startTime, timeout)
+}
+
+func isRejection(code wire.Code) bool {
+	return code == wire.Code_OVERLOADED || code == wire.Code_UNAVAILABLE
+}
+
+// finishCall records the result of a unary call, and returns its final error. response may be nil. It blocks only for a rejection.
+func (s *service) finishCall(
+	ctx context.Context, request *wire.Request, response *wire.Response, err error, startTime time.Time, timeout time.Duration,
+) error {
 	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}
 	if response != nil {
 		class = classifyRequest(request, response)
 	}
-	if class.code == wire.Code_OVERLOADED || class.code == wire.Code_UNAVAILABLE {
+	if isRejection(class.code) {
 		s.delayRejection(ctx, startTime, timeout)
 	}
 	if class.code == wire.Code_OVERLOADED {
 		err = addRetryInfo(err, s.queue.getRetryDelay())
 	}
 	s.metrics.observeRequests(class, time.Since(startTime), 1)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		s.setTimingHeader(ctx, request, response, startTime)
 	}
-	s.setTimingHeader(ctx, request, response, startTime)
-	return render(request, response), nil
+	return err
 }
 
 // submitAndWait is executeRequest with a timeout that starts now.

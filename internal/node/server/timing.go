@@ -6,10 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
-
 	"woodhaven.example/escrowdb/internal/base/servertiming"
+	"woodhaven.example/escrowdb/internal/node/httpio"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -62,10 +60,8 @@ func (s *service) finishStreamTimings(completions []completion) {
 func (s *service) setTimingHeader(ctx context.Context, request *wire.Request, response *wire.Response, receiveTime time.Time) {
 	if response.Timing != nil {
 		s.finishTiming(request, response, time.Since(receiveTime))
-		// It fails only if the call has ended, or belongs to a route that has no response metadata.
-		_ = grpc.SetHeader(ctx, metadata.Pairs(servertiming.Header, servertiming.Format(response.Timing)))
+		if c := getCallOptions(ctx).call; c != nil {
+			c.header = append(c.header[:0], httpio.Field{Name: servertiming.Header, Value: servertiming.Format(response.Timing)})
+		}
 	}
 }
-
-// matchOutgoingHeader passes Server-Timing, and no other gRPC metadata, on to a JSON response.
-func matchOutgoingHeader(name string) (string, bool) { return name, name == servertiming.Header }

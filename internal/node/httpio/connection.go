@@ -1,0 +1,292 @@
+package httpio
+
+import (
+	"bufio"
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	readBufferSize = 4 << 10
+	// maxReadsWithoutYield keeps a connection that always has input from delaying the node's other goroutines.
+	maxReadsWithoutYield = 4
+	// maxUnsentSize is the size of unsent output above which a connection reads no further requests.
+	maxUnsentSize = 1 << 20
+	// maxPooledSize is the largest output buffer that is reused.
+	maxPooledSize = 256 << 10
+	// lingerTimeout and maxLingerSize bound the input that is discarded after the last response. Closing a socket with unread
+	// input resets it, so a client that reads only after it has sent everything would never see that response.
+	lingerTimeout = 2 * time.Second
+	maxLingerSize = 64 << 20
+)
+
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// connection has the state that HTTP/1.1 and HTTP/2 share.
+type connection struct {
+	server          *Server
+	endpoint        *endpoint
+	responder       *responder
+	id              uint64
+	socket          socket
+	acceptTime      time.Time
+	isAuthenticated atomic.Bool
+	// Server.mutex guards element, and handshakeQueue.mutex handshakeElement.
+	element, handshakeElement *list.Element
+	// stream is socket, or the TLS connection on it.
+	stream io.ReadWriter
+
+	// These belong to the connection's goroutine.
+	reader *bufio.Reader
+	header header
+	// readLimit is the number of bytes that reader may still take.
+	readLimit     int64
+	fullReadCount int
+
+	mutex sync.Mutex
+	// changed is signaled when a request ends, when output leaves, and when the connection closes.
+	changed sync.Cond
+	// http2 is nil for HTTP/1.1.
+	http2 *http2Connection
+	// output waits for the responder, and is nil if there is none. isFlushing means that the responder is writing earlier output.
+	output     *[]byte
+	isFlushing bool
+	// openCount is the number of requests that have not ended.
+	openCount, heldSize int
+	// readTimeout, unless it is 0, runs from readStart. Both times are the server's uptime.
+	readTimeout, readStart, lastActiveTime time.Duration
+	// isShuttingDown means that the connection ends with its open requests, and isLingering that it reads no further ones.
+	isServing, isShuttingDown, isLingering, isClosed bool
+}
+
+func newConnection(s *Server, e *endpoint, accepted net.Conn) (*connection, error) {
+	c := &connection{
+		server: s, endpoint: e, acceptTime: time.Now(), readLimit: math.MaxInt64,
+		readTimeout: headerTimeout, readStart: s.getUptime(), lastActiveTime: s.getUptime(),
+	}
+	c.changed.L, c.stream = &c.mutex, &c.socket
+	return c, c.socket.adopt(c, accepted)
+}
+
+// startServing returns false if the client has already gone.
+func (c *connection) startServing() bool {
+	if c.endpoint.tlsConfig != nil {
+		if _, isHungUp := inspectSocket(c.socket.control); isHungUp {
+			c.closeSocket()
+			return false
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isServing = true
+	go c.serve()
+	return true
+}
+
+func (c *connection) serve() {
+	defer c.closeSocket()
+	defer func() {
+		if failure := recover(); failure != nil {
+			c.server.logger.Error("a client's request caused a panic", "panic", failure, "stack", string(debug.Stack()))
+		}
+	}()
+	isHTTP2 := c.endpoint.IsGRPC
+	if c.endpoint.tlsConfig != nil {
+		secured := tls.Server(&c.socket, c.endpoint.tlsConfig)
+		if err := secured.Handshake(); err != nil {
+			c.server.logger.Debug("TLS handshake with a client failed", "client", c.socket.RemoteAddr(), "error", err)
+			if recordErr, found := errors.AsType[tls.RecordHeaderError](err); found && recordErr.Conn != nil {
+				c.rejectHTTP1(400, "this port expects TLS; use https")
+				c.finishOutput(true)
+			}
+			return
+		}
+		c.stream, isHTTP2 = secured, isHTTP2 || secured.ConnectionState().NegotiatedProtocol == "h2"
+	}
+	c.reader = bufio.NewReaderSize(c, readBufferSize)
+	if isHTTP2 {
+		c.serveHTTP2()
+		c.finishOutput(true)
+	} else {
+		c.finishOutput(c.serveHTTP1())
+	}
+}
+
+// Read is the source of c.reader.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if c.readLimit <= 0 {
+		return 0, io.EOF
+	}
+	if c.fullReadCount >= maxReadsWithoutYield {
+		c.fullReadCount = 0
+		runtime.Gosched()
+	}
+	size, err := c.stream.Read(buffer[:min(int64(len(buffer)), c.readLimit)])
+	c.readLimit -= int64(size)
+	if size == len(buffer) && size <= readBufferSize {
+		c.fullReadCount++
+	}
+	c.server.handshakes.readCount.Add(1)
+	return size, err
+}
+
+// openRequestLocked returns a request for c.header.
+func (c *connection) openRequestLocked(method, target string) *Request {
+	c.openCount++
+	c.addHeldSizeLocked(requestCharge + len(target))
+	return &Request{Method: method, Target: target, connection: c, charge: requestCharge + len(target)}
+}
+
+func (c *connection) addHeldSizeLocked(change int) {
+	if change != 0 && !c.isClosed {
+		c.heldSize += change
+		c.server.addHeldSize(change)
+	}
+}
+
+func (c *connection) getHeldSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.heldSize
+}
+
+// getOutputLocked returns the buffer to append to, and schedules its flush.
+func (c *connection) getOutputLocked() *[]byte {
+	if c.output == nil {
+		c.output = outputPool.Get().(*[]byte)
+		c.responder.addConnection(c)
+	}
+	return c.output
+}
+
+func (c *connection) getUnsentSizeLocked() int {
+	if c.output == nil {
+		return c.socket.overflowSize
+	}
+	return c.socket.overflowSize + len(*c.output)
+}
+
+// waitForClientLocked blocks while the client leaves too much output unread.
+func (c *connection) waitForClientLocked() {
+	for c.getUnsentSizeLocked() > maxUnsentSize && !c.isClosed {
+		c.changed.Wait()
+	}
+}
+
+// flushOutput is called only by the responder.
+func (c *connection) flushOutput() {
+	c.mutex.Lock()
+	output := c.output
+	c.output, c.isFlushing = nil, true
+	c.mutex.Unlock()
+	if _, err := c.stream.Write(*output); err != nil {
+		c.closeSocket()
+	}
+	if *output = (*output)[:0]; cap(*output) <= maxPooledSize {
+		outputPool.Put(output)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isFlushing = false
+	c.changed.Broadcast()
+}
+
+// finishOutput returns once the client has the output, as far as the node can tell.
+func (c *connection) finishOutput(expectsInput bool) {
+	c.mutex.Lock()
+	c.isLingering, c.readTimeout = true, 0
+	for (c.getUnsentSizeLocked() > 0 || c.isFlushing) && !c.isClosed {
+		c.changed.Wait()
+	}
+	c.mutex.Unlock()
+	// If one of these calls fails, the connection closes early, which is all that they try to avoid.
+	if secured, isTLS := c.stream.(*tls.Conn); isTLS {
+		_ = secured.CloseWrite()
+	}
+	if expectsInput {
+		_ = c.socket.closeWrite()
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.CopyN(io.Discard, &c.socket, maxLingerSize)
+	}
+}
+
+// closeSocket discards the output. The connection's goroutine then cancels the open requests. It is idempotent.
+func (c *connection) closeSocket() {
+	c.mutex.Lock()
+	wasClosed := c.isClosed
+	c.addHeldSizeLocked(-c.heldSize)
+	c.isClosed = true
+	c.changed.Broadcast()
+	c.mutex.Unlock()
+	if !wasClosed {
+		_ = c.socket.Close() // The descriptor is released in any case.
+		c.server.handshakes.remove(c)
+		c.server.unregister(c)
+	}
+}
+
+func (c *connection) setReadTimeoutLocked(timeout time.Duration) {
+	c.readTimeout, c.readStart = timeout, c.server.getUptime()
+}
+
+// interruptReadLocked makes the current read and all later ones fail.
+func (c *connection) interruptReadLocked() {
+	if !c.isLingering {
+		_ = c.socket.SetReadDeadline(time.Unix(1, 0)) // After an error the socket is closed, which has the same effect.
+	}
+}
+
+func (c *connection) interruptIfFinishedLocked() {
+	if c.isShuttingDown && c.openCount == 0 && (c.http2 == nil || len(c.http2.streams) == 0) {
+		c.interruptReadLocked()
+	}
+}
+
+// beginShutdown ends the connection after the responses to its open requests.
+func (c *connection) beginShutdown() {
+	c.mutex.Lock()
+	isServing := c.isServing
+	if !c.isLingering && c.http2 != nil {
+		c.http2.sendGoAwayLocked(0)
+	}
+	c.isShuttingDown = true
+	c.interruptIfFinishedLocked()
+	c.mutex.Unlock()
+	if !isServing {
+		c.closeSocket()
+	}
+}
+
+func (c *connection) isIdleFor(duration time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.openCount == 0 && c.heldSize == 0 && c.server.hasElapsed(c.lastActiveTime, duration)
+}
+
+func (c *connection) enforceTimeouts() {
+	c.mutex.Lock()
+	isLate := c.readTimeout > 0 && c.server.hasElapsed(c.readStart, c.readTimeout)
+	if isLate {
+		c.interruptReadLocked()
+	}
+	mustClose := isLate && !c.isServing || c.socket.overflowSize > 0 && c.server.hasElapsed(c.socket.progressTime, stallTimeout)
+	http2 := c.http2
+	c.mutex.Unlock()
+	switch {
+	case mustClose:
+		c.closeSocket()
+	case !c.endpoint.IsGRPC && c.isIdleFor(idleTimeout):
+		c.beginShutdown()
+	case http2 != nil:
+		http2.enforceTimeouts()
+	}
+}

@@ -1,0 +1,235 @@
+package httpio
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+const (
+	// minBusyConnectionCount is the number of open connections from which requests can fill the run queue.
+	minBusyConnectionCount = 1 << 10
+	// maxRunnableRequests limits the requests that have been read and wait in the run queue to be parsed.
+	maxRunnableRequests = 64
+	// maxSkippedBodySize is the largest unwanted body that is read to keep its connection open.
+	maxSkippedBodySize = 256 << 10
+)
+
+func (e *endpoint) isBusy() bool { return e.connectionCount.Load() >= minBusyConnectionCount }
+
+// yieldIfBusy keeps new requests from delaying the node's other work.
+//
+// Goroutines have no priorities. If thousands of connections become readable at once, answers and the event loop wait in the
+// run queue behind the parsing of their requests. So at a busy endpoint, a request waits for a semaphore instead, and that
+// wait counts toward its timeout (journal/retry-storms.md).
+func (c *connection) yieldIfBusy() {
+	if c.endpoint.isBusy() {
+		c.server.runnable <- struct{}{}
+		runtime.Gosched()
+		<-c.server.runnable
+	}
+}
+
+// serveHTTP1 returns once the last request has ended. It reports whether the client may still be sending.
+func (c *connection) serveHTTP1() (expectsInput bool) {
+	var previous *Request
+	for {
+		c.readLimit = MaxHeaderSize + readBufferSize
+		_, err := c.reader.Peek(1)
+		if !c.finishHTTP1Request(previous, err != nil) {
+			return err == nil
+		}
+		c.yieldIfBusy()
+		source, err := http.ReadRequest(c.reader)
+		if err != nil && c.readLimit <= 0 {
+			c.rejectHTTP1(http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request's header exceeds the limit of %d bytes", MaxHeaderSize))
+			return true
+		} else if err != nil || source.ProtoMajor != 1 || !c.adoptHeader(source.Header) {
+			c.rejectHTTP1(http.StatusBadRequest, fmt.Sprintf("expected a well-formed HTTP/1.1 request header within %v", headerTimeout))
+			return true
+		}
+		c.readLimit = math.MaxInt64
+		var isComplete bool
+		if previous, isComplete = c.serveHTTP1Request(source); !isComplete {
+			c.finishHTTP1Request(previous, false)
+			return true
+		}
+	}
+}
+
+// adoptHeader rejects a name with a space, which a proxy may have read differently.
+func (c *connection) adoptHeader(source http.Header) bool {
+	for name, values := range source {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return false
+		}
+		for _, value := range values {
+			c.header.add(name, value)
+		}
+	}
+	return true
+}
+
+// finishHTTP1Request waits until request, which may be nil, has ended. It reports whether another can follow.
+func (c *connection) finishHTTP1Request(request *Request, isHungUp bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if request != nil && request.call != nil && isHungUp {
+		call := request.call
+		c.mutex.Unlock()
+		call.Cancel()
+		c.mutex.Lock()
+	}
+	for c.openCount > 0 && !c.isClosed {
+		c.changed.Wait()
+	}
+	c.waitForClientLocked()
+	c.setReadTimeoutLocked(headerTimeout)
+	return !isHungUp && !c.isClosed && !c.isShuttingDown
+}
+
+// serveHTTP1Request returns without waiting for the response, and reports whether it has read the whole request.
+func (c *connection) serveHTTP1Request(source *http.Request) (request *Request, isComplete bool) {
+	target := source.RequestURI
+	if !strings.HasPrefix(target, "/") {
+		target = source.URL.RequestURI()
+	}
+	c.mutex.Lock()
+	request = c.openRequestLocked(source.Method, target)
+	request.isHTTP10 = source.ProtoMinor == 0
+	expectsContinue := !request.isHTTP10 && httpguts.HeaderValuesContainsToken(request.GetHeader("Expect"), "100-continue")
+	// This applies to a response that precedes the body.
+	isBodySkippable := !expectsContinue && source.ContentLength >= 0 && source.ContentLength <= maxSkippedBodySize
+	request.closesConnection = source.Close || !isBodySkippable
+	c.setReadTimeoutLocked(BodyTimeout)
+	c.mutex.Unlock()
+
+	call := c.endpoint.Handler(request)
+	c.header.reset()
+	var body []byte
+	var err error
+	switch {
+	case call != nil:
+		body, err = c.readHTTP1Body(request, source, expectsContinue)
+	case !isBodySkippable:
+		return request, false
+	default:
+		_, err = io.Copy(io.Discard, source.Body)
+	}
+
+	c.mutex.Lock()
+	if c.readTimeout = 0; call != nil && !request.isEnded {
+		request.call, request.closesConnection = call, source.Close || err != nil
+	}
+	c.mutex.Unlock()
+	if call != nil {
+		call.HandleBody(body, err)
+	}
+	return request, err == nil
+}
+
+func (c *connection) readHTTP1Body(request *Request, source *http.Request, expectsContinue bool) (body []byte, err error) {
+	size := source.ContentLength
+	if size > int64(request.MaxBodySize) {
+		return nil, ErrBodyTooLarge
+	}
+	if size >= 0 && size <= int64(c.reader.Buffered()) {
+		// These calls cannot fail, and the bytes stay in the buffer until the next read.
+		body, _ = c.reader.Peek(int(size))
+		_, _ = c.reader.Discard(int(size))
+		return body, nil
+	}
+	if size < 0 {
+		size = int64(request.MaxBodySize)
+	}
+	c.mutex.Lock()
+	if expectsContinue {
+		output := c.getOutputLocked()
+		*output = append(*output, "HTTP/1.1 100 Continue\r\n\r\n"...)
+	}
+	request.charge += int(size)
+	c.addHeldSizeLocked(int(size))
+	c.mutex.Unlock()
+	body, err = io.ReadAll(io.LimitReader(source.Body, size+1))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	request.charge -= int(size)
+	c.addHeldSizeLocked(-int(size))
+	if len(body) > request.MaxBodySize {
+		return body, ErrBodyTooLarge
+	}
+	return body, err
+}
+
+// rejectHTTP1 answers input that is no request.
+func (c *connection) rejectHTTP1(status int, message string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendHTTP1Locked(&Request{closesConnection: true}, &Response{
+		Status: status, Header: []Field{{"Content-Type", "text/plain; charset=utf-8"}}, Body: []byte(message + "\n"), IsLast: true,
+	})
+}
+
+// allowsBody reports whether a response with status has a body, unless it answers HEAD.
+func allowsBody(status int) bool {
+	return status != http.StatusNoContent && status != http.StatusNotModified
+}
+
+func (c *connection) sendHTTP1Locked(request *Request, part *Response) {
+	output := c.getOutputLocked()
+	data := *output
+	if !request.hasSentHeader {
+		request.isChunked = !part.IsLast && !request.isHTTP10
+		if request.closesConnection || !part.IsLast && request.isHTTP10 {
+			c.isShuttingDown = true
+		}
+		data = c.appendHTTP1Header(data, request, part)
+	}
+	switch {
+	case request.Method == http.MethodHead:
+	case !request.isChunked:
+		data = append(data, part.Body...)
+	default:
+		if len(part.Body) > 0 {
+			data = append(append(fmt.Appendf(data, "%x\r\n", len(part.Body)), part.Body...), "\r\n"...)
+		}
+		if part.IsLast {
+			data = append(data, "0\r\n\r\n"...)
+		}
+	}
+	*output = data
+}
+
+func (c *connection) appendHTTP1Header(data []byte, request *Request, part *Response) []byte {
+	data = append(strconv.AppendInt(append(data, "HTTP/1.1 "...), int64(part.Status), 10), ' ')
+	data = append(append(append(data, http.StatusText(part.Status)...), "\r\nDate: "...), *c.server.date.Load()...)
+	for _, field := range part.Header {
+		data = appendFieldValue(append(append(append(data, "\r\n"...), field.Name...), ": "...), field.Value)
+	}
+	if request.isChunked {
+		data = append(data, "\r\nTransfer-Encoding: chunked"...)
+	} else if part.IsLast && allowsBody(part.Status) {
+		data = strconv.AppendInt(append(data, "\r\nContent-Length: "...), int64(len(part.Body)), 10)
+	}
+	if c.isShuttingDown {
+		data = append(data, "\r\nConnection: close"...)
+	} else if request.isHTTP10 {
+		data = append(data, "\r\nConnection: keep-alive"...)
+	}
+	return append(data, "\r\n\r\n"...)
+}
+
+// appendFieldValue replaces control characters with spaces, so that a value cannot end its line.
+func appendFieldValue(data []byte, value string) []byte {
+	data = append(data, value...)
+	for index := len(data) - len(value); index < len(data); index++ {
+		data[index] = max(data[index], ' ')
+	}
+	return data
+}

@@ -1,0 +1,20 @@
+package httpio
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"woodhaven.example/escrowdb/internal/base/rawio"
+)
+
+// inspectSocket returns the time since the kernel last received data, and whether the client has closed its side.
+func inspectSocket(control rawio.ControlFunc) (timeSinceReceive time.Duration, isHungUp bool) {
+	// These calls fail only if the connection is closed.
+	_ = control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			timeSinceReceive, isHungUp = time.Duration(info.Last_data_recv)*time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
+		}
+	})
+	return timeSinceReceive, isHungUp
+}

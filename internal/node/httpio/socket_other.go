@@ -1,0 +1,14 @@
+//go:build !linux
+
+package httpio
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/rawio"
+)
+
+// inspectSocket knows nothing without TCP_INFO.
+func inspectSocket(rawio.ControlFunc) (timeSinceReceive time.Duration, isHungUp bool) {
+	return 0, false
+}
