@@ -21,11 +21,12 @@ func readMemorySize(procPath, cgroupPath string) int {
 		if memory, err := proc.Meminfo(); err == nil && memory.MemTotalBytes != nil {
 			size = min(size, int64(*memory.MemTotalBytes))
 		}
-		if process, err := proc.Self(); err == nil {
-			groups, _ := process.Cgroups() // A system without cgroups has no such limit.
-			for _, group := range groups {
-				size = min(size, readCgroupLimit(cgroupPath, group.Path))
-			}
+	}
+	for _, directory := range listCgroupDirectories(procPath, cgroupPath) {
+		content, _ := os.ReadFile(path.Join(directory, "memory.max"))
+		// Without a limit the file is absent, or has "max".
+		if limit, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
+			size = min(size, limit)
 		}
 	}
 	if size == math.MaxInt64 {
@@ -34,15 +35,21 @@ func readMemorySize(procPath, cgroupPath string) int {
 	return int(size)
 }
 
-// readCgroupLimit returns the least memory.max of group and its ancestors, or math.MaxInt64.
-func readCgroupLimit(cgroupPath, group string) int64 {
-	content, _ := os.ReadFile(path.Join(cgroupPath, group, "memory.max"))
-	limit, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64)
+// listCgroupDirectories returns those of the process's cgroups and of their ancestors. A system without cgroups has none.
+func listCgroupDirectories(procPath, cgroupPath string) (directories []string) {
+	proc, err := procfs.NewFS(procPath)
 	if err != nil {
-		limit = math.MaxInt64 // The file is absent, or has "max".
+		return nil
 	}
-	if parent := path.Dir(group); parent != group {
-		return min(limit, readCgroupLimit(cgroupPath, parent))
+	process, err := proc.Self()
+	if err != nil {
+		return nil
 	}
-	return limit
+	groups, _ := process.Cgroups()
+	for _, group := range groups {
+		for previous, current := "", group.Path; current != previous; previous, current = current, path.Dir(current) {
+			directories = append(directories, path.Join(cgroupPath, current))
+		}
+	}
+	return directories
 }

@@ -9,12 +9,28 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMemorySizeIsTheLeastLimit(t *testing.T) {
-	root := t.TempDir()
-	writeFile := func(name, content string) {
+// createSystemRoot returns an empty directory for the files of /proc and /sys/fs/cgroup.
+func createSystemRoot(t *testing.T) (root string, writeFile func(name, content string)) {
+	root = t.TempDir()
+	return root, func(name, content string) {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(content), 0o600))
 	}
+}
+
+func TestQuotaOfOneCPUIsFoundInAnyAncestor(t *testing.T) {
+	root, writeFile := createSystemRoot(t)
+	writeFile("proc/7/cgroup", "0::/pod/container\n")
+	require.NoError(t, os.Symlink("7", filepath.Join(root, "proc/self")))
+	writeFile("cgroup/pod/container/cpu.max", "max 100000\n")
+	for content, expected := range map[string]bool{"max 100000\n": false, "150000 100000\n": false, "100000 100000\n": true, "5000 10000\n": true} {
+		writeFile("cgroup/pod/cpu.max", content)
+		require.Equal(t, expected, hasSingleCPUQuota(filepath.Join(root, "proc"), filepath.Join(root, "cgroup")), content)
+	}
+}
+
+func TestMemorySizeIsTheLeastLimit(t *testing.T) {
+	root, writeFile := createSystemRoot(t)
 	requireSize := func(expected int64) {
 		t.Helper()
 		require.EqualValues(t, min(expected, debug.SetMemoryLimit(-1)), readMemorySize(filepath.Join(root, "proc"), filepath.Join(root, "cgroup")))
