@@ -113,6 +113,11 @@ func (c *connection) serve() {
 		c.stream, isHTTP2 = secured, isHTTP2 || secured.ConnectionState().NegotiatedProtocol == "h2"
 	}
 	c.reader = bufio.NewReaderSize(c, readBufferSize)
+	if !isHTTP2 && c.endpoint.tlsConfig == nil {
+		// A client with prior knowledge starts with the preface. serveHTTP1 meets any error again.
+		start, _ := c.reader.Peek(len("PRI "))
+		isHTTP2 = string(start) == "PRI "
+	}
 	if isHTTP2 {
 		c.serveHTTP2()
 		c.finishOutput(true)

@@ -142,12 +142,13 @@ func (s *Server) acceptConnections(e *endpoint) {
 		if err == nil {
 			err = s.addConnection(e, accepted)
 		}
-		if s.stopping.Err() != nil || errors.Is(err, net.ErrClosed) {
+		switch {
+		case s.stopping.Err() != nil || errors.Is(err, net.ErrClosed):
 			return
-		} else if err != nil {
+		case err != nil:
 			s.logger.Warn("cannot accept a client's connection", "address", e.Listener.Addr(), "error", err)
 			time.Sleep(acceptRetryDelay)
-		} else if e.tlsConfig != nil {
+		case e.tlsConfig != nil:
 			pacer.waitAfterAccept(len(s.responders))
 		}
 	}

@@ -130,6 +130,15 @@ func TestStopWaitsForResponses(t *testing.T) {
 	})
 }
 
+func TestPlaintextEndpointAcceptsHTTP2WithPriorKnowledge(t *testing.T) {
+	f := startFixture(t, testLimits, false)
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	_, content, err := sendRequest(t.Context(), &http.Client{Transport: transport}, "http://"+f.addresses[0]+"/echo", strings.NewReader("a"))
+	require.NoError(t, err)
+	require.Equal(t, "a", string(content))
+}
+
 func TestHTTP1Exchanges(t *testing.T) {
 	f := startFixture(t, testLimits, false)
 	for text, expected := range map[string]struct {
@@ -148,7 +157,7 @@ func TestHTTP1Exchanges(t *testing.T) {
 		"POST /echo HTTP/1.1\r\nContent-Length : 1\r\n\r\na":                            {400, "well-formed", true},
 		"POST /echo HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab":       {400, "well-formed", true},
 		"POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nx\r\n":                {400, "chunk", true},
-		"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n":                                              {400, "well-formed", true},
+		"GET /echo HTTP/2.0\r\n\r\n":                                                    {400, "well-formed", true},
 		"GET /echo HTTP/1.1\r\nA: " + strings.Repeat("a", 2*MaxHeaderSize) + "\r\n\r\n": {431, "limit of 32768", true},
 	} {
 		connection, name := f.dialEndpoint(0), text[:min(len(text), 80)]
