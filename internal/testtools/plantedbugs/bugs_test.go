@@ -17,6 +17,9 @@ var ignoreStaleDisk = substitution{
 
 // scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
 var scenarioBugs = []plantedBug{
+	{"review_every_waiting_debit", "", []substitution{
+		{"core/shard/borrow/review.go", "shortQueueLength = 64", "shortQueueLength = 1 << 30"},
+	}},
 	{"hand_back_to_slow_node", "", []substitution{
 		{"core/raftgroup/leader_choice.go", "return g.isAvoided(preferred) && ", "return false && "},
 	}},

@@ -47,8 +47,8 @@ func (r *scriptedRun) isolateRegion(region int) {
 	}
 }
 
-func (r *scriptedRun) sumCounter(name string) (sum uint64) {
-	for _, target := range r.nodes {
+func (s *simulation) sumCounter(name string) (sum uint64) {
+	for _, target := range s.nodes {
 		if target.process != nil {
 			sum += target.process.host.GetCounters()[name]
 		}

@@ -4,7 +4,6 @@ package borrow
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -107,8 +106,9 @@ type debitID struct{ accountID, paymentID string }
 type debitQueue struct {
 	accountID string
 	key       postings.AccountKey
-	// debits is in ascending order of priority, so the oldest is first.
+	// debits is in ascending order of priority, so the oldest is first, apart from the retries since the last complete review.
 	debits []*waitingDebit
+	reviewState
 	// reserve is the sum of the debits that wait for rights, and largestBorrow the largest of those that have responsive lenders.
 	reserve, largestBorrow int64
 	isDue                  bool
@@ -120,8 +120,7 @@ type debitQueue struct {
 	// peerRequests is in ascending order of priority. hasNewGrant means that rights have arrived since the last review.
 	peerRequests []peerRequest
 	hasNewGrant  bool
-	// expired keeps the priorities of debits that timed out, by payment ID.
-	expired map[string]expiredDebit
+	expired      expiredDebits
 	// drawdowns is in the order of their barriers.
 	drawdowns []*drawdown
 	// queries is in order of sending.
@@ -135,12 +134,6 @@ type sentRequest struct {
 	amount, donorShare int64
 	priority           cut.Timestamp
 	time               time.Duration
-}
-
-type expiredDebit struct {
-	priority cut.Timestamp
-	ticket   barrier.Ticket
-	time     time.Duration
 }
 
 type waitingDebit struct {
@@ -252,6 +245,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	queue := b.queuesByKey[key]
 	if queue == nil {
 		queue = &debitQueue{accountID: strings.Clone(operation.Account), key: key, requestTime: b.turn.Now - requestInterval}
+		queue.completeReviewTime = b.turn.Now
 		b.queues, b.queuesByID[queue.accountID], b.queuesByKey[key] = append(b.queues, queue), queue, queue
 	}
 	debit := &waitingDebit{
@@ -261,7 +255,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	}
 	b.debitCount++
 	queue.arrivalTime = b.turn.Now
-	if earlier, found := queue.expired[operation.PaymentId]; found {
+	if earlier, found := queue.expired.byID[operation.PaymentId]; found {
 		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
 	}
 	if operation.Replay != nil && b.turn.Cluster.HasFencedRegion() {
@@ -270,10 +264,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	}
 	debit.firstTicket = debit.ticket
 	b.trackDrawdown(debit)
-	index, _ := slices.BinarySearchFunc(queue.debits, debit.priority+1, func(queued *waitingDebit, priority cut.Timestamp) int {
-		return cmp.Compare(queued.priority, priority)
-	})
-	queue.debits = slices.Insert(queue.debits, index, debit)
+	queue.appendDebit(debit)
 	operation.IsQueued, operation.CrossRegion = true, true
 	b.waitingCount++
 	b.debitsByID[debitID{operation.Account, operation.PaymentId}] = debit
@@ -315,10 +306,10 @@ func (b *Borrower) MarkAllDue(isCatchingUp bool) {
 	b.reviewTime = b.turn.Now + reviewInterval
 	b.expireLogs()
 	b.queues = slices.DeleteFunc(b.queues, func(queue *debitQueue) bool {
-		maps.DeleteFunc(queue.expired, func(_ string, debit expiredDebit) bool { return b.turn.Now-debit.time > priorityLifetime })
+		queue.expired.dropBefore(b.turn.Now - priorityLifetime)
 		if len(queue.debits) > 0 {
 			b.markDue(queue)
-		} else if len(queue.expired) == 0 && b.turn.Now-queue.requestTime >= requestInterval {
+		} else if len(queue.expired.byID) == 0 && b.turn.Now-queue.requestTime >= requestInterval {
 			delete(b.queuesByID, queue.accountID)
 			delete(b.queuesByKey, queue.key)
 			return true
@@ -347,70 +338,6 @@ func (b *Borrower) Flush() {
 	}
 	b.due = slices.Delete(b.due, 0, count)
 	b.flushAnswers()
-}
-
-// reviewQueue assigns the account's rights to its waiting debits, oldest first. It proposes those that the local share
-// covers, refuses those that nothing covers, and asks for the rights that the rest need.
-func (b *Borrower) reviewQueue(queue *debitQueue) {
-	b.dropEnded(queue)
-	view := b.getView(queue.key)
-	local, obtainable, reachable := view.Shares[b.turn.Region], int64(0), int64(0)
-	for region, share := range view.Shares[:b.turn.RegionCount] {
-		if reachable = money.AddSaturating(reachable, share); region != b.turn.Region && !b.canLend(region) {
-			view.Shares[region], view.Reachable[region] = 0, false
-		}
-		obtainable = money.AddSaturating(obtainable, view.Shares[region])
-	}
-	var oldestBorrower *waitingDebit
-	needsQuery, hasFailedBound := false, false
-	queue.reserve, queue.largestBorrow = 0, 0
-	for _, debit := range queue.debits {
-		if debit.state == debitRefusing {
-			continue
-		}
-		if debit.state == debitExecuting || debit.amount <= local-queue.getReserve(debit.amount) {
-			if debit.state != debitExecuting {
-				debit.state = debitExecuting
-				debit.proposalCount++
-				b.proposeWrite(debit.operation, pb.Reason_none, 0)
-			}
-			local, obtainable = max(0, local-debit.amount), max(0, obtainable-debit.amount)
-			continue
-		}
-		debit.operation.ArrivalPosition = b.ledger.History.GetArrivalCount() // It is held back, so it cannot take effect yet.
-		refusal, isPending := b.decideRefusal(debit, reachable)
-		if refusal != pb.Reason_none && b.requireWatch(debit) {
-			debit.state = debitRefusing
-			b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.amount))
-			continue
-		}
-		debit.state = debitUncovered
-		if debit.amount <= obtainable-queue.reserve {
-			debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.amount
-			if oldestBorrower = cmp.Or(oldestBorrower, debit); queue.reserve <= obtainable-b.sumUnresponsiveShares(debit, &view) {
-				queue.largestBorrow = max(queue.largestBorrow, debit.amount)
-			}
-		} else if peer, isStalled := b.barrier.FindStalledPeer(debit.ticket); isStalled {
-			b.DequeueDebit(debit.operation)
-			b.reply.SendFailure(debit.operation, wire.Code_UNAVAILABLE, "the debit needs the postings of region %s, which answers, but those do not "+
-				"arrive: a shard or the coordinator, there or in this region, has no leader or lags", b.turn.Cluster.Regions[peer].Name)
-			continue
-		} else {
-			b.requireWatch(debit) // Its round fetches the credit that may fund the debit.
-		}
-		if b.needsBound(debit, reachable) {
-			needsQuery, hasFailedBound = true, hasFailedBound || debit.amount <= debit.bound.amount && debit.bound.amount < math.MaxInt64
-		}
-		if isPending && (debit.state == debitUncovered || b.turn.Now-debit.ticket.GetTime() >= contentionDelay) {
-			b.barrier.RequestBarrier(debit.ticket)
-		}
-	}
-	if needsQuery {
-		b.queryBalance(queue, hasFailedBound)
-	}
-	if oldestBorrower != nil && b.turn.Now-queue.requestTime >= requestInterval {
-		b.sendRequests(queue, &view, queue.reserve-local, oldestBorrower)
-	}
 }
 
 // canLend reports whether a grant of a reachable peer can arrive. A debit that needs any other peer must reserve no rights.
@@ -444,24 +371,6 @@ func (b *Borrower) requireWatch(debit *waitingDebit) bool {
 		})
 	}
 	return debit.releaseWatch != nil
-}
-
-func (b *Borrower) dropEnded(queue *debitQueue) {
-	queue.debits = slices.DeleteFunc(queue.debits, func(debit *waitingDebit) bool {
-		if debit.state < debitExecuting && debit.operation.IsExpired(b.turn.Now) {
-			queue.recordExpiry(debit, b.turn.Now)
-			b.DequeueDebit(debit.operation)
-		}
-		return debit.state == debitEnded
-	})
-	queue.dropUnusedDrawdowns()
-}
-
-func (q *debitQueue) recordExpiry(debit *waitingDebit, now time.Duration) {
-	if q.expired == nil {
-		q.expired = map[string]expiredDebit{}
-	}
-	q.expired[strings.Clone(debit.operation.PaymentId)] = expiredDebit{debit.priority, debit.ticket, now}
 }
 
 // decideRefusal returns the reason to refuse a debit that the local share does not cover, or none to keep it waiting, and whether

@@ -1,0 +1,39 @@
+# Long queues of waiting debits
+
+## Problem
+
+A payer with 90,000 debits/s that runs dry has thousands of debits waiting in each region, each for about one round trip. Every arrival, commit and
+watch made the leader review that whole queue in its next turn. That was 23% of its profile, and the other payments fell from 0.987 to 0.91 on time.
+In plain `peak` it was 12% of the leader with the hot account.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Review only the head | Not built. While other regions spend the last funds, every waiting debit needs a new barrier. Renewed only at the head, 16 debits would be refused per round trip. |
+| Review a long queue only once its arrivals have paid for it | Not built alone. Rights that arrive would lie unused until then, and a new debit would start its barrier late. |
+| Group the debits by barrier, and skip whole groups | Not built. A barrier starts every 14 debits, so the gain is a constant factor. |
+| **The head and the new debits at every review, and the rest once the arrivals have paid for it** | Below |
+
+A queue of up to 64 debits is reviewed as before. A longer one earns four visits per arrival, and one per 16 µs, which bounds the work for a queue without arrivals.
+The priorities of expired debits were also scanned at every cut, and now expire in order. A retry is appended, and sorted at the next complete review.
+
+## Result
+
+`TestDebitsOfADryPayerCostFewVisitsEach`, in the simulator, with three regions and debits in one:
+
+| Debits/s | Visits per debit before | After | Longest wait, both, ms |
+| --- | --- | --- | --- |
+| 5,000 | 90 | 23 | 199 |
+| 20,000 | 92 | 12 | 202 |
+| 90,000 | 93 | 9 | 206 |
+
+The first guess was that the cost per debit had grown with the rate. It grew with the wait: a debit was visited once per turn.
+
+With real processes at 45,000 debits/s, three regions sharing four cores of a heavily loaded machine, reviews took up to 30% of a node's profile before,
+and up to 14% afterwards (one run each). The shares on time of those runs show only the load of the machine.
+
+## What remains
+
+- A small debit behind 16 that the share does not cover waits for the next complete review: at most a quarter of the time in which the queue's length arrives, or 16 µs per waiting debit.
+- A borrow request and a balance query still read the whole queue, a few times per 25 ms at most.
