@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
@@ -18,7 +19,7 @@ import (
 )
 
 func TestOnlyConfirmedWritesEnterTheClientsToken(t *testing.T) {
-	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(_ *batch, o *operation) *result {
 		if o.GetWithdraw() != nil {
 			return clienttest.NewWriteResult(&pb.WriteResponse{Status: client.Refused, ConsistencyToken: token.Vector{0, testTimestamp + 9}.String()})
 		}
@@ -193,4 +194,19 @@ func TestWaitingReadsShareOneStatusRequest(t *testing.T) {
 	reads.Wait()
 	require.Positive(t, statusCount.Load())
 	require.LessOrEqual(t, statusCount.Load(), int64(len(nodes))*int64(time.Since(startTime)/silenceTimeout+1))
+}
+
+// A node of 74d0812 accepts one vector per batch.
+func TestWriteOmitsATokenOfFormat1ThatSpansARestore(t *testing.T) {
+	ledger := openClient(t, client.Options{}, &clienttest.Node{HandleOperation: func(b *batch, o *operation) *result {
+		if sent, _ := token.Parse(b.GetConsistencyToken()); len(sent.Vectors) > 1 {
+			return clienttest.NewErrorResult(codes.InvalidArgument, "invalid consistency_token")
+		}
+		return clienttest.Confirm(b, o)
+	}})
+	for _, component := range []uint64{testTimestamp, testTimestamp + token.MinRestoreShift} {
+		require.NoError(t, ledger.MergeConsistencyToken(token.Vector{component}.String()))
+	}
+	_, err := ledger.Deposit(t.Context(), "us.a", 1)
+	require.NoError(t, err)
 }

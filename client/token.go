@@ -87,6 +87,8 @@ func (c *Client) assignToken(pending *operation, request *pb.Operation) error {
 	pending.batchToken = tokenChoice{isFixed: pending.token.isFixed}
 	switch {
 	case pending.writeID != "":
+		// A node of the previous release rejects a whole batch for such a token, which a write does not need.
+		pending.batchToken.isFixed = pending.token.isFixed || c.token.hasOnlySeveralVectors()
 	case !token.HasPosition(pending.token.text):
 		pending.batchToken = pending.token
 	case pending.token.text != request.GetConsistencyToken():

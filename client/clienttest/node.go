@@ -37,8 +37,6 @@ type Node struct {
 	Advice atomic.Pointer[pb.ResultBatch]
 	// LeaderVersion is sent with all results.
 	LeaderVersion atomic.Uint32
-	// ClusterVersion answers the SDK's check before a request that needs a newer one. 0 means the latest.
-	ClusterVersion atomic.Uint32
 
 	address     string
 	server      *grpc.Server
@@ -114,7 +112,7 @@ func (n *Node) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerI
 		return nil, err
 	}
 	if len(metadata.ValueFromIncomingContext(ctx, version.CheckHeader)) > 0 {
-		return &pb.NodeStatus{Name: n.Name, Version: &pb.NodeVersion{ClusterVersion: cmp.Or(n.ClusterVersion.Load(), version.Latest)}}, nil
+		return &pb.NodeStatus{Name: n.Name, Version: &pb.NodeVersion{ClusterVersion: version.Latest}}, nil
 	}
 	if n.HandleUnary == nil {
 		return fallback(ctx, request)
