@@ -19,8 +19,8 @@ var ErrUnsupported = errors.New("not supported by this release of escrowdb")
 //   - The format version of a disk is the highest cluster version that its node has seen.
 type Number = uint32
 
+// Initial is the version of the first release, Negotiated that of the second, and so on. CHANGELOG.md lists what each enables.
 const (
-	// Initial is the version of the first release, Negotiated that of the second, and so on. CHANGELOG.md lists what each enables.
 	Initial    Number = 2
 	Negotiated Number = 3
 	V4         Number = 4

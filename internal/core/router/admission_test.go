@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -110,7 +109,7 @@ func TestFreezeHasPriorityUpToTheMemoryBound(t *testing.T) {
 }
 
 func TestBulkOfFreezesCompetesBeyondItsReserve(t *testing.T) {
-	r := newLeaderlessRouter(version.Latest)
+	r := newLeaderlessRouter()
 	r.admission.limit = minPendingCalls
 	submitRequests := func(operation wire.Operation, count int) (admittedCount int) {
 		for range count {
@@ -130,7 +129,7 @@ func TestBulkOfFreezesCompetesBeyondItsReserve(t *testing.T) {
 
 func TestBulkOfFreezesIsBoundedAndRejectsNoDeposit(t *testing.T) {
 	for limit, expectedCount := range map[int]int{minPendingCalls: maxPriorityCalls + minPendingCalls, maxPendingCalls: maxActiveFreezes} {
-		r := newLeaderlessRouter(version.Latest)
+		r := newLeaderlessRouter()
 		r.admission.limit = limit
 		for range 2 {
 			admittedCount := 0
@@ -147,7 +146,7 @@ func TestBulkOfFreezesIsBoundedAndRejectsNoDeposit(t *testing.T) {
 }
 
 func TestReadsAtTheLimitAdmitALightLoadOfWrites(t *testing.T) {
-	r := newLeaderlessRouter(version.Latest)
+	r := newLeaderlessRouter()
 	r.admission.limit = minPendingCalls
 	for range 2 {
 		for _, operation := range []wire.Operation{wire.Operation_GET_PAYMENT, wire.Operation_DEPOSIT} {
@@ -162,7 +161,7 @@ func TestReadsAtTheLimitAdmitALightLoadOfWrites(t *testing.T) {
 }
 
 func TestBlockedReadsLeaveCallsForWrites(t *testing.T) {
-	r := newLeaderlessRouter(version.Latest)
+	r := newLeaderlessRouter()
 	for submitAndAnswer(r, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a"}, nil) == nil {
 		require.LessOrEqual(t, r.countPending(), maxPendingCalls)
 	}
@@ -172,7 +171,7 @@ func TestBlockedReadsLeaveCallsForWrites(t *testing.T) {
 }
 
 func TestCommittedFreezesLeaveMemoryForDeposits(t *testing.T) {
-	r := newLeaderlessRouter(version.Latest)
+	r := newLeaderlessRouter()
 	for submitAndAnswer(r, &wire.Request{Operation: wire.Operation_FREEZE, Account: "us.a", PaymentId: "us.k"}, nil) == nil {
 		for range 2 { // A resent call gets the reply again.
 			r.receiveReply(&wire.Reply{Id: r.slots[len(r.slots)-1].id})

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -15,7 +14,7 @@ func TestRefundListingContinuesAfterAPageThatEndedEarly(t *testing.T) {
 		Operation: wire.Operation_LIST_REFUNDS, Account: "us.a", Terms: &wire.Terms{RelatedId: "us.order"}, PageSize: 10,
 		Listing: &wire.ListingPosition{RefundCount: 5},
 	}
-	response := submitAndAnswer(newLeaderlessRouter(version.Latest), request, map[wire.Operation]*wire.Response{
+	response := submitAndAnswer(newLeaderlessRouter(), request, map[wire.Operation]*wire.Response{
 		wire.Operation_GET_PAYMENT:  {Payment: &pb.Payment{Status: pb.Status_confirmed, Payees: []*pb.Payee{{To: "us.b"}}}},
 		wire.Operation_READ_REFUNDS: {Listing: &wire.ListingPage{Refunds: []*pb.Payment{{}, {}}, Next: new(wire.ListingPosition)}},
 	})

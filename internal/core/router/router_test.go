@@ -17,8 +17,8 @@ import (
 )
 
 // newLeaderlessRouter returns a Router that sends nothing, so that a test answers its calls.
-func newLeaderlessRouter(clusterVersion version.Number) *Router {
-	topology := &turn.Topology{Cluster: configtest.NewCluster(1, 3, 3, "us"), ClusterVersion: clusterVersion, ShardCount: 1, Leaders: make([]turn.Leader, 2)}
+func newLeaderlessRouter() *Router {
+	topology := &turn.Topology{Cluster: configtest.NewCluster(1, 3, 3, "us"), ClusterVersion: version.Latest, ShardCount: 1, Leaders: make([]turn.Leader, 2)}
 	return New(Environment{Clock: new(turn.Clock), Topology: topology, Counters: turn.Counters{}, Random: rand.New(rand.NewPCG(1, 1))}, nil)
 }
 
@@ -41,7 +41,7 @@ func TestTimeoutFiresShortlyBeforeTheDeadline(t *testing.T) {
 		25 * time.Millisecond: timing.TickInterval, 100 * time.Millisecond: 10 * time.Millisecond, 2 * time.Second: 25 * time.Millisecond,
 	} {
 		for startTime := time.Duration(0); startTime < SweepInterval; startTime += timing.TickInterval {
-			r := newLeaderlessRouter(version.Latest)
+			r := newLeaderlessRouter()
 			r.callShard(0, new(wire.Request), time.Hour, 0, nil)
 			var endTime time.Duration
 			for ; endTime == 0; r.turn.Now += timing.TickInterval {
@@ -56,7 +56,7 @@ func TestTimeoutFiresShortlyBeforeTheDeadline(t *testing.T) {
 }
 
 func TestPaymentLookupWithALostTokenFails(t *testing.T) {
-	r := newLeaderlessRouter(version.Latest)
+	r := newLeaderlessRouter()
 	lost := token.Position{Origin: r.turn.Cluster.GetTokenOrigin(0), Timestamp: 150}
 	r.turn.Cluster.AddLostPeriod(0, config.LostPeriod{After: 100, Until: 200}, time.Unix(0, 300))
 	request := &wire.Request{Operation: wire.Operation_GET_PAYMENT, Account: "us.a", PaymentId: "us.k", ConsistencyToken: lost.String()}

@@ -150,8 +150,9 @@ func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
 		return fmt.Errorf("expected %d shards of %d streams", cluster.ShardCount, len(cluster.Regions))
 	}
 	// The streams of the regions that were added since are empty.
-	for shard, stored := range a.Shards {
-		a.Shards[shard].Streams = append(stored.Streams, make([]history.StreamSummary, len(cluster.Regions)-len(stored.Streams))...)
+	for index := range a.Shards {
+		shard := &a.Shards[index]
+		shard.Streams = append(shard.Streams, make([]history.StreamSummary, len(cluster.Regions)-len(shard.Streams))...)
 	}
 	return nil
 }

@@ -108,3 +108,20 @@ func FuzzReadRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestArchiveOpensAfterARegionIsAdded(t *testing.T) {
+	directory, grown := t.TempDir(), configtest.NewCluster(2, 3, 3, "us", "eu", "sa")
+	original, err := Open(directory, configtest.NewCluster(2, 3, 3, "us", "eu"), true)
+	require.NoError(t, err)
+	require.NoError(t, original.Close())
+	_, err = Open(directory, grown, false)
+	require.ErrorContains(t, err, "expected 2 shards of 3 streams")
+
+	grown.InitialRegionCount = 2
+	reopened, err := Open(directory, grown, false)
+	require.NoError(t, err)
+	defer reopened.Close()
+	for _, shard := range reopened.Shards {
+		require.Len(t, shard.Streams, 3)
+	}
+}

@@ -84,6 +84,12 @@ var scenarioBugs = []plantedBug{
 }
 
 var plantedBugs = []plantedBug{
+	{"group_number_as_index", "kill", []substitution{
+		{"core/replica/host.go", "h.findGroup(h.Cluster.GetGroupIndex(number))", "h.findGroup(int(number))"},
+	}},
+	{"marker_omits_added_region", "kill", []substitution{
+		{"core/ledger/postings/stream.go", " && components[len(components)-1] == 0", ""},
+	}},
 	{"gateway_is_witness", "kill", []substitution{
 		{"core/witness/witness.go", "region := id.Region(); !node.Gateway {", "region := id.Region(); true {"},
 	}},
