@@ -5,12 +5,13 @@
 #   scripts/bench-history.sh readers                           # deposits beside 1 and 64 readers of history, in one region
 #   [RATE=60000] scripts/bench-history.sh feed                 # the change feed under the retail workload
 #   [ACCOUNTS=2000000] scripts/bench-history.sh import
+#   [HOLDS=2100000] [HOLD_REGIONS=3] [RATE=2000] scripts/bench-history.sh expiry   # transfers, per region, beside holds that expire together
 set -euo pipefail
 # shellcheck source=scripts/lib.sh
 source "$(dirname "$0")/lib.sh"
 cd "$(dirname "$0")/.."
 
-mode=${1:?expected entries, readers, feed or import}
+mode=${1:?expected entries, readers, feed, import or expiry}
 export ESCROWDB_ENDPOINTS=$endpoints
 if [ "$mode" = entries ] || [ "$mode" = readers ]; then
   echo '{"regions": ["us"]}' >"$directory/topology.json"
@@ -25,6 +26,9 @@ run_benchmark() { "$directory/e2e.test" -test.run '^$' -test.bench "$1" -test.be
 case $mode in
 entries) run_benchmark LongHistory ;;
 readers) run_benchmark HeavyReaders ;;
+expiry)
+  ESCROWDB_HOLD_COUNT=${HOLDS:-2100000} ESCROWDB_HOLD_REGION_COUNT=${HOLD_REGIONS:-3} ESCROWDB_TRANSFER_RATE=${RATE:-2000} run_benchmark MassExpiry
+  ;;
 feed)
   run_benchmark FollowFeed &
   follower_pid=$!
@@ -39,5 +43,5 @@ import)
   }' >"$directory/accounts.csv"
   "$escrowdb" import --json "$directory/accounts.csv"
   ;;
-*) echo "mode is $mode, expected entries, readers, feed or import" >&2; exit 1 ;;
+*) echo "mode is $mode, expected entries, readers, feed, import or expiry" >&2; exit 1 ;;
 esac

@@ -73,6 +73,8 @@ type Ledger struct {
 	credits []creditStream
 	// observer is nil except on the leader.
 	observer Observer
+	// writeCount is that of CountAppliedWrites.
+	writeCount uint64
 	// holdWorkingSet is that of LoadHoldStates.
 	holdWorkingSet archive.WorkingSet
 
@@ -161,6 +163,9 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 		l.Restores.ObserveRefusal(record)
 	}
 	l.History.AppendArrival(&record.Arrival)
+	if !isBackfilled && record.IsRequested() {
+		l.writeCount++
+	}
 	if l.observer != nil && !isBackfilled {
 		l.notifyObserver(record)
 	}
@@ -200,6 +205,9 @@ func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) erro
 	}
 	return l.Accounts.ApplyChanges(record, account, l.Restores.MayPrecedeFunding)
 }
+
+// CountAppliedWrites returns the number of clients' writes, from all regions, that this instance has applied. It omits backfill.
+func (l *Ledger) CountAppliedWrites() uint64 { return l.writeCount }
 
 // GetRegion returns the index of the region.
 func (l *Ledger) GetRegion() int { return l.options.Region }

@@ -105,7 +105,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.forwarder = forward.New(forward.NewEnvironment(context), l.links, l.reply)
 	l.reader = query.NewReader(query.NewEnvironment(context), state, l.replyToRead)
 	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
-	l.expiry = holdExpiry{diagnostics: &context.Diagnostics, ledger: state, proposer: l.proposer}
+	l.expiry = holdExpiry{turn: context, ledger: state, proposer: l.proposer}
 	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,

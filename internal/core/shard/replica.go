@@ -99,13 +99,16 @@ func (s *Replica) CanApply() bool {
 
 // Apply implements raftgroup.StateMachine.
 func (s *Replica) Apply(entry []byte) error {
-	round := s.getComparisonRound()
+	round, writeCount := s.getComparisonRound(), s.CountAppliedWrites()
 	s.turn.ApplyTimer.StartEntry()
 	if err := s.Ledger.Apply(entry); err != nil {
 		return err
 	}
 	s.turn.Counters["apply_nanoseconds"] += uint64(s.turn.ApplyTimer.FinishEntry())
 	s.turn.Counters["entry_bytes_applied"] += uint64(len(entry))
+	if s.CountAppliedWrites() != writeCount {
+		s.turn.LastWriteTime = s.turn.Now
+	}
 	if s.getComparisonRound() != round {
 		s.publishFingerprint()
 	}

@@ -24,11 +24,13 @@ type Context struct {
 	Random   *rand.Rand
 
 	// The budgets take offers during a tick. They are separate, so that none starves another. Recovery is for the work that
-	// ends a partition or an election. Backfill also covers the copy of a history to a new replica.
+	// ends a partition or an election. Backfill also covers the copy of a history to a new replica, and the expiry of holds.
 	Background, HistoryReads, Backfill, Recovery background.Budget
 	ApplyTimer                                   ApplyTimer
 	// TickWait is the time since the current tick was due.
 	TickWait time.Duration
+	// LastWriteTime is when a replica on this node last applied a write of a client of any region.
+	LastWriteTime time.Duration
 }
 
 // Counters maps the name of an event to its count.
