@@ -17,5 +17,7 @@
   - The second deducted gaps with under an eighth of the processors busy. It missed a 1 GiB `copy` and a dump of 130,000 stacks, which stop the world on one core. Its reviewer proposed and tried the limit of half a core, which catches both.
 - **Review.** A third model confirmed that the suite fails on both of those defects, in four of four runs. With two busy loops on each core, a defect that stopped the world once got a third of a core,
   was deducted, and passed in three of four runs. So the check is as strict as before only on the free cores that the suite requires.
-- **Left.** A stall that is charged as CPU time, as a slow page fault can be, still fails the check. A stall of the test process also cuts the links between its regions. That can still fail the 5 s of convergence after a heal, or a scenario that assumes a healthy cluster.
-- **Tests.** `TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout`, `TestStallOfABusyProcessIsNotDeducted`, `TestSDKCannotStallAnIdleProcess`, `TestGeneratorThatIsMostlyStalledFailsTheRun`.
+- **Second fix.** CPU time cannot tell a stall of the machine from one that the SDK causes on a busy machine. So `bench` now starts a second process that only records its own heartbeats, and deducts only the
+  part of a stall that both had. That replaces the limit of half a core and the test of the SDK's imports. CI runs five scenarios at a time again.
+- **Left.** A stall of the test process alone, as from slow page faults, fails the check, as it did at first. A stall also cuts the links between the regions, whose proxies are in that process. That can still fail the 5 s of convergence after a heal, or a scenario that assumes a healthy cluster.
+- **Tests.** `TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout`, `TestOnlyThePartOfAStallThatTheReferenceProcessSharesIsDeducted`, `TestReferenceProcessReportsItsStallOnTheClockOfTheRun`, `TestGeneratorThatIsMostlyStalledFailsTheRun`.

@@ -300,7 +300,7 @@ func (d *dispatcher) sendDueRetries() {
 func (d *dispatcher) handleAnswer(item *request) {
 	d.inFlightCount--
 	if d.stalls != nil {
-		d.stalls.recordHeartbeat(d.Now(), getProcessCPUTime) // After a stall, an answer can precede the next heartbeat.
+		d.stalls.recordHeartbeat(d.Now()) // After a stall, an answer can precede the next heartbeat.
 		item.attempt.ClientDelay = d.stalls.computeDelay(item.attempt)
 	}
 	if item.result == unsentResult {

@@ -221,7 +221,10 @@ func (r *run) applyAndDrainLoad(ctx context.Context, dispatch *dispatcher) error
 	if r.CheckDeadlines {
 		monitorCtx, stopMonitor := context.WithCancel(ctx)
 		defer stopMonitor()
-		dispatch.stalls = startStallMonitor(monitorCtx, r.clock)
+		var err error
+		if dispatch.stalls, err = startStallMonitor(monitorCtx, r.clock); err != nil {
+			return err
+		}
 	}
 	if r.Observer != nil {
 		r.Observer.ObserveLoadStart()

@@ -16,81 +16,107 @@ const (
 	minStallDuration = 100 * time.Millisecond
 )
 
-// stallMonitor records the periods in which this process did not run. In those, it can neither send a request nor
-// timestamp an answer, whatever the cluster does. It is safe for concurrent use.
+// stallPeriod is a range of the run's clock.
+type stallPeriod struct{ Start, End time.Duration }
+
+// stall is a period in which a process did not run. sharedParts lists those in which the reference process did not run either.
+type stall struct {
+	stallPeriod
+	sharedParts []stallPeriod
+}
+
+func (s stall) getSharedDuration() (total time.Duration) {
+	for _, part := range s.sharedParts {
+		total += part.End - part.Start
+	}
+	return total
+}
+
+func (s stall) String() string {
+	return fmt.Sprintf("from %v to %v, and the reference process for %v of that", s.Start, s.End, s.getSharedDuration())
+}
+
+// stallMonitor records the periods in which this process did not run. In those, it can neither send a request nor timestamp an
+// answer, whatever the cluster does. The SDK can cause such a stall, so only the part that a separate process shares is blamed on
+// the machine. It is safe for concurrent use.
 type stallMonitor struct {
-	mutex                        sync.Mutex
-	lastHeartbeatAt, lastCPUTime time.Duration
-	stalls                       []stallPeriod
+	mutex           sync.Mutex
+	lastHeartbeatAt time.Duration
+	stalls          []stall
+	// listReferenceStalls returns the stalls of the reference process so far. err is its first error.
+	listReferenceStalls func() ([]stallPeriod, error)
+	err                 error
 }
 
-type stallPeriod struct{ start, end, cpuTime time.Duration }
-
-// isIdle reports whether the process used under half a core. Otherwise the SDK may have caused the stall, since one goroutine can
-// stop the world.
-func (p stallPeriod) isIdle() bool { return p.cpuTime < (p.end-p.start)/2 }
-
-func (p stallPeriod) String() string {
-	return fmt.Sprintf("from %v to %v with %v of CPU time (deductible: %t)", p.start, p.end, p.cpuTime, p.isIdle())
+// startStallMonitor starts a reference process and the heartbeats, which end with ctx.
+func startStallMonitor(ctx context.Context, runClock clock) (*stallMonitor, error) {
+	reference, err := startReferenceProcess(ctx, runClock)
+	if err != nil {
+		return nil, fmt.Errorf("start the reference process of check-deadlines: %w", err)
+	}
+	monitor := &stallMonitor{lastHeartbeatAt: runClock.Now(), listReferenceStalls: reference.listStalls}
+	go monitor.recordHeartbeats(ctx, runClock)
+	return monitor, nil
 }
 
-func startStallMonitor(ctx context.Context, runClock clock) *stallMonitor {
-	monitor := &stallMonitor{lastHeartbeatAt: runClock.Now(), lastCPUTime: getProcessCPUTime()}
-	go func() {
-		for sleepFor(ctx, heartbeatInterval) {
-			monitor.recordHeartbeat(runClock.Now(), getProcessCPUTime)
-		}
-	}()
-	return monitor
+func (m *stallMonitor) recordHeartbeats(ctx context.Context, runClock clock) {
+	for sleepFor(ctx, heartbeatInterval) {
+		m.recordHeartbeat(runClock.Now())
+	}
 }
 
 // recordHeartbeat records that the process ran at now.
-func (m *stallMonitor) recordHeartbeat(now time.Duration, getCPUTime func() time.Duration) {
+func (m *stallMonitor) recordHeartbeat(now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	gap := now - m.lastHeartbeatAt
-	if gap < heartbeatInterval {
+	own := stall{stallPeriod: stallPeriod{m.lastHeartbeatAt, now}}
+	if m.lastHeartbeatAt = max(m.lastHeartbeatAt, now); own.End-own.Start < minStallDuration {
 		return
 	}
-	cpuTime := getCPUTime() - m.lastCPUTime
-	if gap >= minStallDuration {
-		m.stalls = append(m.stalls, stallPeriod{m.lastHeartbeatAt, now, cpuTime})
+	var references []stallPeriod
+	if m.listReferenceStalls != nil && m.err == nil {
+		references, m.err = m.listReferenceStalls()
 	}
-	m.lastHeartbeatAt, m.lastCPUTime = now, m.lastCPUTime+cpuTime
+	for _, reference := range references {
+		if shared := (stallPeriod{max(own.Start, reference.Start), min(own.End, reference.End)}); shared.Start < shared.End {
+			own.sharedParts = append(own.sharedParts, shared)
+		}
+	}
+	m.stalls = append(m.stalls, own)
 }
 
-func (m *stallMonitor) listStalls() []stallPeriod {
+func (m *stallMonitor) listStalls() []stall {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.Clip(m.stalls)
 }
 
-// computeDelay returns the time by which idle stalls can have delayed the sending of attempt, or the timestamp of its answer
+// computeDelay returns the time by which shared stalls can have delayed the sending of attempt, or the timestamp of its answer
 // past the deadline. A stall between the sending and the deadline delays neither.
 func (m *stallMonitor) computeDelay(attempt checker.Attempt) (delay time.Duration) {
-	for _, stall := range m.listStalls() {
-		if !stall.isIdle() {
-			continue
+	for _, own := range m.listStalls() {
+		for _, shared := range own.sharedParts {
+			start := max(shared.Start, attempt.SentAt)
+			if runningTime := start - attempt.SentAt - delay; runningTime >= minStallDuration {
+				start = max(start, attempt.SentAt+delay+attempt.Timeout)
+			}
+			delay += max(min(shared.End, attempt.AnsweredAt)-start, 0)
 		}
-		start := max(stall.start, attempt.SentAt)
-		if runningTime := start - attempt.SentAt - delay; runningTime >= minStallDuration {
-			start = max(start, attempt.SentAt+delay+attempt.Timeout)
-		}
-		delay += max(min(stall.end, attempt.AnsweredAt)-start, 0)
 	}
 	return delay
 }
 
-// checkTotalDuration returns an error if idle stalls took over half of loadDuration, which leaves too few deadlines checked.
+// checkTotalDuration returns an error if the reference process has failed, or if shared stalls took over half of loadDuration, which
+// leaves too few deadlines checked.
 func (m *stallMonitor) checkTotalDuration(loadDuration time.Duration) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	var total time.Duration
-	for _, stall := range m.listStalls() {
-		if stall.isIdle() {
-			total += stall.end - stall.start
-		}
+	for _, own := range m.stalls {
+		total += own.getSharedDuration()
 	}
 	if total > loadDuration/2 {
-		return fmt.Errorf("check-deadlines is set, but the generator was stalled for %v during a load of %v", total, loadDuration)
+		return fmt.Errorf("check-deadlines is set, but the machine was stalled for %v during a load of %v", total, loadDuration)
 	}
-	return nil
+	return m.err
 }

@@ -1,8 +1,8 @@
 package bench
 
 import (
-	"os/exec"
-	"strings"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,16 +11,19 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
-// recordHeartbeats records the heartbeats of a process that runs in each period, given in milliseconds.
-func recordHeartbeats(periods ...[2]time.Duration) *stallMonitor {
-	monitor := new(stallMonitor)
+// recordHeartbeats records the heartbeats of a process that runs in each period, given in milliseconds, and whose reference process has stalls.
+func recordHeartbeats(stalls []stallPeriod, periods ...[2]time.Duration) *stallMonitor {
+	monitor := &stallMonitor{listReferenceStalls: func() ([]stallPeriod, error) { return stalls, nil }}
 	for _, period := range periods {
 		for now := period[0] * time.Millisecond; now <= period[1]*time.Millisecond; now += heartbeatInterval {
-			monitor.recordHeartbeat(now, func() time.Duration { return 0 })
+			monitor.recordHeartbeat(now)
 		}
 	}
 	return monitor
 }
+
+// endlessStall makes a reference process share every stall.
+var endlessStall = []stallPeriod{{0, time.Hour}}
 
 func TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout(t *testing.T) {
 	// The attempt is sent at 1,000 ms with a timeout of 2,000 ms, and answered at 5,000 ms.
@@ -42,35 +45,46 @@ func TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout(t *testing.T) {
 		"across the answer":           {[][2]time.Duration{{0, 4000}, {5500, 6000}}, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Equal(t, test.expectedDelay*time.Millisecond, recordHeartbeats(test.runningPeriods...).computeDelay(attempt))
+			require.Equal(t, test.expectedDelay*time.Millisecond, recordHeartbeats(endlessStall, test.runningPeriods...).computeDelay(attempt))
 		})
 	}
 }
 
 func TestGeneratorThatIsMostlyStalledFailsTheRun(t *testing.T) {
-	monitor := recordHeartbeats([2]time.Duration{0, 1000}, [2]time.Duration{2000, 2500}, [2]time.Duration{4500, 5000})
+	monitor := recordHeartbeats(endlessStall, [2]time.Duration{0, 1000}, [2]time.Duration{2000, 2500}, [2]time.Duration{4500, 5000})
 	require.NoError(t, monitor.checkTotalDuration(6*time.Second))
 	require.ErrorContains(t, monitor.checkTotalDuration(5*time.Second), "stalled for 3s during a load of 5s")
 }
 
-func TestStallOfABusyProcessIsNotDeducted(t *testing.T) {
-	monitor := new(stallMonitor)
-	monitor.recordHeartbeat(time.Second, func() time.Duration { return 500 * time.Millisecond })
-	monitor.recordHeartbeat(2*time.Second, func() time.Duration { return 999 * time.Millisecond })
-	require.Len(t, monitor.listStalls(), 2)
-	require.Equal(t, time.Second, monitor.computeDelay(checker.Attempt{Timeout: time.Second, AnsweredAt: 2 * time.Second}))
-	require.Zero(t, monitor.computeDelay(checker.Attempt{Timeout: time.Millisecond, AnsweredAt: time.Second}))
+func TestOnlyThePartOfAStallThatTheReferenceProcessSharesIsDeducted(t *testing.T) {
+	attempt := checker.Attempt{Timeout: time.Second, AnsweredAt: 5 * time.Second}
+	computeDelay := func(stalls ...stallPeriod) time.Duration {
+		return recordHeartbeats(stalls, [2]time.Duration{0, 2000}, [2]time.Duration{4000, 5000}).computeDelay(attempt)
+	}
+	require.Zero(t, computeDelay())
+	require.Zero(t, computeDelay(stallPeriod{time.Second, 2 * time.Second}))
+	require.Equal(t, 1500*time.Millisecond, computeDelay(stallPeriod{time.Second, 2500 * time.Millisecond}, stallPeriod{3 * time.Second, time.Hour}))
 }
 
-// A raw system call or a fork can block the garbage collector, which stalls the process without using CPU time.
-// The deadline check would deduct that.
-func TestSDKCannotStallAnIdleProcess(t *testing.T) {
-	const template = `{{if and .Module .Module.Main}}{{join .Imports " "}}{{end}}`
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", template, "woodhaven.example/escrowdb/client").Output()
+func TestReferenceProcessReportsItsStallOnTheClockOfTheRun(t *testing.T) {
+	runClock := clock{time.Now().Add(-time.Hour)}
+	reference, err := startReferenceProcess(t.Context(), runClock)
 	require.NoError(t, err)
-	imports := strings.Fields(string(output))
-	require.Contains(t, imports, "google.golang.org/grpc")
-	for _, path := range []string{"syscall", "golang.org/x/sys/unix", "os/exec", "C"} {
-		require.NotContains(t, imports, path)
+	require.NoError(t, reference.command.Process.Signal(syscall.SIGSTOP))
+	_, err = syscall.Wait4(reference.command.Process.Pid, nil, syscall.WUNTRACED, nil)
+	require.NoError(t, err)
+	time.Sleep(minStallDuration)
+	stoppedAt := runClock.Now()
+	time.Sleep(minStallDuration)
+	require.NoError(t, reference.command.Process.Signal(syscall.SIGCONT))
+	stalls, err := reference.listStalls()
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(stalls, func(period stallPeriod) bool { return period.Start < stoppedAt && stoppedAt < period.End }), "%v", stalls)
+
+	require.NoError(t, reference.command.Process.Kill())
+	monitor := &stallMonitor{listReferenceStalls: reference.listStalls}
+	for monitor.err == nil {
+		monitor.recordHeartbeat(monitor.lastHeartbeatAt + time.Second)
 	}
+	require.ErrorContains(t, monitor.checkTotalDuration(time.Hour), "reference process")
 }
