@@ -24,6 +24,8 @@ A wrong clock outlasts the simulator's heal, so a write on an overdue hold could
 stay undecided (seed 132). After the load, the simulator now sets the clocks right if it meets that error while no majority is right.
 A model that did not write that change judged it weaker than the earlier check. So the simulator now fails if the hold's `hold_deadline` is not overdue by a clock of its region, and corrects only as
 many regions as a majority needs.
+That still verified the cluster only with repaired clocks. Now the client voids such a hold instead, which decides the waiting write, and the whole verification runs while the clocks stay wrong. The planted bug
+`wrong_clocks_block_void` shows the difference. Only the restore that may follow the verification still gets right clocks, since its workload needs the outcome of each capture.
 
 **Why `capture-needs-right-clocks` stays open.** Let three regions restart with clocks that are an hour apart from each other, and a hold have half an hour left by the middle one. If that is right, the capture must be confirmed. If the
 fastest is right, it must be refused. The nodes have the same inputs in both cases, so either final answer can be wrong. Where one peer has kept an agreed time, the region could adopt that. It was not built: one region could then set

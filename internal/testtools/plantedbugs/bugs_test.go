@@ -294,6 +294,9 @@ var plantedBugs = []plantedBug{
 	{"expire_with_stale_hold_state", "", []substitution{
 		{"core/ledger/holds/schedule.go", "isMoved || progress.Sequence > 0 && s.OpenHolds.Has(progress.Hold)", "isMoved"},
 	}},
+	{"wrong_clocks_block_void", "clock_partition", []substitution{
+		{"core/shard/overdue.go", "operation.Operation != wire.Operation_ADJUST_HOLD &&", "operation.Operation != wire.Operation_ADJUST_HOLD && operation.Operation != wire.Operation_VOID &&"},
+	}},
 	{"expire_without_postponement", "clock_partition", []substitution{
 		{"core/ledger/hold.go", "		l.Holds.Clock.ObserveHold(open)\n", ""},
 	}},

@@ -70,7 +70,7 @@ func (c *call) finish(response *wire.Response) {
 	}
 	s.scheduleAfter(clientDelay, func() {
 		s.client.callCount--
-		s.repairClocksIfNeeded(response)
+		s.resolveOverdueHold(response)
 		// The checker counts equal times as concurrent, and a request that handle sends must count as later.
 		c.attempt.AnsweredAt = s.now - time.Nanosecond
 		s.regions[c.attempt.Region].adoptConfiguration(cluster, c.attempt.Region)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -64,7 +65,7 @@ func (i *injector) isolateWithWrongClocks() {
 type clockMonitor struct {
 	steppedNodes []*node
 	writes       map[string]timedWrite
-	// repairTime is 0, or when repairClocksIfNeeded last made a majority of the clocks right.
+	// repairTime is 0, or when repairClocks last made a majority of the clocks right.
 	repairTime time.Duration
 }
 
@@ -128,10 +129,10 @@ func (s *simulation) hasRightClockMajority() bool {
 	return len(rightRegions) > len(s.regions)/2
 }
 
-// repairClocksIfNeeded acts as the operator after the load. Clock steps outlast the heal, and without a majority of right clocks,
-// a write on a hold that is overdue by its region's clock cannot be decided. It fails the run if the hold is not overdue, and leaves as
-// many regions wrong as the promise allows, that of the hold first.
-func (s *simulation) repairClocksIfNeeded(response *wire.Response) {
+// resolveOverdueHold takes every response after the load. Clock steps outlast the heal, and without a majority of right clocks, a capture or
+// adjustment of a hold that is overdue by its region's clock cannot be decided. It fails the run if the hold is not overdue. Otherwise the client
+// voids the hold, which decides that write, so all other promises are verified while the clocks stay wrong.
+func (s *simulation) resolveOverdueHold(response *wire.Response) {
 	if s.client.isLoading || !strings.Contains(response.GetMessage(), "the regions agree on no time") || s.hasRightClockMajority() {
 		return
 	}
@@ -141,6 +142,20 @@ func (s *simulation) repairClocksIfNeeded(response *wire.Response) {
 	if remaining := hold.deadline - s.now - fastest.clockOffset; len(hold.extensionIDs) == 0 && hold.deadline > 0 && remaining > maxTimeError {
 		failRun("%s, although no clock of its region is within %v of its deadline", response.GetMessage(), remaining)
 	}
+	index := slices.IndexFunc(s.client.payments, func(sent *payment) bool { return sent.ID == holdID })
+	if index < 0 {
+		s.repairClocks(owner)
+		return
+	}
+	s.counters["sim_overdue_holds_voided"]++
+	recorded := s.client.payments[index]
+	void := s.client.recordPayment(recorded.NewFollowUp(recorded.index, pb.PaymentKind_hold_void, s.mintOrderedID(owner), 0))
+	s.client.sendPayment(void, owner, server.DefaultTimeout, func(checker.Outcome) {})
+}
+
+// repairClocks acts as the operator of a restore, which follows the verification, and whose workload needs the outcome of each capture. It leaves
+// as many regions wrong as the promise allows, owner first.
+func (s *simulation) repairClocks(owner int) {
 	s.counters["sim_clock_repairs"]++
 	s.clockMonitor.repairTime = s.now
 	for distance := 1; !s.hasRightClockMajority(); distance++ {
