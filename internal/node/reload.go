@@ -157,6 +157,7 @@ func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) 
 		if config.HasOutdatedFormat(content) {
 			return r.storeCluster(current)
 		}
+		r.keepOlderChanges(r.stored.History, current)
 		r.stored = current
 		return nil
 	}
@@ -177,6 +178,7 @@ func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) 
 	if err == nil {
 		merged := current.Merge(file)
 		r.adoptCluster(merged.RecordChanges(current, merged, "", time.Now()))
+		r.logAndKeepChanges(current, merged, "")
 	}
 	// A rejected edit must not keep a revocation from being stored.
 	if running := r.current.Load(); running != r.stored {
@@ -188,6 +190,7 @@ func (r *reloader) reconcileFile(content []byte, file, current *config.Cluster) 
 func (r *reloader) storeCluster(cluster *config.Cluster) error {
 	content, err := cluster.Encode(), cluster.Validate()
 	if err == nil {
+		r.keepOlderChanges(r.stored.History, cluster)
 		err = config.WriteFile(r.path, content)
 	}
 	if err != nil {
@@ -195,6 +198,24 @@ func (r *reloader) storeCluster(cluster *config.Cluster) error {
 	}
 	r.stored, r.lastCluster, r.writtenContent, r.writtenCluster = cluster, nil, content, cluster
 	return nil
+}
+
+// keepOlderChanges stores those of changes that the history of next lacks. It only logs a failure, which must not block a revocation.
+func (r *reloader) keepOlderChanges(changes []config.Change, next *config.Cluster) {
+	if err := config.NewOlderHistory(r.path).AppendDropped(changes, next); err != nil {
+		r.logger.Error("cannot store the changes that leave the configuration's history", "error", err)
+	}
+}
+
+// logAndKeepChanges logs the changes from previous to next, which this node has adopted, and stores those that have not fit into the history.
+func (r *reloader) logAndKeepChanges(previous, next *config.Cluster, tokenName string) {
+	changes := config.ListChanges(previous, next, tokenName, time.Now())
+	for _, change := range changes {
+		r.logger.Info("configuration changed", "version", next.Version, "token_name", tokenName, "change", change.Description)
+	}
+	if running := r.current.Load(); len(running.History) == config.MaxHistoryLength {
+		r.keepOlderChanges(changes, running)
+	}
 }
 
 // recordWriteFailure makes the next poll repeat the write of cluster, and returns an error whose text does not vary between attempts.
@@ -247,15 +268,8 @@ func (r *reloader) applyCluster(ctx context.Context, next *config.Cluster, token
 		return err
 	}
 	r.adoptCluster(merged)
-	r.logChanges(current, merged, tokenName)
+	r.logAndKeepChanges(current, merged, tokenName)
 	return nil
-}
-
-// logChanges keeps a record that no token can remove, since later changes push those of the history out.
-func (r *reloader) logChanges(previous, next *config.Cluster, tokenName string) {
-	for _, description := range config.ListChanges(previous, next) {
-		r.logger.Info("configuration changed", "version", next.Version, "token_name", tokenName, "change", description)
-	}
 }
 
 // recordProposal adds next's membership of this region to the history, since the coordinator may commit it after the call has failed.
@@ -264,7 +278,7 @@ func (r *reloader) recordProposal(next *config.Cluster, tokenName string) {
 	proposed := current.Clone()
 	proposed.Version, proposed.Regions[r.node.Region()] = next.Version, next.Regions[r.node.Region()]
 	r.adoptCluster(current.RecordChanges(current, proposed, tokenName, time.Now()))
-	r.logChanges(current, proposed, tokenName)
+	r.logAndKeepChanges(current, proposed, tokenName)
 }
 
 // commitMembership returns once the coordinator has decided the version of next's membership.

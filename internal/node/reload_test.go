@@ -253,6 +253,41 @@ func TestLogHasTheChangesThatExceedTheHistory(t *testing.T) {
 	require.Equal(t, config.MaxHistoryLength+1, bytes.Count(output.Bytes(), []byte(`token_name=author change="create token`)))
 }
 
+func TestLaterChangesRemoveNoRecord(t *testing.T) {
+	const floodSize = 2*config.MaxHistoryLength + 1
+	accepting, peer := newStoredReloader(t), newStoredReloader(t)
+	addTokens := func(author string, count int) {
+		next := accepting.current.Load().NewSuccessor()
+		for index := range count {
+			next.AddToken(fmt.Sprint(author, index), config.ScopeRead)
+		}
+		require.NoError(t, accepting.applyCluster(t.Context(), next, author))
+		peer.adoptCluster(accepting.current.Load())
+		peer.reloadFile()
+	}
+	countRecords := func(r *reloader, author string) int {
+		changes, isListed := r.current.Load().History, map[uint64]bool{}
+		for offset, isLast := int64(0), false; !isLast; isLast = offset == 0 {
+			page, nextOffset, err := config.NewOlderHistory(r.path).ReadPage(offset)
+			require.NoError(t, err)
+			changes, offset = slices.Concat(changes, page), nextOffset
+		}
+		for _, change := range changes {
+			if change.TokenName == author {
+				isListed[change.ID] = true
+			}
+		}
+		return len(isListed)
+	}
+	addTokens("alice", 1)
+	require.NoFileExists(t, string(config.NewOlderHistory(accepting.path)))
+	require.NoError(t, os.WriteFile(string(config.NewOlderHistory(accepting.path)), []byte("\n{\"id\": \"torn"), 0o600))
+	addTokens("thief", floodSize)
+	require.Equal(t, 1, countRecords(accepting, "alice"))
+	require.Equal(t, 1, countRecords(peer, "alice"))
+	require.Equal(t, floodSize, countRecords(accepting, "thief"))
+}
+
 func TestProcessesThatShareAFileCannotRevokeBothAdminTokens(t *testing.T) {
 	path, cluster := filepath.Join(t.TempDir(), "cluster.json"), configtest.NewCluster(2, 3, 3, "us")
 	cluster.AddToken("first", config.ScopeAdmin)

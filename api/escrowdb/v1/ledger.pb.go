@@ -4376,7 +4376,9 @@ func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListConfigurationChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the previous page of the same node.
+	PageToken     string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4411,6 +4413,13 @@ func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
+func (x *ListConfigurationChangesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ConfigurationChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the configuration that made the change. Concurrent changes can have equal versions.
@@ -4418,7 +4427,9 @@ type ConfigurationChange struct {
 	Time      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	TokenName string                 `protobuf:"bytes,3,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// What changed, such as `create token "checkout" with scope payments`.
-	Description   string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	Description string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	// The same in every record of one change.
+	Id            uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4481,10 +4492,19 @@ func (x *ConfigurationChange) GetDescription() string {
 	return ""
 }
 
+func (x *ConfigurationChange) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type ListConfigurationChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Oldest first.
-	Changes       []*ConfigurationChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The first page has the newest 1,000, oldest first. The others have the earlier ones that the answering node has seen, and may repeat some.
+	Changes []*ConfigurationChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4524,6 +4544,13 @@ func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *ListConfigurationChangesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 // A write as a client sent it, and the answer that it got.
@@ -7112,16 +7139,20 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x17GetConfigurationRequest\".\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\acontent\x18\x01 \x01(\tB\x03\xe0A\x02R\acontent\"\x1c\n" +
-	"\x1aApplyConfigurationResponse\"!\n" +
-	"\x1fListConfigurationChangesRequest\"\xa0\x01\n" +
+	"\x1aApplyConfigurationResponse\"@\n" +
+	"\x1fListConfigurationChangesRequest\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\"\xb0\x01\n" +
 	"\x13ConfigurationChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1d\n" +
 	"\n" +
 	"token_name\x18\x03 \x01(\tR\ttokenName\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription\"^\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x06R\x02id\"\x86\x01\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
-	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\"\xa3\x05\n" +
+	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa3\x05\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +

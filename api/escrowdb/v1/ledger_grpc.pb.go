@@ -117,7 +117,7 @@ type LedgerClient interface {
 	GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error)
 	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(ctx context.Context, in *Configuration, opts ...grpc.CallOption) (*ApplyConfigurationResponse, error)
-	// Lists the newest changes of the configuration, with the tokens that made them.
+	// Lists the changes of the configuration, with the tokens that made them.
 	ListConfigurationChanges(ctx context.Context, in *ListConfigurationChangesRequest, opts ...grpc.CallOption) (*ListConfigurationChangesResponse, error)
 	// Brings back writes that were answered before a restore, while their region is closed. It is idempotent. Needs the admin scope.
 	ReplayWrites(ctx context.Context, in *ReplayWritesRequest, opts ...grpc.CallOption) (*ReplayWritesResponse, error)
@@ -513,7 +513,7 @@ type LedgerServer interface {
 	GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error)
 	// Merges an edited configuration into that of the answering node, which spreads it. Needs the admin scope.
 	ApplyConfiguration(context.Context, *Configuration) (*ApplyConfigurationResponse, error)
-	// Lists the newest changes of the configuration, with the tokens that made them.
+	// Lists the changes of the configuration, with the tokens that made them.
 	ListConfigurationChanges(context.Context, *ListConfigurationChangesRequest) (*ListConfigurationChangesResponse, error)
 	// Brings back writes that were answered before a restore, while their region is closed. It is idempotent. Needs the admin scope.
 	ReplayWrites(context.Context, *ReplayWritesRequest) (*ReplayWritesResponse, error)

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// MaxHistoryLength is the number of changes that a configuration remembers.
+// MaxHistoryLength is the number of changes that a configuration remembers. Each node keeps the earlier ones in its OlderHistory.
 const MaxHistoryLength = 1000
 
 // Change records who changed one setting. An operator sends a change to every node, and each records it, so a merge keeps only
@@ -29,21 +29,23 @@ func (c *Cluster) RecordChanges(previous, next *Cluster, tokenName string, now t
 	return c.recordStampedChanges(previous.Clone(), next.Clone(), tokenName, now)
 }
 
-// ListChanges returns the descriptions that RecordChanges would record, without its limit and at every cluster version.
-func ListChanges(previous, next *Cluster) (descriptions []string) {
-	describeChanges(previous.Clone(), next.Clone(), func(_ uint64, format string, arguments ...any) {
-		descriptions = append(descriptions, fmt.Sprintf(format, arguments...))
-	})
-	return descriptions
+// ListChanges returns the records that RecordChanges would add, without its limit and at every cluster version.
+func ListChanges(previous, next *Cluster, tokenName string, now time.Time) []Change {
+	return listStampedChanges(previous.Clone(), next.Clone(), tokenName, now)
 }
 
-// recordStampedChanges is RecordChanges for the stamps that previous and next have now.
-func (c *Cluster) recordStampedChanges(previous, next *Cluster, tokenName string, now time.Time) *Cluster {
-	var changes []Change
+// listStampedChanges is ListChanges for the stamps that previous and next have now.
+func listStampedChanges(previous, next *Cluster, tokenName string, now time.Time) (changes []Change) {
 	describeChanges(previous, next, func(subjectVersion uint64, format string, arguments ...any) {
 		description := fmt.Sprintf(format, arguments...)
 		changes = append(changes, Change{hashValues(subjectVersion, description), next.Version, now.UnixMilli(), tokenName, description})
 	})
+	return changes
+}
+
+// recordStampedChanges is RecordChanges for the stamps that previous and next have now.
+func (c *Cluster) recordStampedChanges(previous, next *Cluster, tokenName string, now time.Time) *Cluster {
+	changes := listStampedChanges(previous, next, tokenName, now)
 	if len(changes) == 0 {
 		return c
 	}

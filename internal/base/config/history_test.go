@@ -2,7 +2,6 @@ package config_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 func recordEdit(previous *config.Cluster, tokenName string, second int64, edit func(next *config.Cluster)) *config.Cluster {
@@ -59,17 +57,4 @@ func TestHistoryIsBounded(t *testing.T) {
 	base.ClusterVersion = version.V5
 	upgraded := recordEdit(base, "alice", 1, func(next *config.Cluster) { next.ClusterVersion = version.V6 })
 	require.Equal(t, []string{"alice: raise the cluster version to 6"}, listHistory(upgraded))
-}
-
-func TestLaterChangesRemoveNoRecord(t *testing.T) {
-	first := recordEdit(configtest.NewCluster(1, 3, 3, "us").Clone(), "alice", 1, func(next *config.Cluster) { next.RightsPolicy = config.RightsHome })
-	last := recordEdit(first, "alice", 2, func(next *config.Cluster) {
-		for index := range config.MaxHistoryLength {
-			next.AddToken(fmt.Sprint(index), config.ScopeRead)
-		}
-	})
-	require.Len(t, first.History, 1)
-	knownbugs.ExpectFailure(t, "k27-history-can-be-flushed", func(t require.TestingT) {
-		require.True(t, slices.Contains(last.History, first.History[0]))
-	})
 }

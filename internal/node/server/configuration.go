@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -21,15 +22,29 @@ func (s *service) GetConfiguration(ctx context.Context, _ *pb.GetConfigurationRe
 }
 
 func (s *service) ListConfigurationChanges(
-	ctx context.Context, _ *pb.ListConfigurationChangesRequest,
+	ctx context.Context, request *pb.ListConfigurationChangesRequest,
 ) (*pb.ListConfigurationChangesResponse, error) {
 	if err := s.authorizeCall(ctx, config.ScopeRead); err != nil {
 		return nil, err
 	}
-	response := new(pb.ListConfigurationChangesResponse)
-	for _, change := range s.cluster.Load().History {
+	response, changes := new(pb.ListConfigurationChangesResponse), s.cluster.Load().History
+	if token := request.GetPageToken(); token != "" {
+		offset, err := strconv.ParseUint(token, 10, 48)
+		if err != nil {
+			return nil, newFieldError("page_token", token, "expected the next_page_token of an earlier response")
+		}
+		var nextOffset int64
+		if changes, nextOffset, err = s.olderHistory.ReadPage(int64(offset)); err != nil {
+			return nil, status.Errorf(codes.Unavailable, "read the older changes: %v", err)
+		} else if nextOffset > 0 {
+			response.NextPageToken = strconv.FormatInt(nextOffset, 10)
+		}
+	} else if len(changes) == config.MaxHistoryLength {
+		response.NextPageToken = "0"
+	}
+	for _, change := range changes {
 		response.Changes = append(response.Changes, &pb.ConfigurationChange{
-			Version: change.Version, Time: timestamppb.New(time.UnixMilli(change.UnixMilliseconds)),
+			Id: change.ID, Version: change.Version, Time: timestamppb.New(time.UnixMilli(change.UnixMilliseconds)),
 			TokenName: change.TokenName, Description: change.Description,
 		})
 	}

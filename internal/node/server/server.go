@@ -40,6 +40,8 @@ type Options struct {
 	NodeTLS *tls.Config
 	// ApplyCluster stores and adopts the next configuration, for the ApplyConfiguration route.
 	ApplyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
+	// OlderHistory has the changes before those of the configuration.
+	OlderHistory config.OlderHistory
 	// Pacer advises the clients of the Execute streams. Nil asks for nothing.
 	Pacer *pace.Pacer
 	// Stalls, if set, corrects the latencies in the metrics.
@@ -75,13 +77,13 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	service := &service{
 		converter:    NewConverter(o.Cluster, o.Node.Region()),
 		backend:      o.Backend,
-		applyCluster: o.ApplyCluster,
-		stopping:     stopping,
-		node:         o.Node,
-		startTime:    time.Now(),
-		metrics:      newRequestMetrics(),
-		logger:       o.Logger,
-		pacer:        o.Pacer,
+		applyCluster: o.ApplyCluster, olderHistory: o.OlderHistory,
+		stopping:  stopping,
+		node:      o.Node,
+		startTime: time.Now(),
+		metrics:   newRequestMetrics(),
+		logger:    o.Logger,
+		pacer:     o.Pacer,
 	}
 	service.slowRequests.logger = o.Logger
 	service.metrics.stalls = o.Stalls

@@ -23,6 +23,7 @@ type service struct {
 	converter    *Converter
 	backend      Backend
 	applyCluster func(ctx context.Context, next *config.Cluster, tokenName string) error
+	olderHistory config.OlderHistory
 	// stopping ends when Server.Stop is called.
 	stopping context.Context
 	// reloaded is closed and replaced after each change of cluster.
