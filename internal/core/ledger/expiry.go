@@ -53,18 +53,17 @@ func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horiz
 // applyExpireHolds reads nothing but memory.
 func (l *Ledger) applyExpireHolds(reader *codec.Reader) error {
 	var hold postings.OpenHold
-	var buffer [256]byte
 	for count := reader.ReadUvarint(math.MaxUint32); count > 0; count-- {
 		hold.Deadline += uint64(reader.ReadVarint())
 		if hold.Offset += uint64(reader.ReadVarint()); reader.Err() != nil {
 			break
 		}
-		item, isOpen := l.Holds.OpenHolds.Items.Get(holds.Item{OpenHold: hold})
+		state, isOpen := l.Holds.OpenHolds.FindState(hold)
 		if !isOpen || !l.isHoldDue(hold) {
 			continue
 		}
 		l.clock++
-		expiry, progress := item.DecodeExpiry(buffer[:])
+		expiry, progress := state.DecodeExpiry(hold) // Posting it frees the state, but reuses no slot.
 		expiry.Timestamp = l.clock
 		l.setProgress(&expiry, &progress)
 		if err := l.AppendPosting(&expiry); err != nil {
@@ -129,5 +128,5 @@ func (l *Ledger) LoadHoldStates() error {
 // ReadHoldState returns the state of an open hold of this region according to the history.
 func (l *Ledger) ReadHoldState(open postings.OpenHold) (holds.State, error) {
 	hold, err := l.Index.ReadOwnHold(open.Offset)
-	return holds.EncodeState(hold.Account, []byte(hold.PaymentName.String()), new(hold.Last.GetProgress())), err
+	return holds.AppendState(nil, hold.Account, []byte(hold.PaymentName.String()), new(hold.Last.GetProgress())), err
 }

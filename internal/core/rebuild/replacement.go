@@ -86,7 +86,7 @@ func (r *Rebuilder) replayDeferred(next *cut.Cut) error {
 		return err
 	}
 	l.History.OverrideCut(l.History.GetCut().Number, &next.Vector)
-	records, earlierHolds := replay.deferred.Records, l.Holds.OpenHolds.Clone()
+	records, earlierHolds := replay.deferred.Records, l.Holds.OpenHolds.ListHolds()
 	replay.deferred = stream.Backlog{}
 	err = visitWholeRecords(records, func(record []byte) error {
 		nextKey := l.Accounts.GetNextKey(region)
@@ -100,10 +100,7 @@ func (r *Rebuilder) replayDeferred(next *cut.Cut) error {
 	}
 	if period.Until = l.History.GetSummaryTimestamp(region); period.Until > period.After {
 		r.SummarizedPeriods = append(r.SummarizedPeriods, period)
-		earlierHolds.Ascend(func(hold postings.OpenHold) bool {
-			replay.staleHolds = append(replay.staleHolds, hold)
-			return true
-		})
+		replay.staleHolds = append(replay.staleHolds, earlierHolds...)
 	}
 	return err
 }

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"bytes"
+
 	"woodhaven.example/escrowdb/internal/core/ledger/holds"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
 // verifyHoldStates compares each replica's open holds with its local history. A replica that has loaded an image of an earlier version
@@ -16,11 +19,11 @@ func (s *simulation) verifyHoldStates() {
 			if !state.Files.IsCurrent() || state.History.GetArchiveProgress().DeletedCount > 0 {
 				continue
 			}
-			state.Holds.OpenHolds.Items.Ascend(func(hold holds.Item) bool {
+			state.Holds.OpenHolds.VisitStates(postings.OpenHold{}, func(hold postings.OpenHold, actual holds.State) bool {
 				// Damage that the scrub has not repaired yet can fail the read.
-				if expected, err := state.ReadHoldState(hold.OpenHold); err == nil && hold.State != "" && hold.State != expected {
+				if expected, err := state.ReadHoldState(hold); err == nil && len(actual) > 0 && !bytes.Equal(actual, expected) {
 					failRun("hold_state: %s has the state %x for the hold at offset %d of shard %d, but its history has %x",
-						target.name, hold.State, hold.Offset, shard, expected)
+						target.name, actual, hold.Offset, shard, expected)
 				}
 				return true
 			})

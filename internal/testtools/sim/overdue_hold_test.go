@@ -63,7 +63,7 @@ func TestUpgradeWaitsForAHoldThatOnlyTheStoreHas(t *testing.T) {
 	for _, target := range f.listReplicas(regionUS) {
 		tree := target.process.host.GetLedger(0).Holds.OpenHolds
 		hold, _ := tree.Items.Min()
-		tree.Put(hold.OpenHold, "")
+		tree.Put(hold.OpenHold, nil)
 	}
 	r.operator.raiseClusterVersion()
 	r.runFor(expiryTime + time.Second - r.now)

@@ -168,20 +168,20 @@ func (s *imageState) replaceImage(image *wire.AccountImage, file *storage.Log) {
 // appendImageHolds appends the next open holds, and reports whether they were the last.
 func (f *Files) appendImageHolds(block []byte) ([]byte, bool) {
 	count := 0
-	f.holds.OpenHolds.Items.AscendGreaterOrEqual(holds.Item{OpenHold: f.images.nextHold}, func(hold holds.Item) bool {
-		f.images.nextHold = hold.OpenHold
+	f.holds.OpenHolds.VisitStates(f.images.nextHold, func(hold postings.OpenHold, state holds.State) bool {
+		f.images.nextHold = hold
 		if count++; count <= AccountsPerStep {
-			block = f.appendImageHold(block, hold)
+			block = f.appendImageHold(block, hold, state)
 		}
 		return count <= AccountsPerStep
 	})
 	return block, count <= AccountsPerStep
 }
 
-func (f *Files) appendImageHold(block []byte, hold holds.Item) []byte {
+func (f *Files) appendImageHold(block []byte, hold postings.OpenHold, state holds.State) []byte {
 	retained := f.index.RetainedHolds.FindByOffset(hold.Offset)
-	if hold.State != "" && f.options.GetVersion() >= version.V6 {
-		return codec.AppendBytes(codec.AppendBytes(hold.AppendTo(append(block, imageHoldStateTag)), string(hold.State)), retained)
+	if len(state) > 0 && f.options.GetVersion() >= version.V6 {
+		return codec.AppendBytes(codec.AppendBytes(hold.AppendTo(append(block, imageHoldStateTag)), state), retained)
 	}
 	if f.images.hasStatelessHold = true; retained != nil {
 		return codec.AppendBytes(hold.AppendTo(append(block, imageRetainedTag)), retained)
@@ -190,14 +190,14 @@ func (f *Files) appendImageHold(block []byte, hold holds.Item) []byte {
 }
 
 func (f *Files) loadImageHold(reader *codec.Reader, tag int) {
-	hold, state := postings.ReadOpenHold(reader), holds.State("")
+	hold, state := postings.ReadOpenHold(reader), holds.State(nil)
 	if tag == imageHoldStateTag {
-		state = holds.State(reader.ReadBytes())
+		state = reader.ReadBytes()
 	}
 	if f.holds.OpenHolds.Put(hold, state); tag != imageHoldTag {
 		f.index.RetainedHolds.AddHold(reader.ReadBytes())
 	}
-	f.images.lacksHoldStates = f.images.lacksHoldStates || state == ""
+	f.images.lacksHoldStates = f.images.lacksHoldStates || len(state) == 0
 }
 
 func (f *Files) loadImageBlock(block []byte) error {

@@ -14,6 +14,7 @@ type Schedule struct {
 	// OpenHolds is a function of the history, like the account table.
 	OpenHolds *Tree
 	Clock     Clock
+	buffer    [256]byte
 }
 
 // NewSchedule returns the empty schedule of a replica in region.
@@ -26,7 +27,7 @@ func (s *Schedule) UpdateOpenHolds(record *postings.Record) {
 	case record.Origin != s.region:
 	case record.Kind == postings.KindHold:
 		if progress := record.GetProgress(); progress.Remaining > 0 {
-			s.OpenHolds.Put(progress.Hold, EncodeState(record.Account, []byte(record.PaymentName.String()), &progress))
+			s.OpenHolds.Put(progress.Hold, AppendState(s.buffer[:0], record.Account, []byte(record.PaymentName.String()), &progress))
 		}
 	case record.Kind.FollowsHold():
 		progress := record.GetProgress()
@@ -37,7 +38,7 @@ func (s *Schedule) UpdateOpenHolds(record *postings.Record) {
 		if progress.Remaining == 0 {
 			s.OpenHolds.Delete(progress.Hold)
 		} else if isMoved || progress.Sequence > 0 && s.OpenHolds.Has(progress.Hold) {
-			s.OpenHolds.Put(progress.Hold, EncodeState(record.Account, record.GetRelatedName(), &progress))
+			s.OpenHolds.Put(progress.Hold, AppendState(s.buffer[:0], record.Account, record.GetRelatedName(), &progress))
 		}
 	}
 }

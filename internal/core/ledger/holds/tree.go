@@ -4,21 +4,24 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
 
+	"woodhaven.example/escrowdb/internal/base/slab"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
 const (
-	// treeDegree puts 63 to 127 holds in a node.
-	treeDegree = 64
+	// treeDegree puts 31 to 63 holds in a node.
+	treeDegree = 32
 	// verifiedHoldsPerStep is the number of holds that one call of Tree.VerifyNextHolds reads.
 	verifiedHoldsPerStep = 4096
 )
 
-// Item is an element of a Tree.
+// Item is an element of a Tree. It has no pointer.
 type Item struct {
 	postings.OpenHold
-	// State is empty only for a hold from an image of cluster version 5 or earlier, until it has been read from the history.
-	State State
+	// slot has the hold's state, and stateHash its hash. slot is 0 only for a hold from an image of cluster version 5 or earlier, until its
+	// state has been read from the history.
+	slot      slab.ID
+	stateHash uint64
 }
 
 func isBefore(a, b postings.OpenHold) bool {
@@ -26,13 +29,14 @@ func isBefore(a, b postings.OpenHold) bool {
 }
 
 func (i Item) computeHash() uint64 {
-	return postings.MixHash(postings.MixHash(i.Deadline, i.Offset), xxhash.Sum64String(string(i.State)))
+	return postings.MixHash(postings.MixHash(i.Deadline, i.Offset), uint64(i.slot)^i.stateHash)
 }
 
 // Tree orders holds by deadline. It has a checksum, by which it finds damage in memory.
 type Tree struct {
 	// Items may be changed only by the methods of Tree.
-	Items *btree.BTreeG[Item]
+	Items  *btree.BTreeG[Item]
+	states slab.Slab
 	// checksum is the sum of the hashes of Items.
 	checksum uint64
 	pass     verificationPass
@@ -55,13 +59,13 @@ func newTree() *Tree {
 	return &Tree{Items: btree.NewG(treeDegree, func(a, b Item) bool { return isBefore(a.OpenHold, b.OpenHold) })}
 }
 
-// Put adds hold, or replaces its state.
+// Put adds hold, or replaces its state, which may be empty.
 func (t *Tree) Put(hold postings.OpenHold, state State) {
-	item := Item{hold, state}
+	item := Item{hold, t.states.Add(state), xxhash.Sum64(state)}
 	if replaced, found := t.Items.ReplaceOrInsert(item); found {
 		t.forgetItem(replaced)
 	}
-	if t.checksum += item.computeHash(); state == "" {
+	if t.checksum += item.computeHash(); item.slot == 0 {
 		t.statelessCount, t.firstStateless = t.statelessCount+1, postings.OpenHold{}
 	}
 }
@@ -74,7 +78,8 @@ func (t *Tree) Delete(hold postings.OpenHold) {
 }
 
 func (t *Tree) forgetItem(item Item) {
-	if t.checksum -= item.computeHash(); item.State == "" {
+	t.states.Free(item.slot)
+	if t.checksum -= item.computeHash(); item.slot == 0 {
 		t.statelessCount--
 	}
 }
@@ -82,9 +87,24 @@ func (t *Tree) forgetItem(item Item) {
 // Clear removes all holds.
 func (t *Tree) Clear() { *t = *newTree() }
 
-// Clone returns a copy-on-write copy of t.
-func (t *Tree) Clone() *Tree {
-	return &Tree{Items: t.Items.Clone(), checksum: t.checksum, statelessCount: t.statelessCount}
+// FindState returns the state of hold, which is valid until t changes, and whether t has hold.
+func (t *Tree) FindState(hold postings.OpenHold) (State, bool) {
+	item, found := t.Items.Get(Item{OpenHold: hold})
+	return t.states.Get(item.slot), found
+}
+
+// VisitStates is AscendFrom with the result of FindState.
+func (t *Tree) VisitStates(first postings.OpenHold, visit func(hold postings.OpenHold, state State) bool) {
+	t.Items.AscendGreaterOrEqual(Item{OpenHold: first}, func(item Item) bool { return visit(item.OpenHold, t.states.Get(item.slot)) })
+}
+
+// ListHolds returns all holds in order.
+func (t *Tree) ListHolds() (holds []postings.OpenHold) {
+	t.Ascend(func(hold postings.OpenHold) bool {
+		holds = append(holds, hold)
+		return true
+	})
+	return holds
 }
 
 // Len returns the number of holds.
@@ -112,7 +132,7 @@ func (t *Tree) ListStatelessHolds(limit int) (stateless []postings.OpenHold) {
 		if len(stateless) == 0 {
 			t.firstStateless = item.OpenHold
 		}
-		if item.State == "" {
+		if item.slot == 0 {
 			stateless = append(stateless, item.OpenHold)
 		}
 		limit--
@@ -121,19 +141,28 @@ func (t *Tree) ListStatelessHolds(limit int) (stateless []postings.OpenHold) {
 	return stateless
 }
 
-// VerifyNextHolds continues a cyclic pass over the holds. It returns false at the end of a pass whose holds differ from those inserted.
+// VerifyNextHolds continues a cyclic pass over the holds. It returns false for a damaged state, and at the end of a pass whose holds differ
+// from those inserted.
 func (t *Tree) VerifyNextHolds() (isIntact bool) {
 	pass := &t.pass
 	if pass.clone == nil {
 		*pass = verificationPass{clone: t.Items.Clone(), remainingChecksum: t.checksum, remainingCount: t.Len()}
 	}
-	count, hasMore := 0, false
+	count, hasMore, hasDamagedState := 0, false, false
 	pass.clone.AscendGreaterOrEqual(pass.next, func(item Item) bool {
-		if pass.next, hasMore = item, count == verifiedHoldsPerStep; !hasMore {
-			count, pass.remainingCount, pass.remainingChecksum = count+1, pass.remainingCount-1, pass.remainingChecksum-item.computeHash()
+		if pass.next, hasMore = item, count == verifiedHoldsPerStep; hasMore {
+			return false
 		}
-		return !hasMore
+		count, pass.remainingCount, pass.remainingChecksum = count+1, pass.remainingCount-1, pass.remainingChecksum-item.computeHash()
+		if xxhash.Sum64(t.states.Get(item.slot)) != item.stateHash {
+			current, _ := t.Items.Get(item) // Another hold may have the slot by now.
+			hasDamagedState = current == item
+		}
+		return !hasDamagedState
 	})
+	if hasDamagedState {
+		return false
+	}
 	// A damaged hold can set next back, so the count bounds the pass.
 	if hasMore && pass.remainingCount > 0 {
 		return true

@@ -62,7 +62,7 @@ func (x *Index) IsEnded(hold *Hold) bool {
 // the hold's name, so an expiry needs no lookup of the hold, which a summary may hide.
 func (x *Index) ReadOwnHold(offset uint64) (hold Hold, err error) {
 	if !x.evidence.isApplying {
-		x.RetainedHolds.current = decodeRetainedHold(x.RetainedHolds.FindByOffset(offset))
+		x.RetainedHolds.current = decodeRetainedHold(bytes.Clone(x.RetainedHolds.FindByOffset(offset)))
 		defer x.deselectRetainedHold()
 	}
 	if err := x.readOwnPosting(offset, &hold.Record); err != nil {

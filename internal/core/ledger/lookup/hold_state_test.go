@@ -10,11 +10,12 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/holds"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
 
-func listHoldItems(target *Replica) (items []holds.Item) {
-	target.Holds.OpenHolds.Items.Ascend(func(item holds.Item) bool {
-		items = append(items, item)
+func listHoldItems(target *Replica) (items []string) {
+	target.Holds.OpenHolds.VisitStates(postings.OpenHold{}, func(hold postings.OpenHold, state holds.State) bool {
+		items = append(items, fmt.Sprint(hold, state))
 		return true
 	})
 	return items

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/slab"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
@@ -14,10 +15,11 @@ import (
 // archive. It starts with the first seal, and a retentionScan adds the earlier holds. A hold that it lacks
 // is read like any other payment, so replicas may differ in it.
 type RetainedHolds struct {
-	// byHash maps the hash of a hold's key to evidence items: the hold, and then its follow-ups, or those that pruneHold has left.
+	// byHash maps the hash of a hold's key to a slot of contents with evidence items: the hold, and then its follow-ups, or those that pruneHold has left.
 	// A restatement stands for its hold. It suffices for the expiry, but a lookup by name also needs the earlier parts.
-	byHash       map[uint64][]byte
+	byHash       map[uint64]slab.ID
 	hashByOffset map[uint64]uint64
+	contents     slab.Slab
 	// current replaces the deleted segments during the lookup of one hold.
 	current  []evidenceItem
 	scan     retentionScan
@@ -37,20 +39,29 @@ func decodeRetainedHold(encoded []byte) (items []evidenceItem) {
 // AddHold retains the hold that FindByOffset has returned as encoded, unless it is retained already.
 func (r *RetainedHolds) AddHold(encoded []byte) {
 	if r.byHash == nil {
-		r.byHash, r.hashByOffset = map[uint64][]byte{}, map[uint64]uint64{}
+		r.byHash, r.hashByOffset = map[uint64]slab.ID{}, map[uint64]uint64{}
 	}
-	if items := decodeRetainedHold(encoded); len(items) > 0 && r.byHash[items[0].hash] == nil {
-		r.byHash[items[0].hash] = bytes.Clone(encoded)
+	if items := decodeRetainedHold(encoded); len(items) > 0 && r.byHash[items[0].hash] == 0 {
+		r.setContent(items[0].hash, encoded)
 		for _, item := range items {
 			r.hashByOffset[item.Offset] = items[0].hash
 		}
 	}
 }
 
-// FindByOffset returns nil unless a retained hold has a posting at offset in this region's stream.
+// getContent returns bytes that are valid until the next change of r.
+func (r *RetainedHolds) getContent(hash uint64) []byte { return r.contents.Get(r.byHash[hash]) }
+
+func (r *RetainedHolds) setContent(hash uint64, encoded []byte) {
+	previous := r.byHash[hash]
+	r.byHash[hash] = r.contents.Add(encoded)
+	r.contents.Free(previous)
+}
+
+// FindByOffset returns nil unless a retained hold has a posting at offset in this region's stream. The result is valid until the next change of r.
 func (r *RetainedHolds) FindByOffset(offset uint64) []byte {
 	if hash, found := r.hashByOffset[offset]; found {
-		return r.byHash[hash]
+		return r.getContent(hash)
 	}
 	return nil
 }
@@ -69,16 +80,18 @@ func (x *Index) RetainHoldPosting(record *postings.Record, account accounts.Row,
 		return
 	}
 	hash, progress := NewPaymentKey(account.GetIDHash(), record.Origin, new(postings.NewName(record.GetRelatedName()))).Hash, record.GetProgress()
-	switch encoded := retained.byHash[hash]; {
+	slot := retained.byHash[hash]
+	switch encoded := retained.contents.Get(slot); {
 	case encoded == nil || progress.Sequence == 0:
 	case progress.Remaining == 0:
-		for _, item := range decodeRetainedHold(encoded) {
-			delete(retained.hashByOffset, item.Offset)
+		for reader := codec.NewReader(encoded); reader.HasMore(); {
+			delete(retained.hashByOffset, readEvidenceItem(&reader).Offset)
 		}
+		retained.contents.Free(slot)
 		delete(retained.byHash, hash)
 	case !slices.ContainsFunc(decodeRetainedHold(encoded), func(item evidenceItem) bool { return postings.Link(item.link) == self }):
-		retained.byHash[hash] = append(encoded, encodeItem(newFollowUpKey(&record.Posting, record.Origin, progress.Sequence))...)
-		if retained.hashByOffset[record.Offset] = hash; len(retained.byHash[hash]) > maxRetainedHoldSize {
+		retained.setContent(hash, slices.Concat(encoded, encodeItem(newFollowUpKey(&record.Posting, record.Origin, progress.Sequence))))
+		if retained.hashByOffset[record.Offset] = hash; len(retained.getContent(hash)) > maxRetainedHoldSize {
 			retained.pruneHold(hash)
 		}
 	}
@@ -99,7 +112,7 @@ func listProbedSequences(last uint64, bases ...uint64) (sequences []uint64) {
 
 // pruneHold keeps the follow-ups of listProbedSequences. The base of a write is the hold, and that of an expiry the posting with the deadline.
 func (r *RetainedHolds) pruneHold(hash uint64) {
-	items := decodeRetainedHold(r.byHash[hash])
+	items := decodeRetainedHold(r.getContent(hash))
 	sequences := make([]uint64, len(items))
 	var last postings.Record
 	for index, item := range items {
@@ -121,7 +134,7 @@ func (r *RetainedHolds) pruneHold(hash uint64) {
 			delete(r.hashByOffset, item.Offset)
 		}
 	}
-	r.byHash[hash] = pruned
+	r.setContent(hash, pruned)
 }
 
 // lacksFollowUp reports whether the selected hold has a later follow-up than sequence, but none under key. That one is then in the archive.
@@ -139,7 +152,7 @@ func (x *Index) selectRetainedHold(accountID []byte, origin int, holdName []byte
 		return
 	}
 	name := postings.NewName(holdName)
-	items := decodeRetainedHold(x.RetainedHolds.byHash[NewPaymentKey(accounts.HashID(accountID), origin, &name).Hash])
+	items := decodeRetainedHold(bytes.Clone(x.RetainedHolds.getContent(NewPaymentKey(accounts.HashID(accountID), origin, &name).Hash)))
 	var hold postings.Record
 	if len(items) > 0 && origin == x.region && hold.DecodeStreamRecord(items[0].record) == nil && hold.Role == 0 &&
 		hold.PaymentName.IsEqual(&name) && bytes.Equal(x.accounts.GetAccountID(hold.Account), accountID) {
