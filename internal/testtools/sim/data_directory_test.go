@@ -83,6 +83,7 @@ func TestStoredDataDirectory(t *testing.T) {
 	}
 	cluster, disks := readArchive(t, storedDisksPath)
 	r := newStoredRun(t, cluster)
+	r.tokenNames.hasUnnamedWrites = true
 	for _, target := range r.nodes {
 		target.disk, target.clockOffset = disks[target.name], time.Hour
 		require.NotNil(t, target.disk, target.name)

@@ -18,7 +18,9 @@ const (
 // and the feed must name that one, also after a restore and a replay.
 type tokenNameChecker struct {
 	attemptCount int
-	writes       map[tokenNameKey]*tokenNameRecord
+	// hasUnnamedWrites means that the disks have writes of a release that stored no names.
+	hasUnnamedWrites bool
+	writes           map[tokenNameKey]*tokenNameRecord
 }
 
 type tokenNameKey struct {
@@ -53,6 +55,9 @@ func (s *simulation) authenticateRequest(request *wire.Request) {
 	}
 	record := cmp.Or(c.writes[key], new(tokenNameRecord))
 	c.writes[key], record.allowedNames = record, append(record.allowedNames, request.Terms.TokenName)
+	if c.hasUnnamedWrites {
+		record.allowedNames = append(record.allowedNames, "")
+	}
 }
 
 func (s *simulation) authenticateReplay(request *wire.Request) {

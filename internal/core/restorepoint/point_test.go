@@ -1,0 +1,62 @@
+package restorepoint_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/restorepoint"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
+	"woodhaven.example/escrowdb/internal/storage/archive/archivetest"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
+)
+
+type blockingStore struct{ *archivetest.Store }
+
+func (s blockingStore) WaitForRequests() { s.RunRound() }
+
+func uploadObject(t *testing.T, store *archivetest.Store, location archive.Location, content []byte) {
+	upload := archive.NewUpload(store, location)
+	upload.Append(content)
+	for upload.Close(); !upload.IsVerified(); {
+		require.True(t, store.RunRound())
+	}
+}
+
+func TestRestorePointOpensAfterARegionIsAdded(t *testing.T) {
+	const uploadID = 7
+	c := NewArchivingCluster(t)
+	AddDeposits(c, 100)
+	c.ArchiveHistory(US)
+	source, store := c.GetShard(US), c.Stores[US]
+	require.True(t, restorepoint.CanBuild(source.Ledger))
+	builder, body := restorepoint.NewBuilder(source.Ledger), []byte(nil)
+	for !builder.IsFinished() {
+		data, err := builder.RunStep()
+		require.NoError(t, err)
+		body = append(body, data...)
+	}
+	headerLocation, bodyLocation := restorepoint.GetLocations(source.GetShard(), 0, uploadID)
+	uploadObject(t, store, bodyLocation, body)
+	uploadObject(t, store, headerLocation, builder.EncodeHeader(0, uploadID, 1))
+
+	options, scheduler := source.Options, new(storage.InlineScheduler)
+	options.InitialRegionCount, options.RegionCount = RegionCount, RegionCount+1
+	options.FS, options.Scheduler, options.Archive = memfs.New(), scheduler, archive.NewBlockingCache(blockingStore{store})
+	point, err := restorepoint.Open(options, 0, new(config.Restore))
+	require.NoError(t, err)
+	require.Equal(t, source.History.GetStreamEnd(US), point.GetStreamSummary(US).End)
+	records, err := point.ReadStream(RegionCount, 0)
+	require.NoError(t, err)
+	require.Empty(t, records)
+
+	restored, err := ledger.Open(options, nil, nil)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(point.CopyTo(restored, scheduler), restored.RaiseLayout(options.GetLayout()), restored.Files.FinishCatchUp(scheduler)))
+	require.Equal(t, c.GetAccount(US, Alice), restored.Accounts.GetAccount(c.GetKey(US, Alice)))
+}
