@@ -3,8 +3,11 @@ package httpio
 import (
 	"container/list"
 	"context"
+	"math"
+	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
@@ -12,17 +15,21 @@ import (
 
 // These rates are per second and core. A handshake takes about 0.4 ms of the process and ten packets.
 const (
-	minHandshakeRate = 250
+	minHandshakeRate = 125
 	maxHandshakeRate = 1000
 	// readsPerHandshake reads on established connections lower the rate by one handshake.
 	readsPerHandshake = 3
-	maxAcceptRate     = 2000
+	// stormAcceptRate applies while stormQueueLength connections wait for their handshake.
+	stormAcceptRate = 500
 )
 
 const (
 	// handshakeBurst is the number of handshakes per core that start at once after a pause.
 	handshakeBurst = 16
 	admissionStep  = 4 * time.Millisecond
+	// stormQueueLength and stormBacklog are per core too.
+	stormQueueLength = 2048
+	stormBacklog     = 64
 )
 
 // handshakeQueue admits TLS handshakes at a rate that leaves the established connections their CPU time.
@@ -94,16 +101,42 @@ func (q *handshakeQueue) takeNewest() *connection {
 	return q.waiting.Remove(q.waiting.Back()).(*connection)
 }
 
-// acceptPacer leaves the connections beyond maxAcceptRate in the kernel's queue, which drops them once it is full.
-type acceptPacer struct {
-	periodStart time.Time
-	count       int
+func (q *handshakeQueue) getLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.waiting.Len()
 }
 
-func (p *acceptPacer) waitAfterAccept(coreCount int) {
-	if p.count++; p.count >= coreCount*int(maxAcceptRate*admissionStep/time.Second) {
+// acceptPacer makes the kernel drop most new connections while far more arrive than get a handshake. A dropped one costs the machine one
+// packet, and an accepted one at least six. A short backlog also keeps the accepted ones recent.
+type acceptPacer struct {
+	listener  net.Listener
+	coreCount int
+
+	isStorm     bool
+	periodStart time.Time
+	acceptCount int
+}
+
+// waitAfterAccept takes the length of the handshakeQueue.
+func (p *acceptPacer) waitAfterAccept(queueLength int) {
+	if threshold := stormQueueLength * p.coreCount; !p.isStorm && queueLength >= threshold {
+		p.isStorm = true
+		setBacklog(p.listener, stormBacklog*p.coreCount)
+	} else if p.isStorm && queueLength < threshold/2 {
+		p.isStorm = false
+		setBacklog(p.listener, math.MaxInt32) // The kernel lowers it to its limit, which is also Go's default.
+	}
+	if p.acceptCount++; p.isStorm && p.acceptCount >= p.coreCount*int(stormAcceptRate*admissionStep/time.Second) {
 		time.Sleep(admissionStep - time.Since(p.periodStart))
-		p.periodStart, p.count = time.Now(), 0
+		p.periodStart, p.acceptCount = time.Now(), 0
+	}
+}
+
+// setBacklog fails only on a closed listener.
+func setBacklog(listener net.Listener, backlog int) {
+	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), backlog) })
 	}
 }
 

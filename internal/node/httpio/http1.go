@@ -225,11 +225,7 @@ func (c *connection) appendHTTP1Header(data []byte, request *Request, part *Resp
 	return append(data, "\r\n\r\n"...)
 }
 
-// appendFieldValue replaces control characters with spaces, so that a value cannot end its line.
+// appendFieldValue keeps a value from ending its line, and keeps its length.
 func appendFieldValue(data []byte, value string) []byte {
-	data = append(data, value...)
-	for index := len(data) - len(value); index < len(data); index++ {
-		data[index] = max(data[index], ' ')
-	}
-	return data
+	return append(data, strings.ReplaceAll(strings.ReplaceAll(value, "\r", " "), "\n", " ")...)
 }

@@ -79,7 +79,7 @@ func appendField(data []byte, name, value string) []byte {
 
 // sendHeaderLocked sends fields as a trailer, or as the header of first if that is not nil.
 func (h *http2Connection) sendHeaderLocked(request *Request, first *Response, fields []Field, flags http2.Flags) {
-	block := make([]byte, 0, 256)
+	block := make([]byte, 0, 512)
 	if h.mustResetHeaderTable {
 		block, h.mustResetHeaderTable = append(block, hpackEmptyTable), false
 	}

@@ -161,3 +161,22 @@ func TestHandshakesGetWhatRequestsLeaveAndTheNewestGoesFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestStormOfConnectionsSlowsTheirAcceptance(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	synctest.Test(t, func(t *testing.T) {
+		pacer := acceptPacer{listener: listener, coreCount: 1}
+		for _, step := range []struct {
+			queueLength int
+			expected    time.Duration
+		}{{stormQueueLength - 1, 0}, {stormQueueLength, time.Second}, {stormQueueLength / 2, time.Second}, {stormQueueLength/2 - 1, 0}} {
+			startTime := time.Now()
+			for range stormAcceptRate {
+				pacer.waitAfterAccept(step.queueLength)
+			}
+			require.InDelta(t, step.expected, time.Since(startTime), float64(admissionStep), "%d wait", step.queueLength)
+		}
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,20 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"woodhaven.example/escrowdb/internal/node/httpio"
-	"woodhaven.example/escrowdb/internal/wire"
 )
-
-// inlineMethods run on their connection's goroutine. Each must only return the result of executeUnary, and have small messages.
-var inlineMethods = []string{
-	"Transfer", "GetAccount", "GetPayment", "CreateAccount", "Deposit", "Withdraw", "Refund",
-	"CreateHold", "AdjustHold", "CaptureHold", "VoidHold", "GetHold",
-}
-
-// maxInlineBodySize keeps the decoding of a large request from delaying the others of its connection.
-const maxInlineBodySize = 4 << 10
-
-// errPending is what an inline method returns if its call will respond by itself.
-var errPending = errors.New("the call has been submitted")
 
 // method is a method of a gRPC service. Exactly one of unary and stream is set.
 type method struct {
@@ -34,7 +20,9 @@ type method struct {
 	unary          grpc.MethodHandler
 	stream         grpc.StreamHandler
 	// isPublic means that the method needs no token.
-	isPublic, isInline bool
+	isPublic bool
+	// inline is the method's value in inlineMethods, or nil.
+	inline *inlineMethod
 }
 
 // protocol is the part of a call that differs between gRPC and JSON.
@@ -46,8 +34,8 @@ type protocol interface {
 
 // call is one request to a method.
 //
-// A call of an inline method that finds a free slot has no goroutine, timer or context: it is submitted from its connection's goroutine and
-// answered from the responder's. Any other call, and one that has to wait, runs on a goroutine of its own (journal/cheap-requests.md).
+// A call of an inline method has no goroutine or context, and a timer only while it waits: it is submitted from its connection's goroutine,
+// and answered from the responder's. Any other call runs on a goroutine of its own (journal/cheap-requests.md).
 type call struct {
 	// An inline method gets the call as its context, which never ends.
 	context.Context //nolint:containedctx // It only supplies Done and Err.
@@ -62,12 +50,7 @@ type call struct {
 	header, trailer []httpio.Field
 	body            []byte
 
-	// These describe an inline call. Whoever clears hasSlot responds.
-	submitted [1]*wire.Request
-	response  *wire.Response
-	render    func(*wire.Response) any
-	timeout   time.Duration
-	hasSlot   atomic.Bool
+	inlineState
 
 	mutex         sync.Mutex
 	isCanceled    bool
@@ -105,15 +88,12 @@ func (c *call) Value(key any) any {
 // invokeUnary runs the method. body is valid only until it returns.
 func (c *call) invokeUnary(body []byte) {
 	c.receiveTime = c.request.GetReceiveTime()
-	if !c.method.isInline || len(body) > maxInlineBodySize {
-		c.body = append(c.body, body...)
-		c.runBlocking(c.callMethod)
+	if c.method.inline != nil && len(body) <= maxInlineBodySize {
+		c.invokeInline(body)
 		return
 	}
-	c.body = body
-	if message, err := c.callMethod(c); !errors.Is(err, errPending) {
-		c.protocol.sendResponse(message, err)
-	}
+	c.body = append(c.body, body...)
+	c.runBlocking(c.callMethod)
 }
 
 func (c *call) callMethod(ctx context.Context) (any, error) {
@@ -155,58 +135,6 @@ func (c *call) recoverFromPanic() {
 	}
 }
 
-// submitInline is executeCall without blocking. It responds with the result of render.
-func (c *call) submitInline(request *wire.Request, render func(*wire.Response) any) {
-	s := c.service
-	c.submitted[0], c.render, c.timeout = request, render, c.options.selectTimeout(c)
-	if !s.queue.tryAcquireFreeSlot(request) {
-		c.runBlocking(func(ctx context.Context) (any, error) {
-			return c.renderResult(s.executeCall(ctx, request, c.receiveTime, c.timeout))
-		})
-		return
-	}
-	c.hasSlot.Store(true)
-	request.TimeoutMs = roundUpToMilliseconds(c.timeout)
-	s.backend.Submit(c.submitted[:], c.receiveTime, func(_ int, response *wire.Response) {
-		c.response = response
-		c.request.Schedule(c)
-	})
-}
-
-func (c *call) renderResult(response *wire.Response, err error) (any, error) {
-	if err != nil {
-		return nil, err
-	}
-	return c.render(response), nil
-}
-
-// releaseSlot reports whether the call had its slot.
-func (c *call) releaseSlot() bool {
-	if !c.hasSlot.Swap(false) {
-		return false
-	}
-	c.service.queue.releaseSlotOf(c.submitted[0])
-	return true
-}
-
-// Run implements httpio.Task. It answers an inline call.
-func (c *call) Run() {
-	defer c.recoverFromPanic()
-	if !c.releaseSlot() {
-		return
-	}
-	if isRejection(c.response.Code) {
-		c.runBlocking(c.finishInline)
-	} else {
-		c.protocol.sendResponse(c.finishInline(c))
-	}
-}
-
-func (c *call) finishInline(ctx context.Context) (any, error) {
-	request := c.submitted[0]
-	return c.renderResult(c.response, c.service.finishCall(ctx, request, c.response, convertRequestError(request, c.response), c.receiveTime, c.timeout))
-}
-
 // Cancel implements httpio.Call.
 func (c *call) Cancel() {
 	c.mutex.Lock()
@@ -214,9 +142,7 @@ func (c *call) Cancel() {
 		c.cancelContext()
 	}
 	c.mutex.Unlock()
-	if c.releaseSlot() {
-		c.protocol.sendResponse(nil, c.service.finishCall(c, c.submitted[0], nil, errCanceled, c.receiveTime, c.timeout))
-	}
+	c.cancelInline()
 }
 
 var errCanceled = status.FromContextError(context.Canceled).Err()

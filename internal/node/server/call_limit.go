@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/status"
+
+	"woodhaven.example/escrowdb/internal/node/httpio"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -31,24 +34,34 @@ const (
 
 var callLimitFailure = wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of calls in flight; retry with the same ID")
 
-// submitWithinLimit is executeRequest after a wait in the callQueue, unless maxUnaryCalls are in flight. The wait leaves
-// a quarter of the timeout for the execution. A status or a freeze does not wait, since the backend always admits it.
+// getMaxWait returns the longest wait in the callQueue, which leaves a quarter of the timeout for the execution.
+func getMaxWait(timeout time.Duration) time.Duration { return timeout * 3 / 4 }
+
+// requestSlot is that of the callQueue. A status or a freeze does not wait, since the backend always admits it.
+func (s *service) requestSlot(receiver slotReceiver, request *wire.Request, receiveTime time.Time, timeout time.Duration) (bool, *callWaiter) {
+	switch {
+	case request.IsFreezeChange():
+		return s.queue.tryAcquireSlot(maxAcceptedCalls), nil
+	case request.Operation == wire.Operation_STATUS:
+		return s.queue.tryAcquireSlot(maxUnaryCalls), nil
+	case request.IsWrite() && s.queue.hasWriteReserve():
+		return s.queue.tryAcquireSlot(maxAcceptedCalls), nil
+	default:
+		return s.queue.requestSlot(receiver, receiveTime.Add(getMaxWait(timeout)))
+	}
+}
+
+// submitWithinLimit is executeRequest after requestSlot.
 func (s *service) submitWithinLimit(
 	ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration,
 ) (*wire.Response, error) {
-	var hasSlot bool
-	switch {
-	case request.IsFreezeChange():
-		hasSlot = s.queue.tryAcquireSlot(maxAcceptedCalls)
-	case request.Operation == wire.Operation_STATUS:
-		hasSlot = s.queue.tryAcquireSlot(maxUnaryCalls)
-	case request.IsWrite() && s.queue.hasWriteReserve():
-		hasSlot = s.queue.tryAcquireSlot(maxAcceptedCalls)
-	default:
-		hasSlot = s.queue.acquireSlot(ctx, receiveTime.Add(timeout*3/4))
+	result := make(slotChannel, 1)
+	hasSlot, waiter := s.requestSlot(result, request, receiveTime, timeout)
+	if waiter != nil {
+		hasSlot = s.queue.waitForSlot(ctx, waiter, result)
 	}
 	if !hasSlot {
-		return callLimitFailure, ConvertError(callLimitFailure)
+		return callLimitFailure, s.getLimitError()
 	}
 	s.queue.countRead(request, 1)
 	defer s.queue.releaseSlotOf(request)
@@ -58,21 +71,64 @@ func (s *service) submitWithinLimit(
 	return s.executeRequest(ctx, request, receiveTime, timeout)
 }
 
-// delayRejection blocks so that the node sends about one rejection per rejectionInterval, but not beyond
-// maxRejectionDelayShare of the timeout of the call that began at startTime.
+// beginRejectionDelay returns the delay with which the node sends about one rejection per rejectionInterval, but none beyond
+// maxRejectionDelayShare of the timeout of the call that began at startTime. The caller must decrement delayedRejectionCount after it.
 //
-// Rejecting a unary call costs most of the CPU time of executing it. Clients that retry without back-off would
+// Rejecting a unary call costs as many packets as executing it. Clients that retry without back-off would
 // otherwise keep the node saturated with rejections alone (journal/retry-storms.md).
-func (s *service) delayRejection(ctx context.Context, startTime time.Time, timeout time.Duration) {
-	defer s.delayedRejectionCount.Add(-1)
+func (s *service) beginRejectionDelay(startTime time.Time, timeout time.Duration) time.Duration {
 	delayedCount := s.delayedRejectionCount.Add(1)
-	if delayedCount+s.queue.getActiveCount() > maxOpenCalls {
-		return
+	if delayedCount+s.queue.getActiveCount() > maxOpenCalls || s.stopping.Err() != nil {
+		return 0
 	}
 	maxDelay := time.Duration(maxRejectionDelayShare*float64(min(timeout, DefaultTimeout))) - time.Since(startTime)
+	return min(time.Duration(delayedCount)*rejectionInterval, maxDelay)
+}
+
+func (s *service) delayRejection(ctx context.Context, startTime time.Time, timeout time.Duration) {
+	defer s.delayedRejectionCount.Add(-1)
 	select {
-	case <-time.After(min(time.Duration(delayedCount)*rejectionInterval, maxDelay)):
+	case <-time.After(s.beginRejectionDelay(startTime, timeout)):
 	case <-ctx.Done():
 	case <-s.stopping.Done():
 	}
+}
+
+// isRefused reports whether a call of an inline method would get no slot.
+func (s *service) isRefused(method *inlineMethod, timeout time.Duration) bool {
+	return s.queue.isFull(getMaxWait(timeout)) && (!method.isWrite || !s.queue.hasWriteReserve())
+}
+
+// rejectOnArrival returns the error of a call that would get neither a slot nor a delayed rejection, and otherwise nil. It precedes even
+// the authentication: such calls are most of a large overload, and what they cost is lost to the others.
+func (s *service) rejectOnArrival(method *method) *limitError {
+	delayedCount := s.delayedRejectionCount.Load()
+	if delayedCount == 0 || method == nil || method.inline == nil || delayedCount+s.queue.getActiveCount() < maxOpenCalls || !s.isRefused(method.inline, DefaultTimeout) {
+		return nil
+	}
+	s.metrics.observeRequests(requestClass{operation: method.inline.operation, code: wire.Code_OVERLOADED}, 0, 1)
+	return s.getLimitError()
+}
+
+// limitError is the status of callLimitFailure with its encodings, which cost more than the rest of a rejection.
+type limitError struct {
+	status     *status.Status
+	retryDelay time.Duration
+	grpc, json *httpio.Response
+}
+
+func (e *limitError) Error() string              { return e.status.String() }
+func (e *limitError) GRPCStatus() *status.Status { return e.status }
+
+// getLimitError reuses the previous result while that has about the right retry delay.
+func (s *service) getLimitError() *limitError {
+	const retryDelayResolution = 50 * time.Millisecond
+	retryDelay := s.queue.getRetryDelay()
+	if last := s.lastLimitError.Load(); last != nil && (last.retryDelay-retryDelay).Abs() < retryDelayResolution {
+		return last
+	}
+	err := addRetryInfo(ConvertError(callLimitFailure), retryDelay)
+	next := &limitError{status.Convert(err), retryDelay, newStatusResponse(nil, nil, err), convertErrorToResponse(err)}
+	s.lastLimitError.Store(next)
+	return next
 }

@@ -26,10 +26,21 @@ type callQueue struct {
 	waiters     list.List
 }
 
+// slotReceiver learns the end of its wait, once. The queue's mutex is held meanwhile.
+type slotReceiver interface{ receiveSlot(hasSlot bool) }
+
+type slotChannel chan bool
+
+func (c slotChannel) receiveSlot(hasSlot bool) { c <- hasSlot }
+
 type callWaiter struct {
+	receiver    slotReceiver
 	enqueueTime time.Time
-	// admitted is closed when the waiter gets a slot.
-	admitted chan struct{}
+	// aheadCount is the number of calls that were in flight or waiting at enqueueTime.
+	aheadCount int64
+	expiry     *time.Timer
+	// element is nil after the wait.
+	element *list.Element
 }
 
 func (q *callQueue) setAdmission(limit int, writeLatency time.Duration) {
@@ -52,7 +63,23 @@ func (q *callQueue) hasSlotLocked() bool {
 
 func (q *callQueue) admitWaitersLocked() {
 	for q.waiters.Len() > 0 && q.hasSlotLocked() && q.takeSlotLocked(maxUnaryCalls) {
-		close(q.waiters.Remove(q.waiters.Front()).(*callWaiter).admitted)
+		q.endWaitLocked(q.waiters.Front().Value.(*callWaiter), true)
+	}
+}
+
+func (q *callQueue) endWaitLocked(waiter *callWaiter, hasSlot bool) {
+	q.waiters.Remove(waiter.element)
+	waiter.element = nil
+	waiter.expiry.Stop()
+	waiter.receiver.receiveSlot(hasSlot)
+}
+
+// cancelWait tells the waiter's receiver that it gets no slot, unless the wait has already ended.
+func (q *callQueue) cancelWait(waiter *callWaiter) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if waiter.element != nil {
+		q.endWaitLocked(waiter, false)
 	}
 }
 
@@ -64,7 +91,7 @@ func (q *callQueue) takeSlotLocked(maxCount int64) bool {
 	return true
 }
 
-// tryAcquireSlot is acquireSlot ahead of the waiters, and with maxCount in place of both limits.
+// tryAcquireSlot is requestSlot ahead of the waiters, and with maxCount in place of both limits.
 func (q *callQueue) tryAcquireSlot(maxCount int64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -83,44 +110,52 @@ func (q *callQueue) hasWriteReserve() bool {
 	return readCount > maxUnaryCalls/2 && q.getActiveCount()-readCount < reservedWriteCalls
 }
 
-// acquireSlot returns false if maxUnaryCalls are in flight below the admission limit, if the queue is full, or if endTime or the
-// end of ctx comes first. Otherwise the caller must call countRead, and later releaseSlotOf.
-func (q *callQueue) acquireSlot(ctx context.Context, endTime time.Time) bool {
+// isFull reports whether requestSlot would refuse a call that can wait for maxWait.
+func (q *callQueue) isFull(maxWait time.Duration) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isFullLocked(maxWait)
+}
+
+// isFullLocked is true if maxUnaryCalls are in flight below the admission limit, at maxAcceptedCalls, and if the queue takes over two
+// thirds of maxWait at the rate at which it has moved since its oldest call arrived.
+func (q *callQueue) isFullLocked(maxWait time.Duration) bool {
+	waiterCount := int64(q.waiters.Len())
+	switch {
+	case waiterCount == 0 && q.hasSlotLocked():
+		return q.activeCount >= maxUnaryCalls
+	case q.activeCount+waiterCount >= maxAcceptedCalls:
+		return true
+	case waiterCount == 0:
+		return false
+	}
+	oldest := q.waiters.Front().Value.(*callWaiter)
+	// The first part of a burst says little about the rate.
+	age := time.Since(oldest.enqueueTime)
+	return age > maxWait/3 && age*time.Duration(waiterCount) > maxWait*2/3*time.Duration(oldest.aheadCount+1)
+}
+
+// requestSlot takes a slot, refuses the call, or returns a waiter. Only then is receiver called, by endTime. Whoever gets a slot must call
+// countRead, and later releaseSlotOf.
+func (q *callQueue) requestSlot(receiver slotReceiver, endTime time.Time) (hasSlot bool, waiter *callWaiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.waiters.Len() == 0 && q.hasSlotLocked() {
-		return q.takeSlotLocked(maxUnaryCalls)
+		return q.takeSlotLocked(maxUnaryCalls), nil
 	}
-	if q.activeCount+int64(q.waiters.Len()) >= maxAcceptedCalls {
-		return false
+	now := time.Now()
+	if q.isFullLocked(endTime.Sub(now)) {
+		return false, nil
 	}
-	waiter := &callWaiter{enqueueTime: time.Now(), admitted: make(chan struct{})}
-	element := q.waiters.PushBack(waiter)
-	q.mutex.Unlock()
-	select {
-	case <-waiter.admitted:
-	case <-time.After(time.Until(endTime)):
-	case <-ctx.Done():
-	}
-	q.mutex.Lock()
-	select {
-	case <-waiter.admitted:
-		return true
-	default:
-		q.waiters.Remove(element)
-		return false
-	}
+	added := &callWaiter{receiver: receiver, enqueueTime: now, aheadCount: q.activeCount + int64(q.waiters.Len())}
+	added.element, added.expiry = q.waiters.PushBack(added), time.AfterFunc(endTime.Sub(now), func() { q.cancelWait(added) })
+	return false, added
 }
 
-// tryAcquireFreeSlot takes a slot for request if acquireSlot would return one at once.
-func (q *callQueue) tryAcquireFreeSlot(request *wire.Request) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.waiters.Len() > 0 || !q.hasSlotLocked() || !q.takeSlotLocked(maxUnaryCalls) {
-		return false
-	}
-	q.countRead(request, 1)
-	return true
+// waitForSlot returns the result of a waiter whose receiver is result, which has the capacity 1. It cancels the wait when ctx ends.
+func (q *callQueue) waitForSlot(ctx context.Context, waiter *callWaiter, result slotChannel) bool {
+	defer context.AfterFunc(ctx, func() { q.cancelWait(waiter) })()
+	return <-result
 }
 
 func (q *callQueue) countRead(request *wire.Request, change int64) {
@@ -131,6 +166,11 @@ func (q *callQueue) countRead(request *wire.Request, change int64) {
 
 func (q *callQueue) releaseSlotOf(request *wire.Request) {
 	q.countRead(request, -1)
+	q.releaseSlot()
+}
+
+// releaseSlot is for a slot that has not been counted.
+func (q *callQueue) releaseSlot() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.activeCount--

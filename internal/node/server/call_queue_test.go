@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,15 +68,47 @@ func TestCallsAboveTheAdmissionLimitWaitInOrderExceptFreezes(t *testing.T) {
 	})
 }
 
+func acquireSlot(ctx context.Context, queue *callQueue, endTime time.Time) bool {
+	result := make(slotChannel, 1)
+	hasSlot, waiter := queue.requestSlot(result, endTime)
+	return hasSlot || waiter != nil && queue.waitForSlot(ctx, waiter, result)
+}
+
+// A call that expires in the queue has been decoded and held in vain.
+func TestCallsAtTwiceTheCapacityAreRefusedOnArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceTime, slotCount, callCount = 100 * time.Millisecond, 100, 20_000
+		var queue callQueue
+		queue.setAdmission(slotCount, serviceTime)
+		var calls sync.WaitGroup
+		var servedCount, expiredCount atomic.Int64
+		for range callCount {
+			calls.Go(func() {
+				if startTime := time.Now(); acquireSlot(t.Context(), &queue, startTime.Add(getMaxWait(DefaultTimeout))) {
+					servedCount.Add(1)
+					time.Sleep(serviceTime)
+					queue.releaseSlot()
+				} else if time.Since(startTime) > 0 {
+					expiredCount.Add(1)
+				}
+			})
+			time.Sleep(serviceTime / slotCount / 2)
+		}
+		calls.Wait()
+		require.Zero(t, expiredCount.Load())
+		require.GreaterOrEqual(t, servedCount.Load(), int64(callCount/2))
+	})
+}
+
 func TestCallQueueIsBoundedAndDropsCanceledCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := callQueue{activeCount: maxAcceptedCalls - 1}
 		queue.setAdmission(maxConnections, time.Millisecond)
 		ctx, cancel := context.WithCancel(t.Context())
 		results, startTime := make(chan bool), time.Now()
-		go func() { results <- queue.acquireSlot(ctx, startTime.Add(time.Minute)) }()
+		go func() { results <- acquireSlot(ctx, &queue, startTime.Add(time.Minute)) }()
 		<-time.After(time.Second)
-		require.False(t, queue.acquireSlot(ctx, startTime.Add(time.Minute)))
+		require.False(t, acquireSlot(ctx, &queue, startTime.Add(time.Minute)))
 		require.Equal(t, time.Second+time.Millisecond, queue.getRetryDelay())
 		cancel()
 		require.False(t, <-results)

@@ -68,7 +68,7 @@ func (r *grpcRouter) RegisterService(description *grpc.ServiceDesc, implementati
 	prefix, isPublic := "/"+description.ServiceName+"/", description.ServiceName == healthpb.Health_ServiceDesc.ServiceName
 	for _, unary := range description.Methods {
 		r.methods[prefix+unary.MethodName] = &method{
-			implementation: implementation, unary: unary.Handler, isPublic: isPublic, isInline: slices.Contains(inlineMethods, unary.MethodName),
+			implementation: implementation, unary: unary.Handler, isPublic: isPublic, inline: inlineMethods[unary.MethodName],
 		}
 	}
 	for _, stream := range description.Streams {
@@ -85,8 +85,13 @@ func (r *grpcRouter) openCall(request *httpio.Request) httpio.Call {
 			"this port serves gRPC, and expects a POST with the content type "+grpcContentType+"; the JSON API has its own port")))
 		return nil
 	}
+	method := r.methods[request.Target]
+	if rejection := r.service.rejectOnArrival(method); rejection != nil {
+		_ = request.Send(rejection.grpc)
+		return nil
+	}
 	c := new(grpcCall)
-	err := c.open(r.service, request, r.methods[request.Target], c)
+	err := c.open(r.service, request, method, c)
 	if err == nil && c.method == nil {
 		err = status.Errorf(codes.Unimplemented, "unknown method %s", quoteValue(request.Target))
 	} else if err == nil {
@@ -212,12 +217,20 @@ func (c *grpcCall) sendResponse(message any, err error) {
 			return
 		}
 	}
-	response := httpio.Response{Status: http.StatusOK, Header: joinFields(grpcHeader, c.header), Trailer: appendStatus(c.trailer, err), IsLast: true}
-	// A client can retry by itself only if the status is the whole response.
-	if !c.request.HasSentHeader() {
-		response.Header, response.Trailer = joinFields(response.Header, response.Trailer), nil
+	var response *httpio.Response
+	if encoded, isEncoded := errors.AsType[*limitError](err); isEncoded {
+		response = encoded.grpc
+	} else if c.request.HasSentHeader() {
+		response = &httpio.Response{Trailer: appendStatus(c.trailer, err), IsLast: true}
+	} else {
+		response = newStatusResponse(c.header, c.trailer, err)
 	}
-	_ = c.request.Send(&response) // It fails only if the client has gone.
+	_ = c.request.Send(response) // It fails only if the client has gone.
+}
+
+// newStatusResponse returns a response that is one header. Only after such a response does a client retry by itself.
+func newStatusResponse(header, trailer []httpio.Field, err error) *httpio.Response {
+	return &httpio.Response{Status: http.StatusOK, Header: appendStatus(slices.Concat(grpcHeader, header, trailer), err), IsLast: true}
 }
 
 func appendStatus(fields []httpio.Field, err error) []httpio.Field {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -41,6 +42,9 @@ func (s *service) serveReadiness(writer http.ResponseWriter, request *http.Reque
 }
 
 func convertErrorToResponse(err error) *httpio.Response {
+	if encoded, isEncoded := errors.AsType[*limitError](err); isEncoded {
+		return encoded.json
+	}
 	// The usual mapping of Canceled is 499, but a 4xx status means that the request was not executed.
 	if status.Code(err) == codes.Canceled {
 		err = status.Error(codes.Unavailable, status.Convert(err).Message())

@@ -98,19 +98,28 @@ type jsonRouter struct {
 	others  http.Handler
 }
 
-// openCall is an httpio.Handler.
-func (r *jsonRouter) openCall(request *httpio.Request) httpio.Call {
-	c := new(jsonCall)
-	path, query, _ := strings.Cut(request.Target, "?")
-	segments := splitPath(path, &c.segments)
-	for index := 0; index < len(r.routes) && c.route == nil; index++ {
-		if route := &r.routes[index]; route.httpMethod == request.Method && route.matchesPath(segments) {
-			c.route, c.query = route, query
+func (r *jsonRouter) findRoute(httpMethod string, segments []string) *jsonRoute {
+	for index := range r.routes {
+		if route := &r.routes[index]; route.httpMethod == httpMethod && route.matchesPath(segments) {
+			return route
 		}
 	}
-	if c.route == nil {
+	return nil
+}
+
+// openCall is an httpio.Handler.
+func (r *jsonRouter) openCall(request *httpio.Request) httpio.Call {
+	var buffer [maxPathSegments]string
+	path, query, _ := strings.Cut(request.Target, "?")
+	route := r.findRoute(request.Method, splitPath(path, &buffer))
+	if route == nil {
 		return httpio.ServeStandard(request, r.others)
 	}
+	if rejection := r.service.rejectOnArrival(route.method); rejection != nil {
+		_ = request.Send(rejection.json)
+		return nil
+	}
+	c := &jsonCall{route: route, segments: buffer, query: query}
 	if err := c.open(r.service, request, c.route.method, c); err != nil {
 		c.sendResponse(nil, err)
 		return nil
@@ -122,10 +131,8 @@ func (r *jsonRouter) openCall(request *httpio.Request) httpio.Call {
 // serveUnknownRoute answers a request that matches no route.
 func (r *jsonRouter) serveUnknownRoute(writer http.ResponseWriter, request *http.Request) {
 	httpStatus, segments := http.StatusNotFound, splitPath(request.URL.EscapedPath(), new([maxPathSegments]string))
-	for index := range r.routes {
-		if r.routes[index].matchesPath(segments) {
-			httpStatus = http.StatusMethodNotAllowed
-		}
+	if r.findRoute(http.MethodGet, segments) != nil || r.findRoute(http.MethodPost, segments) != nil {
+		httpStatus = http.StatusMethodNotAllowed
 	}
 	writeResponse(writer, newErrorResponse(httpStatus, status.Errorf(codes.Unimplemented,
 		"no route for %s %s; GET /openapi.json lists the routes", request.Method, quoteValue(request.URL.Path))))

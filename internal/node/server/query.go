@@ -1,9 +1,7 @@
 package server
 
 import (
-	"maps"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -21,24 +19,28 @@ func (f queryFields) decodeQuery(rawQuery string, message proto.Message) error {
 	if rawQuery == "" {
 		return nil
 	}
-	query, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return newFieldError("query", rawQuery, "expected percent-encoded name=value pairs, separated by &")
-	}
-	setFields := make([]protoreflect.FieldNumber, 0, 8)
-	for _, name := range slices.Sorted(maps.Keys(query)) {
-		switch field, err := f.findField(name); {
-		case err != nil:
+	var setFields uint64 // By the field's index.
+	for parameter := range strings.SplitSeq(rawQuery, "&") {
+		escapedName, escapedText, _ := strings.Cut(parameter, "=")
+		name, nameErr := url.QueryUnescape(escapedName)
+		text, textErr := url.QueryUnescape(escapedText)
+		if nameErr != nil || textErr != nil || strings.Contains(parameter, ";") {
+			return newFieldError("query", rawQuery, "expected percent-encoded name=value pairs, separated by &")
+		} else if parameter == "" {
+			continue
+		}
+		field, err := f.findField(name)
+		if err != nil {
 			return err
-		case slices.Equal(query[name], []string{""}):
-			// An empty parameter, as in "?page_size=", counts as absent.
-		case len(query[name]) > 1 || slices.Contains(setFields, field.Number()):
-			return status.Errorf(codes.InvalidArgument, "duplicate query parameter %q: expected it at most once", name)
-		default:
-			if err := decodeQueryValue(name, query.Get(name), field, message); err != nil {
+		}
+		if setFields&(1<<field.Index()) != 0 {
+			return status.Errorf(codes.InvalidArgument, "duplicate query parameter %q: expected it at most once", field.TextName())
+		}
+		// An empty parameter, as in "?page_size=", counts as absent.
+		if setFields |= 1 << field.Index(); text != "" {
+			if err := decodeQueryValue(name, strings.Clone(text), field, message); err != nil {
 				return err
 			}
-			setFields = append(setFields, field.Number())
 		}
 	}
 	return nil
@@ -57,11 +59,13 @@ func decodeQueryValue(name, text string, field protoreflect.FieldDescriptor, mes
 
 // findField accepts snake_case and camelCase, as protojson does.
 func (f queryFields) findField(name string) (protoreflect.FieldDescriptor, error) {
-	var expectedNames []string
 	for _, field := range f {
 		if name == field.TextName() || name == field.JSONName() {
 			return field, nil
 		}
+	}
+	var expectedNames []string
+	for _, field := range f {
 		expectedNames = append(expectedNames, field.TextName())
 	}
 	hint := "this route takes " + strings.Join(expectedNames, ", ")

@@ -50,7 +50,7 @@ func TestTokenThatExpiresInTheCallQueueExecutesNothing(t *testing.T) {
 		require.NoError(t, err)
 		s.queue.setAdmission(1, time.Millisecond)
 		require.True(t, s.queue.tryAcquireSlot(1))
-		time.AfterFunc(200*time.Millisecond, func() { s.queue.releaseSlotOf(&wire.Request{Operation: wire.Operation_DEPOSIT}) })
+		time.AfterFunc(200*time.Millisecond, s.queue.releaseSlot)
 		_, err = s.Deposit(ctx, &pb.DepositRequest{AccountId: "us.a", Id: "us.k", Amount: 1})
 		require.Equal(t, codes.Unauthenticated, status.Code(err))
 		require.Nil(t, s.backend.(*fixedBackend).getLastRequest())

@@ -38,6 +38,7 @@ type service struct {
 
 	queue                 callQueue
 	delayedRejectionCount atomic.Int64
+	lastLimitError        atomic.Pointer[limitError]
 	slowRequests          slowRequestLog
 }
 
@@ -137,25 +138,25 @@ func (s *service) executeCall(ctx context.Context, request *wire.Request, startT
 		submit = s.submitHint
 	}
 	response, err := submit(ctx, request, startTime, timeout)
-	return response, s.finishCall(ctx, request, response, err, startTime, timeout)
+	if isRejection(response.GetCode()) {
+		s.delayRejection(ctx, startTime, timeout)
+	}
+	return response, s.finishCall(ctx, request, response, err, startTime)
 }
 
 func isRejection(code wire.Code) bool {
 	return code == wire.Code_OVERLOADED || code == wire.Code_UNAVAILABLE
 }
 
-// finishCall records the result of a unary call, and returns its final error. response may be nil. It blocks only for a rejection.
-func (s *service) finishCall(
-	ctx context.Context, request *wire.Request, response *wire.Response, err error, startTime time.Time, timeout time.Duration,
-) error {
+// finishCall records the result of a unary call, and returns its final error. response may be nil.
+func (s *service) finishCall(ctx context.Context, request *wire.Request, response *wire.Response, err error, startTime time.Time) error {
 	class := requestClass{operation: request.Operation, code: wire.Code_TIMEOUT}
 	if response != nil {
 		class = classifyRequest(request, response)
 	}
-	if isRejection(class.code) {
-		s.delayRejection(ctx, startTime, timeout)
-	}
-	if class.code == wire.Code_OVERLOADED {
+	if response == callLimitFailure {
+		err = s.getLimitError()
+	} else if class.code == wire.Code_OVERLOADED {
 		err = addRetryInfo(err, s.queue.getRetryDelay())
 	}
 	s.metrics.observeRequests(class, time.Since(startTime), 1)
