@@ -15,13 +15,23 @@ The SDK takes both steps itself, so no delay of an attempt matters. For other cl
 That covers every delay between nodes, and a paused node, which reads the cancellation together with the request. On real processes, a gRPC call that was cancelled while its node
 was paused replaced the later hint in 1 of 2 runs before the fix, and in 0 of 4 after it.
 
-**Failed attempts.** Rejecting a hint that had waited in the socket for longer than its timeout helped only JSON, and only after a long pause. That check remains for earlier cluster versions.
+**Failed attempts.** Rejecting a hint that had waited in the socket for longer than its timeout helped only JSON, and only after a long pause.
 Ordering hints by a gateway's wall clock would drop valid ones when that is behind.
 
-**What cannot be fixed.** A client without the header sends a hint, and gives up. The network delivers the request after a later hint, and the cancellation still later. The node then has
-exactly the input of a new hint, which it must post. That call has no answer, so like any unanswered write it may take effect.
+**Second fix.** A client without the header sends a hint, and gives up. The network delivers the request after a later hint, and the cancellation still later. The node then has
+exactly the input of a new hint, so any fix needs either data from the client or a round trip to it. The node now makes that round trip, after it has the fence, with means that every client already has (`httpio/probe.go`).
+Over HTTP/2 and gRPC it sends a PING, whose answer follows any earlier reset of the stream. Over HTTP/1.1 it sends the first byte of the status line and waits for TCP's acknowledgement, which a closed socket replaces with a reset.
+This replaces the check of the wait in the socket.
 
-**Cost.** A hint takes one more round trip and quorum read.
+| Rejected | Why |
+| --- | --- |
+| A required ID or fence in the request | Every program that sends hints without the SDK would break. |
+| A redirect with the fence in its URL | `curl` without `-L` would print nothing and post nothing, and gRPC has no redirects. |
+| `100 Continue` as the probe | HTTP/1.0 has none, and it relies on every client and proxy accepting one that it has not asked for. |
+
+**Limit.** A proxy that ends the TCP connection answers the probe itself, except that PINGs pass a plain TCP proxy. A delay before the proxy is then covered only with the SDK or the header. On other systems than Linux, the node cannot see TCP's acknowledgements.
+
+**Cost.** A hint takes one more round trip and quorum read. Over HTTP/1.1 the client's delayed acknowledgement can add 40 ms, and a hint that needs over nine fences gets a retryable error.
 
 **Tests.** `TestLateAttemptOfAHintReplacesNoLaterHint`, `TestDelayedAttemptWithAFenceReplacesNoLaterHint`, `TestHintIsRepeatedWithItsFenceOnlyWhileItsCallLasts`,
-`TestHintIsRepeatedWithEachFence` and `TestHintThatOutwaitedItsTimeoutInTheSocketIsNotExecuted`. `TestHintAtAPausedNodeReplacesNoLaterHint` is expected to fail if the cancellation is delayed.
+`TestHintIsRepeatedWithEachFence`, `TestHintAtAPausedNodeReplacesNoLaterHint`, `TestHintOverHTTP1IsPostedOnlyIfItsClientIsStillThere` and `TestHintOverHTTP2IsPostedOnlyIfItsClientStillWaits`.

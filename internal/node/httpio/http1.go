@@ -207,7 +207,7 @@ func (c *connection) sendHTTP1Locked(request *Request, part *Response) {
 }
 
 func (c *connection) appendHTTP1Header(data []byte, request *Request, part *Response) []byte {
-	data = append(strconv.AppendInt(append(data, "HTTP/1.1 "...), int64(part.Status), 10), ' ')
+	data = append(strconv.AppendInt(append(data, statusLinePrefix[request.sentPrefixSize:]...), int64(part.Status), 10), ' ')
 	data = append(append(append(data, http.StatusText(part.Status)...), "\r\nDate: "...), *c.server.date.Load()...)
 	for _, field := range part.Header {
 		data = appendFieldValue(append(append(append(data, "\r\n"...), field.Name...), ": "...), field.Value)

@@ -1,6 +1,7 @@
 package httpio
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"maps"
@@ -45,6 +46,8 @@ type http2Connection struct {
 	sendWindow, receiveWindow, streamSendWindow int
 	mustResetHeaderTable                        bool
 	ping                                        deferredPing
+	// The payload of a ping of ProbeClient is its number, from 1.
+	sentPingCount, answeredPingNumber uint64
 }
 
 // headerBlock is the state of the header that is being decoded.
@@ -120,6 +123,8 @@ func (h *http2Connection) receiveControlFrame(frame http2.Frame) error {
 	case *http2.PingFrame:
 		if !frame.IsAck() {
 			h.receivePingLocked(frame.Data)
+		} else if number := binary.BigEndian.Uint64(frame.Data[:]); number <= h.sentPingCount {
+			h.answeredPingNumber = max(h.answeredPingNumber, number)
 		}
 	case *http2.WindowUpdateFrame:
 		window := &h.sendWindow

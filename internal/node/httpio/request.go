@@ -61,6 +61,8 @@ type Request struct {
 
 	// HTTP/1.1 only.
 	isChunked, isHTTP10, closesConnection bool
+	// sentPrefixSize is the part of statusLinePrefix that ProbeClient has sent.
+	sentPrefixSize uint8
 
 	// HTTP/2 only.
 	streamID uint32
@@ -117,18 +119,13 @@ func (r *Request) MarkAuthenticated() {
 	}
 }
 
-// MeasureSocketDelay returns a lower bound on the time since the request reached the node's socket.
-func (r *Request) MeasureSocketDelay() time.Duration {
-	delay, _ := inspectSocket(r.connection.socket.control)
-	return delay
-}
-
 // GetReceiveTime returns when a request that has just been read reached the node. Unless its endpoint is busy, that is about now.
 func (r *Request) GetReceiveTime() time.Time {
 	if !r.connection.endpoint.isBusy() {
 		return time.Now()
 	}
-	return time.Now().Add(-r.MeasureSocketDelay())
+	delay, _ := inspectSocket(r.connection.socket.control)
+	return time.Now().Add(-delay)
 }
 
 // Schedule runs task soon, on the goroutine that writes to the request's connection. It is cheap.

@@ -18,3 +18,15 @@ func inspectSocket(control rawio.ControlFunc) (timeSinceReceive time.Duration, i
 	})
 	return timeSinceReceive, isHungUp
 }
+
+// inspectSentData returns whether the client has acknowledged all data that has been written, and whether it has reset the connection.
+func inspectSentData(control rawio.ControlFunc) (isAcknowledged, isReset bool) {
+	isReset = true
+	// These calls fail only if the connection is closed.
+	_ = control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			isAcknowledged, isReset = info.Unacked == 0 && info.Notsent_bytes == 0, info.State == unix.BPF_TCP_CLOSE
+		}
+	})
+	return isAcknowledged, isReset
+}

@@ -12,3 +12,6 @@ import (
 func inspectSocket(rawio.ControlFunc) (timeSinceReceive time.Duration, isHungUp bool) {
 	return 0, false
 }
+
+// inspectSentData takes all written data for acknowledged.
+func inspectSentData(rawio.ControlFunc) (isAcknowledged, isReset bool) { return true, false }

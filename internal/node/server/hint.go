@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strconv"
 	"time"
 
@@ -23,16 +24,12 @@ const (
 )
 
 func (s *service) SetPlacementHint(ctx context.Context, message *pb.PlacementHint) (*pb.PlacementHint, error) {
-	// A hint has no ID. One that waited out a pause of this node would replace the hints that its client has sent since.
-	options := getCallOptions(ctx)
-	if timeout := options.selectTimeout(ctx); options.call != nil && options.call.request.MeasureSocketDelay() > timeout {
-		return nil, s.metrics.countRejection(status.Errorf(codes.DeadlineExceeded, "the hint waited in the node's socket for over its timeout of %v", timeout))
-	}
 	return executeUnary(ctx, s, config.ScopePayments, message, s.converter.ConvertPlacementHint, s.converter.renderHint)
 }
 
 // submitHint is submitWithinLimit for a hint, which the leader first answers with a fence. A gRPC client with the Hint-Fence header gets
-// that in a trailer. For any other, this node repeats the hint unless the call has ended.
+// that in a trailer. For any other, this node repeats the hint once a round trip has shown that the client still waited when the fence was
+// issued. A hint has no ID, so one that the network or a pause has delayed would otherwise replace those that its client has sent since.
 func (s *service) submitHint(ctx context.Context, request *wire.Request, receiveTime time.Time, timeout time.Duration) (*wire.Response, error) {
 	options := getCallOptions(ctx)
 	fence := options.hintFence
@@ -50,13 +47,26 @@ func (s *service) submitHint(ctx context.Context, request *wire.Request, receive
 		case isFencedByClient:
 			options.call.trailer = append(options.call.trailer, httpio.Field{Name: hintFenceHeader, Value: strconv.FormatUint(response.HintFence, 10)})
 			return response, nil
-		case ctx.Err() != nil:
-			return nil, status.FromContextError(ctx.Err()).Err()
-		case time.Since(receiveTime) >= timeout:
+		}
+		if err := probeClient(ctx, options.call, receiveTime.Add(timeout)); errors.Is(err, context.DeadlineExceeded) {
 			return nil, status.Errorf(codes.DeadlineExceeded, "the hint was not posted within its timeout of %v", timeout)
+		} else if errors.Is(err, httpio.ErrTooManyProbes) {
+			return nil, status.Error(codes.Unavailable, "the hint was not posted, since other hints or leaders kept invalidating its fence")
+		} else if err != nil {
+			return nil, errCanceled
 		}
 		fence = new(response.HintFence)
 	}
+}
+
+// probeClient returns nil if the client of source still waits. source is nil for a call from within this process.
+func probeClient(ctx context.Context, source *call, deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if source == nil {
+		return ctx.Err()
+	}
+	return source.request.ProbeClient(ctx)
 }
 
 // ConvertPlacementHint converts to a SET_HINT request.
