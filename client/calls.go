@@ -34,6 +34,7 @@ type callOptions struct {
 	holdTimeout                         *durationpb.Duration
 
 	allowPendingCredits bool
+	consistency         pb.Consistency
 	rightsRegions       []string
 }
 
@@ -76,6 +77,13 @@ func WithConsistencyToken(token string) CallOption {
 // debit and deposit, and may lack credits that other shards confirmed moments ago, this client's transfers included.
 func WithAllowPendingCredits() CallOption {
 	return func(o *callOptions) { o.allowPendingCredits = true }
+}
+
+// WithSessionConsistency makes GetAccount answer from any current replica, without a quorum round and without other shards. The account has
+// every write and every earlier session read that the consistency token covers, and may lack other clients' recent writes. Its
+// ConsistencyToken covers the call's, or else enters the client's.
+func WithSessionConsistency() CallOption {
+	return func(o *callOptions) { o.consistency = pb.Consistency_session }
 }
 
 // CreateAccount opens an account. id is the idempotency key, and currency is three upper-case letters.
@@ -129,10 +137,10 @@ func (c *Client) executeTransfer(
 	return c.executeWrite(ctx, collected, &pb.Operation{Request: &pb.Operation_Transfer{Transfer: request}})
 }
 
-// GetAccount reads one account, linearizably within the region unless [WithAllowPendingCredits] is given.
+// GetAccount reads one account, linearizably within the region unless [WithSessionConsistency] or [WithAllowPendingCredits] is given.
 func (c *Client) GetAccount(ctx context.Context, id string, options ...CallOption) (*pb.Account, error) {
 	collected := collectOptions(options)
-	request := &pb.GetAccountRequest{Id: id, AllowPendingCredits: collected.allowPendingCredits}
+	request := &pb.GetAccountRequest{Id: id, AllowPendingCredits: collected.allowPendingCredits, Consistency: collected.consistency}
 	result, err := c.executeOperation(ctx, collected, &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: request}})
 	return result.GetAccount(), err
 }

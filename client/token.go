@@ -23,7 +23,7 @@ func newTokenError(text string, cause error) error {
 	return fmt.Errorf("%w: consistency_token %.200q: %w", ErrInvalid, text, cause)
 }
 
-// GetConsistencyToken returns a token that covers every write that this client has seen confirmed, and every token
+// GetConsistencyToken returns a token that covers every write that this client has seen confirmed, its session reads, and every token
 // that was merged into it. Pass it to a client of another region to read those writes there.
 func (c *Client) GetConsistencyToken() string { return c.token.formatAll() }
 
@@ -89,6 +89,10 @@ func (c *Client) assignToken(pending *operation, request *pb.Operation) error {
 	case pending.writeID != "":
 		// A node of the previous release rejects a whole batch for such a token, which a write does not need.
 		pending.batchToken.isFixed = pending.token.isFixed || c.token.hasOnlySeveralVectors()
+	case !pending.token.isFixed && request.GetGetAccount().GetConsistency() == pb.Consistency_session:
+		if text := c.token.formatForAccount(pending.accountID); text == "" || token.HasPosition(text) {
+			pending.batchToken.isFixed, pending.appendedToken = true, text
+		}
 	case !token.HasPosition(pending.token.text):
 		pending.batchToken = pending.token
 	case pending.token.text != request.GetConsistencyToken():
@@ -110,7 +114,10 @@ func (c *Client) recordToken(pending *operation, result *pb.Result) (err error) 
 		text, isRecorded = &response.Write.ConsistencyToken, response.Write.Status != Refused
 	case *pb.Result_Payment:
 		text, isRecorded = &response.Payment.ConsistencyToken, response.Payment.Status != Refused
-	default:
+	case *pb.Result_Account:
+		text, isRecorded = response.Account.ConsistencyToken, !pending.token.isFixed
+	}
+	if text == nil {
 		return nil
 	}
 	if isRecorded && !c.options.DisableConsistencyToken {

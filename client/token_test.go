@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -52,6 +53,7 @@ func startTokenFixture(t *testing.T, cluster *config.Cluster, clock uint64) *tok
 func (f *tokenFixture) Submit(requests []*wire.Request, _ time.Time, done func(int, *wire.Response)) {
 	for index, request := range requests {
 		response := &wire.Response{Timestamp: f.clock.Add(1), Accounts: []*wire.AccountState{{}}, Audit: new(pb.Audit)}
+		response.Position = &wire.Position{LatestTimestamp: response.Timestamp, ArrivalCount: 1}
 		if request.Operation == wire.Operation_GET_PAYMENT {
 			response.Payment = &pb.Payment{Status: pb.Status_confirmed}
 		}
@@ -83,11 +85,13 @@ func (f *tokenFixture) sendDeposit(ledger *client.Client, options ...client.Call
 	return response.GetConsistencyToken()
 }
 
-// requireSentTimestamp requires that the last read has waited for timestamp.
+// requireSentTimestamp requires that the last read has waited for the write on us.a with timestamp.
 func (f *tokenFixture) requireSentTimestamp(timestamp uint64) {
 	positions, err := f.cluster.ResolveToken(nil, *f.lastReadToken.Load(), f.clock.Load())
 	require.NoError(f.t, err)
-	require.True(f.t, token.Token{Positions: positions}.Covers(token.Position{Origin: f.cluster.GetTokenOrigin(0), Timestamp: timestamp}), positions)
+	shard := uint16(ids.GetShard("us.a", f.cluster.ShardCount))
+	written := token.Position{Origin: f.cluster.GetTokenOrigin(0), ShardCount: uint16(f.cluster.ShardCount), Shard: shard, PayeeShard: shard, Timestamp: timestamp}
+	require.True(f.t, token.Token{Positions: positions}.Covers(written), positions)
 }
 
 func newClusterAtVersion(number version.Number, regionCount int) *config.Cluster {
@@ -119,6 +123,10 @@ func restoreCluster(cluster *config.Cluster, restoresAll bool) *config.Cluster {
 var testReads = map[string]func(t *testing.T, ledger *client.Client, options ...client.CallOption) error{
 	"stream": func(t *testing.T, ledger *client.Client, options ...client.CallOption) error {
 		_, err := ledger.GetAccount(t.Context(), "us.a", options...)
+		return err
+	},
+	"session": func(t *testing.T, ledger *client.Client, options ...client.CallOption) error {
+		_, err := ledger.GetAccount(t.Context(), "us.a", append(options, client.WithSessionConsistency())...)
 		return err
 	},
 	"unary": func(t *testing.T, ledger *client.Client, options ...client.CallOption) error {
@@ -228,4 +236,30 @@ func TestMergeOfFormat1KeepsAWriteThatARestoreAtVersion3HasLost(t *testing.T) {
 	require.ErrorIs(t, testReads["stream"](t, f.openClient(lostToken)), client.ErrRestored)
 	err := testReads["stream"](t, f.openClient(lostToken, f.sendDeposit(f.openClient())))
 	knownbugs.ExpectFailure(t, "merge-hides-lost-token", func(t require.TestingT) { require.ErrorIs(t, err, client.ErrRestored) })
+}
+
+func TestSessionReadSendsOnlyThePositionsOfItsShard(t *testing.T) {
+	f := startTokenFixture(t, newClusterAtVersion(version.V6, 2), testTimestamp)
+	ledger, accountIDs := f.openClient(), map[int]string{}
+	for index := range 50 {
+		accountIDs[ids.GetShard(fmt.Sprint("us.", index), f.cluster.ShardCount)] = fmt.Sprint("us.", index)
+	}
+	sendTransfer := func(from, to uint16) token.Position {
+		response, err := ledger.Transfer(t.Context(), accountIDs[int(from)], accountIDs[int(to)], 1)
+		require.NoError(t, err)
+		return token.Position{Origin: f.cluster.GetTokenOrigin(0), ShardCount: 4, Shard: from, PayeeShard: to, Timestamp: response.GetTimestamp()}
+	}
+	readAccount := func(shard int) []token.Position {
+		account, err := ledger.GetAccount(t.Context(), accountIDs[shard], client.WithSessionConsistency())
+		require.NoError(t, err)
+		require.NotEmpty(t, account.GetConsistencyToken())
+		return f.lastReadToken.Load().Positions
+	}
+	first, second := sendTransfer(0, 1), sendTransfer(2, 1)
+	require.Empty(t, readAccount(3))
+	require.ElementsMatch(t, []token.Position{first, second}, readAccount(1))
+	first.PayeeShard = first.Shard
+	require.Equal(t, []token.Position{first}, readAccount(0))
+	first.Timestamp, first.ArrivalCount = f.clock.Load(), 1
+	require.Equal(t, []token.Position{first}, readAccount(0), "the token of the previous read")
 }

@@ -67,6 +67,7 @@ func newAccountCreateCommand() *cobra.Command {
 func newAccountGetCommand() *cobra.Command {
 	var flags apiFlags
 	var allowPendingCredits bool
+	var consistency string
 	command := &cobra.Command{
 		Use:     "get ACCOUNT...",
 		Short:   "Show balances and each region's rights; several accounts come from one snapshot",
@@ -80,13 +81,26 @@ func newAccountGetCommand() *cobra.Command {
 				}
 				options = append(options, client.WithAllowPendingCredits())
 			}
+			switch {
+			case consistency == pb.Consistency_linearizable.String():
+			case consistency != pb.Consistency_session.String():
+				return fmt.Errorf("--consistency is %q, expected linearizable or session", consistency)
+			case len(arguments) > 1:
+				return fmt.Errorf("--consistency session applies to one account, got %d", len(arguments))
+			default:
+				options = append(options, client.WithSessionConsistency(), client.WithConsistencyToken(flags.consistencyToken))
+			}
 			return flags.runWithClient(arguments[0], func(ledger *client.Client) error {
 				if len(arguments) == 1 {
 					account, err := ledger.GetAccount(command.Context(), arguments[0], options...)
 					if err != nil {
 						return err
 					}
-					return flags.printOutput(command.OutOrStdout(), apiJSON{account}, buildAccountTables(account)...)
+					tables := buildAccountTables(account)
+					if account.ConsistencyToken != nil {
+						tables = append(tables, outputTable{{"CONSISTENCY TOKEN"}, {account.GetConsistencyToken()}})
+					}
+					return flags.printOutput(command.OutOrStdout(), apiJSON{account}, tables...)
 				}
 				accounts, err := ledger.BatchGetAccounts(command.Context(), arguments)
 				if err != nil {
@@ -98,6 +112,8 @@ func newAccountGetCommand() *cobra.Command {
 		},
 	}
 	flags.registerFlags(command)
+	command.Flags().StringVar(&consistency, "consistency", pb.Consistency_linearizable.String(),
+		"`level`: linearizable, or with one account session, which waits only for --consistency-token and prints a new token")
 	command.Flags().BoolVar(&allowPendingCredits, "allow-pending-credits", false,
 		"with one account: answer sooner, possibly without the credits that other shards confirmed moments ago")
 	return command

@@ -111,6 +111,8 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.AssumeHealthy, "assume-healthy", false, "no fault will occur: treat every false refusal as a violation")
 	flags.BoolVar(&options.AssumeStaticRights, "assume-static-rights", false,
 		"the rights policy is even or shortfall: check local_only refusals against the region's credits")
+	flags.StringVar(&options.ReadConsistency, "read-consistency", "linearizable",
+		"`level` of the workload's account reads: linearizable, or session, with which each customer sends its own token")
 	flags.BoolVar(&options.AllowPendingCredits, "allow-pending-credits", false,
 		"set allow_pending_credits on the workload's account reads, and check them against its weaker promise")
 	flags.IntVar(&options.ClientCount, "clients", 1, "number of clients per region, over all generators, each with its own connections")

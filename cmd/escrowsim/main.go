@@ -82,6 +82,7 @@ func newRootCommand() *cobra.Command {
 	set.Float64Var(&f.options.SlowShare, "slow-share", 0, "with --charge-cpu, the fraction of machines that lose 20 to 70% of their core in stalls")
 	set.IntVar(&f.options.ClientCount, "clients", 0, "with --charge-cpu, SDK clients per region; 0 sends each operation as a unary call")
 	set.DurationVar(&f.options.WarmUp, "warm-up", 0, "start of the load that the metrics of --workload omit")
+	set.BoolVar(&f.options.ReadsInSession, "session-reads", false, "with --workload, read accounts with consistency=session")
 	set.BoolVar(&f.options.SkipsVerification, "skip-verification", false, "end when the load has been answered, and check only those answers")
 	set.BoolVar(&f.printsLog, "log", false, "print the faults and the nodes' logs of one seed")
 	set.BoolVar(&f.options.SkipWitnessCheck, "skip-witness-check", false,

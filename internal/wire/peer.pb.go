@@ -1129,7 +1129,12 @@ type RaftMessage struct {
 	// A nonce. The message is not for Raft, and asks for a log_end_report. Cluster version 5.
 	LogEndQuery uint64 `protobuf:"fixed64,16,opt,name=log_end_query,json=logEndQuery,proto3" json:"log_end_query,omitempty"`
 	// The message is not for Raft. term is the sender's, and log_term and index are those of its last entry. Cluster version 5.
-	LogEndReport  *LogEndReport `protobuf:"bytes,17,opt,name=log_end_report,json=logEndReport,proto3" json:"log_end_report,omitempty"`
+	LogEndReport *LogEndReport `protobuf:"bytes,17,opt,name=log_end_report,json=logEndReport,proto3" json:"log_end_report,omitempty"`
+	// The sender's monotonic time plus a random base, and the last send_time from the receiver. See raftgroup.freshness. Cluster version 6.
+	SendTime   uint64 `protobuf:"fixed64,30,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	EchoedTime uint64 `protobuf:"fixed64,31,opt,name=echoed_time,json=echoedTime,proto3" json:"echoed_time,omitempty"`
+	// From a leader, if not 0: an index at or past all that was committed before echoed_time. Cluster version 6.
+	ProvenIndex   uint64 `protobuf:"varint,32,opt,name=proven_index,json=provenIndex,proto3" json:"proven_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1281,6 +1286,27 @@ func (x *RaftMessage) GetLogEndReport() *LogEndReport {
 		return x.LogEndReport
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetSendTime() uint64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetEchoedTime() uint64 {
+	if x != nil {
+		return x.EchoedTime
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetProvenIndex() uint64 {
+	if x != nil {
+		return x.ProvenIndex
+	}
+	return 0
 }
 
 type LogEndReport struct {
@@ -3975,7 +4001,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\rR\x06window\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12%\n" +
-	"\x0esnapshot_index\x18\x05 \x01(\x04R\rsnapshotIndex\"\xd0\x04\n" +
+	"\x0esnapshot_index\x18\x05 \x01(\x04R\rsnapshotIndex\"\xb1\x05\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -3995,7 +4021,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0fis_announcement\x18\x0e \x01(\bR\x0eisAnnouncement\x12F\n" +
 	"\x0ffollower_report\x18\x0f \x01(\v2\x1d.escrowdb.wire.FollowerReportR\x0efollowerReport\x12\"\n" +
 	"\rlog_end_query\x18\x10 \x01(\x06R\vlogEndQuery\x12A\n" +
-	"\x0elog_end_report\x18\x11 \x01(\v2\x1b.escrowdb.wire.LogEndReportR\flogEndReport\"?\n" +
+	"\x0elog_end_report\x18\x11 \x01(\v2\x1b.escrowdb.wire.LogEndReportR\flogEndReport\x12\x1b\n" +
+	"\tsend_time\x18\x1e \x01(\x06R\bsendTime\x12\x1f\n" +
+	"\vechoed_time\x18\x1f \x01(\x06R\n" +
+	"echoedTime\x12!\n" +
+	"\fproven_index\x18  \x01(\x04R\vprovenIndex\"?\n" +
 	"\fLogEndReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x19\n" +
 	"\bis_voter\x18\x02 \x01(\bR\aisVoter\"@\n" +

@@ -286,10 +286,12 @@ type Request struct {
 	// The client's validated tokens, from which its node's router sets token. Other nodes read neither this nor omits_sent_token.
 	ConsistencyToken string `protobuf:"bytes,16,opt,name=consistency_token,json=consistencyToken,proto3" json:"consistency_token,omitempty"`
 	// The token of the response is not to cover consistency_token.
-	OmitsSentToken bool     `protobuf:"varint,17,opt,name=omits_sent_token,json=omitsSentToken,proto3" json:"omits_sent_token,omitempty"`
-	TimeoutMs      uint32   `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	Accounts       []string `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	PageSize       uint32   `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	OmitsSentToken bool `protobuf:"varint,17,opt,name=omits_sent_token,json=omitsSentToken,proto3" json:"omits_sent_token,omitempty"`
+	// Makes a GET_ACCOUNT a session read, which any replica serves. It waits for all of token, and returns position. Cluster version 6.
+	Session   *SessionRead `protobuf:"bytes,18,opt,name=session,proto3" json:"session,omitempty"`
+	TimeoutMs uint32       `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Accounts  []string     `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	PageSize  uint32       `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The ordinal of the account's first posting to consider; 0 on the first page.
 	PageStart   uint64          `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
 	Position    *Position       `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
@@ -413,6 +415,13 @@ func (x *Request) GetOmitsSentToken() bool {
 	return false
 }
 
+func (x *Request) GetSession() *SessionRead {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
 func (x *Request) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
@@ -532,6 +541,77 @@ func (x *Request) GetListing() *ListingPosition {
 	return nil
 }
 
+// SessionRead names the postings of its own region that a session read waits for.
+type SessionRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least clock and arrival count of the shard.
+	Clock        uint64 `protobuf:"fixed64,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	ArrivalCount uint64 `protobuf:"varint,2,opt,name=arrival_count,json=arrivalCount,proto3" json:"arrival_count,omitempty"`
+	// The shard must have the credits from each of credit_sources up to the timestamp with the same index.
+	CreditSources    []uint32 `protobuf:"varint,3,rep,packed,name=credit_sources,json=creditSources,proto3" json:"credit_sources,omitempty"`
+	CreditTimestamps []uint64 `protobuf:"fixed64,4,rep,packed,name=credit_timestamps,json=creditTimestamps,proto3" json:"credit_timestamps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SessionRead) Reset() {
+	*x = SessionRead{}
+	mi := &file_internal_wire_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionRead) ProtoMessage() {}
+
+func (x *SessionRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionRead.ProtoReflect.Descriptor instead.
+func (*SessionRead) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SessionRead) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *SessionRead) GetArrivalCount() uint64 {
+	if x != nil {
+		return x.ArrivalCount
+	}
+	return 0
+}
+
+func (x *SessionRead) GetCreditSources() []uint32 {
+	if x != nil {
+		return x.CreditSources
+	}
+	return nil
+}
+
+func (x *SessionRead) GetCreditTimestamps() []uint64 {
+	if x != nil {
+		return x.CreditTimestamps
+	}
+	return nil
+}
+
 // Replay is the answer that a write got before a restore.
 type Replay struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -559,7 +639,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_wire_request_proto_msgTypes[1]
+	mi := &file_internal_wire_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +651,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[1]
+	mi := &file_internal_wire_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +664,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Replay) GetReason() v1.Reason {
@@ -700,7 +780,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +792,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[2]
+	mi := &file_internal_wire_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +805,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hint) GetRegion() uint32 {
@@ -778,7 +858,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +870,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[3]
+	mi := &file_internal_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +883,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Terms) GetAnnotation() []byte {
@@ -881,7 +961,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +973,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[4]
+	mi := &file_internal_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +986,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StatementQuery) GetStart() uint64 {
@@ -984,7 +1064,7 @@ type StatementPage struct {
 
 func (x *StatementPage) Reset() {
 	*x = StatementPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1076,7 @@ func (x *StatementPage) String() string {
 func (*StatementPage) ProtoMessage() {}
 
 func (x *StatementPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1089,7 @@ func (x *StatementPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
 func (*StatementPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatementPage) GetStatement() *v1.Statement {
@@ -1038,7 +1118,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1130,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1143,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CutOff) GetTimestamp() uint64 {
@@ -1096,7 +1176,7 @@ type ListingPosition struct {
 
 func (x *ListingPosition) Reset() {
 	*x = ListingPosition{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1188,7 @@ func (x *ListingPosition) String() string {
 func (*ListingPosition) ProtoMessage() {}
 
 func (x *ListingPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1201,7 @@ func (x *ListingPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPosition.ProtoReflect.Descriptor instead.
 func (*ListingPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListingPosition) GetArrivalCount() uint64 {
@@ -1171,7 +1251,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1263,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1276,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListingPage) GetHolds() []*v1.Hold {
@@ -1235,7 +1315,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1327,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1340,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedPage) GetPayments() []*v1.Payment {
@@ -1351,7 +1431,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1443,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1456,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetCode() Code {
@@ -1659,7 +1739,7 @@ type AccountState struct {
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1751,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1764,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountState) GetId() string {
@@ -1776,7 +1856,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1868,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1881,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -1847,7 +1927,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1939,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1952,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -1942,7 +2022,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2034,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2047,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -2004,7 +2084,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2096,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2109,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -2081,7 +2161,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2173,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2186,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyQuery) GetOrigin() uint32 {
@@ -2155,7 +2235,7 @@ type FoundPosting struct {
 
 func (x *FoundPosting) Reset() {
 	*x = FoundPosting{}
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2247,7 @@ func (x *FoundPosting) String() string {
 func (*FoundPosting) ProtoMessage() {}
 
 func (x *FoundPosting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2260,7 @@ func (x *FoundPosting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPosting.ProtoReflect.Descriptor instead.
 func (*FoundPosting) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FoundPosting) GetOffset() uint64 {
@@ -2201,7 +2281,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc1\b\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\b\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -2214,7 +2294,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bcurrency\x18\a \x01(\tR\bcurrency\x12\x14\n" +
 	"\x05token\x18\b \x03(\x06R\x05token\x12+\n" +
 	"\x11consistency_token\x18\x10 \x01(\tR\x10consistencyToken\x12(\n" +
-	"\x10omits_sent_token\x18\x11 \x01(\bR\x0eomitsSentToken\x12\x1d\n" +
+	"\x10omits_sent_token\x18\x11 \x01(\bR\x0eomitsSentToken\x124\n" +
+	"\asession\x18\x12 \x01(\v2\x1a.escrowdb.wire.SessionReadR\asession\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12\x1a\n" +
 	"\baccounts\x18\n" +
@@ -2234,7 +2315,12 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x124\n" +
 	"\tkey_query\x18P \x01(\v2\x17.escrowdb.wire.KeyQueryR\bkeyQuery\x12.\n" +
 	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
-	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\x9e\x05\n" +
+	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\x9c\x01\n" +
+	"\vSessionRead\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12#\n" +
+	"\rarrival_count\x18\x02 \x01(\x04R\farrivalCount\x12%\n" +
+	"\x0ecredit_sources\x18\x03 \x03(\rR\rcreditSources\x12+\n" +
+	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\x9e\x05\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -2469,106 +2555,108 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                // 0: escrowdb.wire.Operation
 	(Code)(0),                     // 1: escrowdb.wire.Code
 	(*Request)(nil),               // 2: escrowdb.wire.Request
-	(*Replay)(nil),                // 3: escrowdb.wire.Replay
-	(*Hint)(nil),                  // 4: escrowdb.wire.Hint
-	(*Terms)(nil),                 // 5: escrowdb.wire.Terms
-	(*StatementQuery)(nil),        // 6: escrowdb.wire.StatementQuery
-	(*StatementPage)(nil),         // 7: escrowdb.wire.StatementPage
-	(*CutOff)(nil),                // 8: escrowdb.wire.CutOff
-	(*ListingPosition)(nil),       // 9: escrowdb.wire.ListingPosition
-	(*ListingPage)(nil),           // 10: escrowdb.wire.ListingPage
-	(*FeedPage)(nil),              // 11: escrowdb.wire.FeedPage
-	(*Response)(nil),              // 12: escrowdb.wire.Response
-	(*AccountState)(nil),          // 13: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),         // 14: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),              // 15: escrowdb.wire.Position
-	(*CurrencySums)(nil),          // 16: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),            // 17: escrowdb.wire.ShardAudit
-	(*KeyQuery)(nil),              // 18: escrowdb.wire.KeyQuery
-	(*FoundPosting)(nil),          // 19: escrowdb.wire.FoundPosting
-	(*v1.Payee)(nil),              // 20: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 21: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                // 22: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),       // 23: escrowdb.v1.AdjustedHold
-	(*v1.HoldSettlement)(nil),     // 24: escrowdb.v1.HoldSettlement
-	(*v1.ReplayedRegions)(nil),    // 25: escrowdb.v1.ReplayedRegions
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 27: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 28: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 29: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 30: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 31: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 32: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 33: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 34: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 35: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),   // 36: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),  // 37: escrowdb.v1.UnpaidAdvanceList
-	(*v1.Timing)(nil),             // 38: escrowdb.v1.Timing
-	(*v1.ErrorDetails)(nil),       // 39: escrowdb.v1.ErrorDetails
-	(*v1.Freeze)(nil),             // 40: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 41: escrowdb.v1.PlacementHint
+	(*SessionRead)(nil),           // 3: escrowdb.wire.SessionRead
+	(*Replay)(nil),                // 4: escrowdb.wire.Replay
+	(*Hint)(nil),                  // 5: escrowdb.wire.Hint
+	(*Terms)(nil),                 // 6: escrowdb.wire.Terms
+	(*StatementQuery)(nil),        // 7: escrowdb.wire.StatementQuery
+	(*StatementPage)(nil),         // 8: escrowdb.wire.StatementPage
+	(*CutOff)(nil),                // 9: escrowdb.wire.CutOff
+	(*ListingPosition)(nil),       // 10: escrowdb.wire.ListingPosition
+	(*ListingPage)(nil),           // 11: escrowdb.wire.ListingPage
+	(*FeedPage)(nil),              // 12: escrowdb.wire.FeedPage
+	(*Response)(nil),              // 13: escrowdb.wire.Response
+	(*AccountState)(nil),          // 14: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 15: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 16: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 17: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 18: escrowdb.wire.ShardAudit
+	(*KeyQuery)(nil),              // 19: escrowdb.wire.KeyQuery
+	(*FoundPosting)(nil),          // 20: escrowdb.wire.FoundPosting
+	(*v1.Payee)(nil),              // 21: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 22: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 23: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),       // 24: escrowdb.v1.AdjustedHold
+	(*v1.HoldSettlement)(nil),     // 25: escrowdb.v1.HoldSettlement
+	(*v1.ReplayedRegions)(nil),    // 26: escrowdb.v1.ReplayedRegions
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 28: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 29: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 30: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 31: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 32: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 33: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 34: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 35: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 36: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),   // 37: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),  // 38: escrowdb.v1.UnpaidAdvanceList
+	(*v1.Timing)(nil),             // 39: escrowdb.v1.Timing
+	(*v1.ErrorDetails)(nil),       // 40: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),             // 41: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 42: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	20, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
-	15, // 2: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
-	5,  // 3: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
-	6,  // 4: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
-	4,  // 5: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	21, // 6: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
-	3,  // 7: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
-	18, // 8: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
-	8,  // 9: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
-	9,  // 10: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
-	22, // 11: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
-	23, // 12: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	24, // 13: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	25, // 14: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	26, // 15: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	26, // 16: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	27, // 17: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	6,  // 18: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	26, // 19: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	28, // 20: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	29, // 21: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	9,  // 22: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	29, // 23: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 24: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	22, // 25: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	13, // 26: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	29, // 27: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	30, // 28: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	31, // 29: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	32, // 30: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	14, // 31: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	15, // 32: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	17, // 33: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	28, // 34: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	33, // 35: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	7,  // 36: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	11, // 37: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	34, // 38: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	35, // 39: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	19, // 40: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	36, // 41: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	37, // 42: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	10, // 43: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	38, // 44: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	39, // 45: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	40, // 46: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	41, // 47: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	16, // 48: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	21, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	3,  // 2: escrowdb.wire.Request.session:type_name -> escrowdb.wire.SessionRead
+	16, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	6,  // 4: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
+	7,  // 5: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
+	5,  // 6: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
+	22, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	4,  // 8: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
+	19, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
+	9,  // 10: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
+	10, // 11: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
+	23, // 12: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
+	24, // 13: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	25, // 14: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	26, // 15: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	27, // 16: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	27, // 17: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	28, // 18: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	7,  // 19: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	27, // 20: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	29, // 21: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	30, // 22: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	10, // 23: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	30, // 24: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
+	1,  // 25: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	23, // 26: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	14, // 27: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	30, // 28: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	31, // 29: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	32, // 30: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	33, // 31: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	15, // 32: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	16, // 33: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	18, // 34: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	29, // 35: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	34, // 36: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	8,  // 37: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	12, // 38: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	35, // 39: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	36, // 40: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	20, // 41: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	37, // 42: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	38, // 43: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	11, // 44: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	39, // 45: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	40, // 46: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	41, // 47: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	42, // 48: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	17, // 49: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -2576,17 +2664,17 @@ func file_internal_wire_request_proto_init() {
 	if File_internal_wire_request_proto != nil {
 		return
 	}
-	file_internal_wire_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

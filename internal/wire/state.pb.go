@@ -1931,9 +1931,11 @@ type CreditStreamState struct {
 	BacklogStart *Cursor                `protobuf:"bytes,3,opt,name=backlog_start,json=backlogStart,proto3" json:"backlog_start,omitempty"`
 	Backlog      []byte                 `protobuf:"bytes,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// Absent until a list is committed. Cluster version 5.
-	Watched       *WatchedKeys `protobuf:"bytes,5,opt,name=watched,proto3" json:"watched,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Watched *WatchedKeys `protobuf:"bytes,5,opt,name=watched,proto3" json:"watched,omitempty"`
+	// The timestamp of the last credit that was received at cluster version 6.
+	ReceivedTimestamp uint64 `protobuf:"fixed64,6,opt,name=received_timestamp,json=receivedTimestamp,proto3" json:"received_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreditStreamState) Reset() {
@@ -1999,6 +2001,13 @@ func (x *CreditStreamState) GetWatched() *WatchedKeys {
 		return x.Watched
 	}
 	return nil
+}
+
+func (x *CreditStreamState) GetReceivedTimestamp() uint64 {
+	if x != nil {
+		return x.ReceivedTimestamp
+	}
+	return 0
 }
 
 // WatchedKeys includes, in ascending order, every account that another shard's credit barrier may be watching.
@@ -3164,13 +3173,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0fnet_change_size\x18\x03 \x01(\x04R\rnetChangeSize\x120\n" +
 	"\btail_end\x18\x04 \x01(\v2\x15.escrowdb.wire.CursorR\atailEnd\x12\x16\n" +
 	"\x06latest\x18\x05 \x01(\x06R\x06latest\x12*\n" +
-	"\x06marker\x18\x06 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"\xe8\x01\n" +
+	"\x06marker\x18\x06 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"\x97\x02\n" +
 	"\x11CreditStreamState\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\breceived\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\breceived\x12:\n" +
 	"\rbacklog_start\x18\x03 \x01(\v2\x15.escrowdb.wire.CursorR\fbacklogStart\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\fR\abacklog\x124\n" +
-	"\awatched\x18\x05 \x01(\v2\x1a.escrowdb.wire.WatchedKeysR\awatched\"!\n" +
+	"\awatched\x18\x05 \x01(\v2\x1a.escrowdb.wire.WatchedKeysR\awatched\x12-\n" +
+	"\x12received_timestamp\x18\x06 \x01(\x06R\x11receivedTimestamp\"!\n" +
 	"\vWatchedKeys\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\rR\x04keys\"J\n" +
 	"\x06Inflow\x12\x1a\n" +

@@ -1797,6 +1797,12 @@ func (m *CreditStreamState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceivedTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceivedTimestamp))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.Watched != nil {
 		size, err := m.Watched.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3497,6 +3503,9 @@ func (m *CreditStreamState) SizeVT() (n int) {
 	if m.Watched != nil {
 		l = m.Watched.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReceivedTimestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8431,6 +8440,16 @@ func (m *CreditStreamState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedTimestamp", wireType)
+			}
+			m.ReceivedTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceivedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15268,6 +15287,16 @@ func (m *CreditStreamState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedTimestamp", wireType)
+			}
+			m.ReceivedTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceivedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

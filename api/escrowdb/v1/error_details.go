@@ -1,3 +1,4 @@
+// Package escrowdbv1 has the messages and the service of the public API.
 package escrowdbv1
 
 import "google.golang.org/grpc/status"

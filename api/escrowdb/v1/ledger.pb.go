@@ -263,6 +263,56 @@ func (PaymentKind) EnumDescriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
+// What an account read must show.
+type Consistency int32
+
+const (
+	// Everything that the region has confirmed, and the writes of the consistency token.
+	Consistency_linearizable Consistency = 0
+	// Everything that the consistency token covers, from a replica that is at most 1 s behind. It needs no quorum round and no other
+	// shard. Cluster version 6.
+	Consistency_session Consistency = 1
+)
+
+// Enum value maps for Consistency.
+var (
+	Consistency_name = map[int32]string{
+		0: "linearizable",
+		1: "session",
+	}
+	Consistency_value = map[string]int32{
+		"linearizable": 0,
+		"session":      1,
+	}
+)
+
+func (x Consistency) Enum() *Consistency {
+	p := new(Consistency)
+	*p = x
+	return p
+}
+
+func (x Consistency) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Consistency) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[3].Descriptor()
+}
+
+func (Consistency) Type() protoreflect.EnumType {
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[3]
+}
+
+func (x Consistency) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Consistency.Descriptor instead.
+func (Consistency) EnumDescriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
 // Whether a hold is open, or what closed it.
 type HoldState int32
 
@@ -307,11 +357,11 @@ func (x HoldState) String() string {
 }
 
 func (HoldState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_escrowdb_v1_ledger_proto_enumTypes[3].Descriptor()
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[4].Descriptor()
 }
 
 func (HoldState) Type() protoreflect.EnumType {
-	return &file_api_escrowdb_v1_ledger_proto_enumTypes[3]
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[4]
 }
 
 func (x HoldState) Number() protoreflect.EnumNumber {
@@ -320,7 +370,7 @@ func (x HoldState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldState.Descriptor instead.
 func (HoldState) EnumDescriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 // What a replay did with a write. Only recorded and applied change anything.
@@ -387,11 +437,11 @@ func (x ReplayOutcome) String() string {
 }
 
 func (ReplayOutcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_escrowdb_v1_ledger_proto_enumTypes[4].Descriptor()
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[5].Descriptor()
 }
 
 func (ReplayOutcome) Type() protoreflect.EnumType {
-	return &file_api_escrowdb_v1_ledger_proto_enumTypes[4]
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[5]
 }
 
 func (x ReplayOutcome) Number() protoreflect.EnumNumber {
@@ -400,7 +450,7 @@ func (x ReplayOutcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplayOutcome.Descriptor instead.
 func (ReplayOutcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 // The cause of an error, where a client can act on it.
@@ -459,11 +509,11 @@ func (x ErrorCause) String() string {
 }
 
 func (ErrorCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_escrowdb_v1_ledger_proto_enumTypes[5].Descriptor()
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[6].Descriptor()
 }
 
 func (ErrorCause) Type() protoreflect.EnumType {
-	return &file_api_escrowdb_v1_ledger_proto_enumTypes[5]
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[6]
 }
 
 func (x ErrorCause) Number() protoreflect.EnumNumber {
@@ -472,7 +522,7 @@ func (x ErrorCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErrorCause.Descriptor instead.
 func (ErrorCause) EnumDescriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 type CreateAccountRequest struct {
@@ -1833,7 +1883,8 @@ type GetAccountRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Answers without waiting for the region's other shards. The account has every debit and deposit, and may lack credits
 	// that other shards confirmed moments ago, even with their consistency token.
-	AllowPendingCredits bool `protobuf:"varint,2,opt,name=allow_pending_credits,json=allowPendingCredits,proto3" json:"allow_pending_credits,omitempty"`
+	AllowPendingCredits bool        `protobuf:"varint,2,opt,name=allow_pending_credits,json=allowPendingCredits,proto3" json:"allow_pending_credits,omitempty"`
+	Consistency         Consistency `protobuf:"varint,3,opt,name=consistency,proto3,enum=escrowdb.v1.Consistency" json:"consistency,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1882,6 +1933,13 @@ func (x *GetAccountRequest) GetAllowPendingCredits() bool {
 	return false
 }
 
+func (x *GetAccountRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_linearizable
+}
+
 type Account struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1900,8 +1958,10 @@ type Account struct {
 	RightsRegions []string `protobuf:"bytes,11,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
 	// The hints that have not expired, each with the seconds that it has left.
 	PlacementHints []*PlacementHint `protobuf:"bytes,13,rep,name=placement_hints,json=placementHints,proto3" json:"placement_hints,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only from a session read. A read with this token shows this state of the account, or a later one.
+	ConsistencyToken *string `protobuf:"bytes,14,opt,name=consistency_token,json=consistencyToken,proto3,oneof" json:"consistency_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -2016,6 +2076,13 @@ func (x *Account) GetPlacementHints() []*PlacementHint {
 		return x.PlacementHints
 	}
 	return nil
+}
+
+func (x *Account) GetConsistencyToken() string {
+	if x != nil && x.ConsistencyToken != nil {
+		return *x.ConsistencyToken
+	}
+	return ""
 }
 
 // Freeze is one freeze of an account. GetPayment also returns its metadata.
@@ -6876,10 +6943,11 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\b_regionsB\x10\n" +
 	"\x0e_hold_deadlineB\r\n" +
-	"\v_token_name\"\\\n" +
+	"\v_token_name\"\x98\x01\n" +
 	"\x11GetAccountRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x122\n" +
-	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\"\xc4\x04\n" +
+	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\x12:\n" +
+	"\vconsistency\x18\x03 \x01(\x0e2\x18.escrowdb.v1.ConsistencyR\vconsistency\"\x8c\x05\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
@@ -6893,13 +6961,15 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\afreezes\x18\n" +
 	" \x03(\v2\x13.escrowdb.v1.FreezeR\afreezes\x12%\n" +
 	"\x0erights_regions\x18\v \x03(\tR\rrightsRegions\x12C\n" +
-	"\x0fplacement_hints\x18\r \x03(\v2\x1a.escrowdb.v1.PlacementHintR\x0eplacementHints\x1a9\n" +
+	"\x0fplacement_hints\x18\r \x03(\v2\x1a.escrowdb.v1.PlacementHintR\x0eplacementHints\x120\n" +
+	"\x11consistency_token\x18\x0e \x01(\tH\x00R\x10consistencyToken\x88\x01\x01\x1a9\n" +
 	"\vRightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x99\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
+	"\x12_consistency_token\"\x99\x01\n" +
 	"\x06Freeze\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1c\n" +
@@ -7398,7 +7468,10 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bunfreeze\x10\v\x12\v\n" +
 	"\asummary\x10\f\x12\x13\n" +
 	"\x0fhold_adjustment\x10\r\x12\x11\n" +
-	"\rrights_change\x10\x14*`\n" +
+	"\rrights_change\x10\x14*,\n" +
+	"\vConsistency\x12\x10\n" +
+	"\flinearizable\x10\x00\x12\v\n" +
+	"\asession\x10\x01*`\n" +
 	"\tHoldState\x12\x15\n" +
 	"\x11state_unspecified\x10\x00\x12\b\n" +
 	"\x04open\x10\x01\x12\f\n" +
@@ -7482,281 +7555,283 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_api_escrowdb_v1_ledger_proto_rawDescData
 }
 
-var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
 	(PaymentKind)(0),                         // 2: escrowdb.v1.PaymentKind
-	(HoldState)(0),                           // 3: escrowdb.v1.HoldState
-	(ReplayOutcome)(0),                       // 4: escrowdb.v1.ReplayOutcome
-	(ErrorCause)(0),                          // 5: escrowdb.v1.ErrorCause
-	(*CreateAccountRequest)(nil),             // 6: escrowdb.v1.CreateAccountRequest
-	(*DepositRequest)(nil),                   // 7: escrowdb.v1.DepositRequest
-	(*WithdrawRequest)(nil),                  // 8: escrowdb.v1.WithdrawRequest
-	(*Payee)(nil),                            // 9: escrowdb.v1.Payee
-	(*TransferRequest)(nil),                  // 10: escrowdb.v1.TransferRequest
-	(*CreateHoldRequest)(nil),                // 11: escrowdb.v1.CreateHoldRequest
-	(*AdjustHoldRequest)(nil),                // 12: escrowdb.v1.AdjustHoldRequest
-	(*CaptureHoldRequest)(nil),               // 13: escrowdb.v1.CaptureHoldRequest
-	(*VoidHoldRequest)(nil),                  // 14: escrowdb.v1.VoidHoldRequest
-	(*RefundRequest)(nil),                    // 15: escrowdb.v1.RefundRequest
-	(*FreezeRequest)(nil),                    // 16: escrowdb.v1.FreezeRequest
-	(*UnfreezeRequest)(nil),                  // 17: escrowdb.v1.UnfreezeRequest
-	(*SetRightsRegionsRequest)(nil),          // 18: escrowdb.v1.SetRightsRegionsRequest
-	(*RegionProgress)(nil),                   // 19: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),                    // 20: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),                // 21: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                          // 22: escrowdb.v1.Account
-	(*Freeze)(nil),                           // 23: escrowdb.v1.Freeze
-	(*BatchGetAccountsRequest)(nil),          // 24: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),         // 25: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),                // 26: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                          // 27: escrowdb.v1.Payment
-	(*ListRefundsRequest)(nil),               // 28: escrowdb.v1.ListRefundsRequest
-	(*ListRefundsResponse)(nil),              // 29: escrowdb.v1.ListRefundsResponse
-	(*ListHoldsRequest)(nil),                 // 30: escrowdb.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),                // 31: escrowdb.v1.ListHoldsResponse
-	(*GetHoldRequest)(nil),                   // 32: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                             // 33: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),              // 34: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                        // 35: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),                // 36: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                          // 37: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),               // 38: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),              // 39: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),               // 40: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                            // 41: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),              // 42: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),                    // 43: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),                  // 44: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),                    // 45: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                            // 46: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),                 // 47: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                       // 48: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 49: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),                 // 50: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 51: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 52: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 53: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 54: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 55: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 56: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 57: escrowdb.v1.AnsweredWrite
-	(*ReplayedRegions)(nil),                  // 58: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 59: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 60: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 61: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 62: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 63: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 64: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 65: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 66: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 67: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 68: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 69: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 70: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 71: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 72: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 73: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 74: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 75: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 76: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 77: escrowdb.v1.Result
-	(*Timing)(nil),                           // 78: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 79: escrowdb.v1.ResultBatch
-	nil,                                      // 80: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 81: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 82: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 84: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 85: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 86: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 87: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 88: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 89: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 90: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 91: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 92: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 93: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 94: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 95: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 96: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 97: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 98: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 99: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 100: google.protobuf.Timestamp
+	(Consistency)(0),                         // 3: escrowdb.v1.Consistency
+	(HoldState)(0),                           // 4: escrowdb.v1.HoldState
+	(ReplayOutcome)(0),                       // 5: escrowdb.v1.ReplayOutcome
+	(ErrorCause)(0),                          // 6: escrowdb.v1.ErrorCause
+	(*CreateAccountRequest)(nil),             // 7: escrowdb.v1.CreateAccountRequest
+	(*DepositRequest)(nil),                   // 8: escrowdb.v1.DepositRequest
+	(*WithdrawRequest)(nil),                  // 9: escrowdb.v1.WithdrawRequest
+	(*Payee)(nil),                            // 10: escrowdb.v1.Payee
+	(*TransferRequest)(nil),                  // 11: escrowdb.v1.TransferRequest
+	(*CreateHoldRequest)(nil),                // 12: escrowdb.v1.CreateHoldRequest
+	(*AdjustHoldRequest)(nil),                // 13: escrowdb.v1.AdjustHoldRequest
+	(*CaptureHoldRequest)(nil),               // 14: escrowdb.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),                  // 15: escrowdb.v1.VoidHoldRequest
+	(*RefundRequest)(nil),                    // 16: escrowdb.v1.RefundRequest
+	(*FreezeRequest)(nil),                    // 17: escrowdb.v1.FreezeRequest
+	(*UnfreezeRequest)(nil),                  // 18: escrowdb.v1.UnfreezeRequest
+	(*SetRightsRegionsRequest)(nil),          // 19: escrowdb.v1.SetRightsRegionsRequest
+	(*RegionProgress)(nil),                   // 20: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),                    // 21: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),                // 22: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                          // 23: escrowdb.v1.Account
+	(*Freeze)(nil),                           // 24: escrowdb.v1.Freeze
+	(*BatchGetAccountsRequest)(nil),          // 25: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),         // 26: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),                // 27: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                          // 28: escrowdb.v1.Payment
+	(*ListRefundsRequest)(nil),               // 29: escrowdb.v1.ListRefundsRequest
+	(*ListRefundsResponse)(nil),              // 30: escrowdb.v1.ListRefundsResponse
+	(*ListHoldsRequest)(nil),                 // 31: escrowdb.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),                // 32: escrowdb.v1.ListHoldsResponse
+	(*GetHoldRequest)(nil),                   // 33: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                             // 34: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),              // 35: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                        // 36: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),                // 37: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                          // 38: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),               // 39: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),              // 40: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),               // 41: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 42: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 43: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 44: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 45: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 46: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 47: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 48: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                       // 49: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 50: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),                 // 51: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 52: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 53: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 54: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 55: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 56: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 57: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 58: escrowdb.v1.AnsweredWrite
+	(*ReplayedRegions)(nil),                  // 59: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 60: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 61: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 62: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 63: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 64: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 65: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 66: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 67: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 68: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 69: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 70: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 71: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 72: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 73: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 74: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 75: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 76: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 77: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 78: escrowdb.v1.Result
+	(*Timing)(nil),                           // 79: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 80: escrowdb.v1.ResultBatch
+	nil,                                      // 81: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 82: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 84: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 85: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 86: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 87: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 89: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 90: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 91: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 92: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 93: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 94: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 95: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 96: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 97: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 98: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 99: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 100: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 101: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	80,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	81,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	82,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
-	9,   // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	83,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	99,  // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	84,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	99,  // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	85,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	86,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	9,   // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	87,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	88,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	89,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	90,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	91,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	81,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	82,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	83,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	10,  // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
+	84,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	100, // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	85,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	100, // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	86,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	87,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	10,  // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
+	88,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	89,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	90,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	91,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	92,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	19,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	92,  // 19: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	93,  // 20: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	23,  // 21: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	43,  // 22: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	100, // 23: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
-	22,  // 24: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
-	0,   // 25: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
-	1,   // 26: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
-	2,   // 27: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	9,   // 28: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	100, // 29: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	94,  // 30: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	100, // 31: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	27,  // 32: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
-	33,  // 33: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
-	3,   // 34: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	100, // 35: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	100, // 36: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	95,  // 37: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	100, // 38: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	100, // 39: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	100, // 40: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	100, // 41: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	41,  // 42: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	100, // 43: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	100, // 44: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	100, // 45: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
-	27,  // 46: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	100, // 47: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,   // 48: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	9,   // 49: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	96,  // 50: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	41,  // 51: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	100, // 52: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
-	45,  // 53: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	100, // 54: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	100, // 55: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	55,  // 56: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	73,  // 57: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	20,  // 58: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	60,  // 59: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	59,  // 60: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	58,  // 61: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	3,   // 62: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	99,  // 63: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	57,  // 64: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	4,   // 65: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	20,  // 66: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	65,  // 67: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	63,  // 68: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	64,  // 69: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	66,  // 70: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	62,  // 71: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	97,  // 72: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	49,  // 73: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	50,  // 74: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	98,  // 75: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	70,  // 76: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	48,  // 77: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	71,  // 78: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	6,   // 79: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	7,   // 80: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	8,   // 81: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	10,  // 82: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	21,  // 83: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	26,  // 84: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	11,  // 85: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	13,  // 86: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	14,  // 87: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	15,  // 88: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	16,  // 89: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	17,  // 90: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	12,  // 91: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	18,  // 92: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	73,  // 93: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	5,   // 94: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	75,  // 95: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	20,  // 96: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	22,  // 97: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	27,  // 98: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	76,  // 99: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	78,  // 100: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	77,  // 101: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	6,   // 102: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	21,  // 103: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	24,  // 104: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	7,   // 105: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	8,   // 106: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	10,  // 107: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	11,  // 108: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	12,  // 109: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	13,  // 110: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	14,  // 111: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	32,  // 112: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	30,  // 113: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	15,  // 114: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	16,  // 115: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	17,  // 116: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	34,  // 117: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	36,  // 118: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	38,  // 119: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	26,  // 120: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	28,  // 121: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	40,  // 122: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	18,  // 123: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	43,  // 124: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	44,  // 125: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	47,  // 126: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	51,  // 127: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	52,  // 128: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	54,  // 129: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	61,  // 130: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	68,  // 131: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	74,  // 132: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	20,  // 133: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	22,  // 134: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	25,  // 135: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	20,  // 136: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	20,  // 137: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	20,  // 138: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	20,  // 139: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	20,  // 140: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	20,  // 141: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	20,  // 142: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	33,  // 143: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	31,  // 144: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	20,  // 145: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	20,  // 146: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	20,  // 147: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	35,  // 148: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	37,  // 149: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	39,  // 150: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	27,  // 151: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	29,  // 152: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	42,  // 153: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	20,  // 154: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	43,  // 155: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	46,  // 156: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	72,  // 157: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	52,  // 158: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	53,  // 159: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	56,  // 160: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	67,  // 161: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	69,  // 162: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	79,  // 163: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	133, // [133:164] is the sub-list for method output_type
-	102, // [102:133] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	20,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	3,   // 19: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
+	93,  // 20: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	94,  // 21: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	24,  // 22: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
+	44,  // 23: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	101, // 24: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	23,  // 25: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	0,   // 26: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
+	1,   // 27: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
+	2,   // 28: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
+	10,  // 29: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	101, // 30: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	95,  // 31: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	101, // 32: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	28,  // 33: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
+	34,  // 34: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
+	4,   // 35: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	101, // 36: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	101, // 37: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	96,  // 38: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	101, // 39: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	101, // 40: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	101, // 41: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	101, // 42: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	42,  // 43: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	101, // 44: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	101, // 45: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	101, // 46: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	28,  // 47: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	101, // 48: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 49: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	10,  // 50: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	97,  // 51: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	42,  // 52: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	101, // 53: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	46,  // 54: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	101, // 55: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	101, // 56: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	56,  // 57: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	74,  // 58: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	21,  // 59: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	61,  // 60: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	60,  // 61: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	59,  // 62: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	4,   // 63: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	100, // 64: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	58,  // 65: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	5,   // 66: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	21,  // 67: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	66,  // 68: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	64,  // 69: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	65,  // 70: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	67,  // 71: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	63,  // 72: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	98,  // 73: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	50,  // 74: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	51,  // 75: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	99,  // 76: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	71,  // 77: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	49,  // 78: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	72,  // 79: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	7,   // 80: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	8,   // 81: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	9,   // 82: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	11,  // 83: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	22,  // 84: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	27,  // 85: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	12,  // 86: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	14,  // 87: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	15,  // 88: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	16,  // 89: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	17,  // 90: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	18,  // 91: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	13,  // 92: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	19,  // 93: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	74,  // 94: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	6,   // 95: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	76,  // 96: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	21,  // 97: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	23,  // 98: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	28,  // 99: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	77,  // 100: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	79,  // 101: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	78,  // 102: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	7,   // 103: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	22,  // 104: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	25,  // 105: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	8,   // 106: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	9,   // 107: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	11,  // 108: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	12,  // 109: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	13,  // 110: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	14,  // 111: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	15,  // 112: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	33,  // 113: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	31,  // 114: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	16,  // 115: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	17,  // 116: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	18,  // 117: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	35,  // 118: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	37,  // 119: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	39,  // 120: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	27,  // 121: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	29,  // 122: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	41,  // 123: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	19,  // 124: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	44,  // 125: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	45,  // 126: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	48,  // 127: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	52,  // 128: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	53,  // 129: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	55,  // 130: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	62,  // 131: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	69,  // 132: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	75,  // 133: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	21,  // 134: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	23,  // 135: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	26,  // 136: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	21,  // 137: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	21,  // 138: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	21,  // 139: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	21,  // 140: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	21,  // 141: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	21,  // 142: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	21,  // 143: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	34,  // 144: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	32,  // 145: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	21,  // 146: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	21,  // 147: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	21,  // 148: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	36,  // 149: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	38,  // 150: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	40,  // 151: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	28,  // 152: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	30,  // 153: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	43,  // 154: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	21,  // 155: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	44,  // 156: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	47,  // 157: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	73,  // 158: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	53,  // 159: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	54,  // 160: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	57,  // 161: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	68,  // 162: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	70,  // 163: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	80,  // 164: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	134, // [134:165] is the sub-list for method output_type
+	103, // [103:134] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -7766,6 +7841,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
@@ -7802,7 +7878,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,

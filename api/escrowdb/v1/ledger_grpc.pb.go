@@ -63,7 +63,7 @@ const (
 type LedgerClient interface {
 	// Opens an account. The account's ID is the idempotency key.
 	CreateAccount(ctx context.Context, in *CreateAccountRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Reads one account, linearizably within the region unless allow_pending_credits is set.
+	// Reads one account, linearizably within the region unless consistency or allow_pending_credits says otherwise.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// Reads several accounts from one snapshot.
 	BatchGetAccounts(ctx context.Context, in *BatchGetAccountsRequest, opts ...grpc.CallOption) (*BatchGetAccountsResponse, error)
@@ -459,7 +459,7 @@ type Ledger_ExecuteClient = grpc.BidiStreamingClient[OperationBatch, ResultBatch
 type LedgerServer interface {
 	// Opens an account. The account's ID is the idempotency key.
 	CreateAccount(context.Context, *CreateAccountRequest) (*WriteResponse, error)
-	// Reads one account, linearizably within the region unless allow_pending_credits is set.
+	// Reads one account, linearizably within the region unless consistency or allow_pending_credits says otherwise.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
 	// Reads several accounts from one snapshot.
 	BatchGetAccounts(context.Context, *BatchGetAccountsRequest) (*BatchGetAccountsResponse, error)

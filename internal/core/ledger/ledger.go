@@ -113,6 +113,8 @@ type creditStream struct {
 	// backlog holds the credits to the other shard that it is not known to have committed, in timestamp order.
 	backlog  stream.Backlog
 	received stream.Cursor
+	// receivedTimestamp is that of the last credit that was received at version.V6.
+	receivedTimestamp cut.Timestamp
 	// watched is nil until AppendWatchList has set it. It is replaced, not modified.
 	watched *wire.WatchedKeys
 }

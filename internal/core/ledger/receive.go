@@ -11,6 +11,12 @@ import (
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
+// GetCreditTimestamp returns a timestamp up to which this shard has all credits from another one. That relies on its sender, which
+// never divides the credits of one payment between two batches.
+func (l *Ledger) GetCreditTimestamp(shard int) cut.Timestamp {
+	return l.credits[shard].receivedTimestamp
+}
+
 // receiveCredits posts the new credits in a batch from another shard of this region.
 func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 	received := &l.credits[shard].received
@@ -29,6 +35,9 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 		l.Accounts.PrefetchAccounts(l.creditBatch[:count])
 		for index, payload := range payloads[:count] {
 			l.clock = max(l.clock, l.creditBatch[index].Timestamp)
+			if l.version >= version.V6 {
+				l.credits[shard].receivedTimestamp = l.creditBatch[index].Timestamp
+			}
 			if err := l.postEncoded(&l.creditBatch[index], payload); err != nil {
 				return err
 			}

@@ -25,7 +25,7 @@ func (l *Ledger) buildState() *wire.LedgerState {
 	for shard, credits := range l.credits {
 		if credits.received.Offset > 0 || credits.backlog.GetEnd().Offset > 0 || credits.watched != nil {
 			state.CreditStreams = append(state.CreditStreams, &wire.CreditStreamState{
-				Shard: uint32(shard), Received: credits.received.Encode(),
+				Shard: uint32(shard), Received: credits.received.Encode(), ReceivedTimestamp: credits.receivedTimestamp,
 				BacklogStart: credits.backlog.GetStart().Encode(), Backlog: credits.backlog.Records, Watched: credits.watched,
 			})
 		}
@@ -61,7 +61,7 @@ func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
 			return fmt.Errorf("state has a credit stream of shard %d, the cluster has %d shards", stored.Shard, len(l.credits))
 		}
 		l.credits[stored.Shard] = creditStream{
-			received: stream.DecodeCursor(stored.Received), watched: stored.Watched,
+			received: stream.DecodeCursor(stored.Received), receivedTimestamp: stored.ReceivedTimestamp, watched: stored.Watched,
 			backlog: stream.Backlog{Batch: stream.Batch{Start: stream.DecodeCursor(stored.BacklogStart), Records: stored.Backlog}},
 		}
 	}

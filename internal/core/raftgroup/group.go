@@ -119,6 +119,7 @@ type Group struct {
 	timers        timers
 	heartbeats    heartbeatFilter
 	reads         readQueue
+	freshness     freshness
 	checkpoints   checkpointState
 	transfer      transferState
 	pacedCopy     pacedCopy
@@ -176,6 +177,7 @@ func (g *Group) Receive(encoded *wire.RaftMessage) {
 	if encoded.FollowerReport != nil {
 		g.warmUp.receiveReport(getNodeID(encoded.From), encoded.FollowerReport, g.now)
 	}
+	g.observeFreshness(encoded)
 	message := decodeMessage(encoded)
 	// A heartbeat commits only what this replica has acknowledged. Raft would panic.
 	if lastIndex, _ := g.log.LastIndex(); message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= g.GetTerm() && message.GetCommit() > lastIndex {
@@ -288,6 +290,7 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 		return
 	}
 	encoded := encodeMessage(g.Group, message)
+	g.stampFreshness(encoded)
 	if message.GetTo() == g.state.Lead {
 		encoded.FollowerReport = g.warmUp.takeReport(g.now)
 	}

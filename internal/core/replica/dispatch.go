@@ -27,6 +27,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	for _, notice := range envelope.LeaderNotices {
 		h.observeLeader(from, notice)
 	}
+	h.router.ObserveEnvelope(from)
 	h.router.ReceiveReplies(envelope.Replies)
 	h.router.PostponeResends(envelope.RunningCallIds)
 	for _, batch := range envelope.CreditBatches {

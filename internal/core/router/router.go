@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/outbox"
@@ -37,6 +38,9 @@ type pendingCall struct {
 	deadline, resendTime time.Duration
 	isBlocked            bool
 	isTimed              bool
+	// A session read was last sent to replica. nextReplica is an index into the result of appendReplicas.
+	replica     config.NodeID
+	nextReplica uint8
 	// restoreCount is that of the configuration under which the request's token, if any, was valid.
 	restoreCount uint32
 	index        int
@@ -58,11 +62,16 @@ type Router struct {
 	// resendIDs lists the calls that are still to be sent to a new leader.
 	resendIDs     []uint64
 	timingSampler timingSampler
+	// awaitedReplicas has, for each node that has sent nothing since a session read went to it, the time of the first.
+	awaitedReplicas map[config.NodeID]time.Duration
 }
 
 // New returns a Router without calls.
 func New(environment Environment, messages *outbox.Outbox) *Router {
-	return &Router{turn: environment, outbox: messages, sequence: environment.Random.Uint64(), admission: admission{limit: maxPendingCalls}}
+	return &Router{
+		turn: environment, outbox: messages, sequence: environment.Random.Uint64(), admission: admission{limit: maxPendingCalls},
+		awaitedReplicas: map[config.NodeID]time.Duration{},
+	}
 }
 
 func (r *Router) countPending() int { return len(r.slots) - len(r.freeSlots) }
@@ -105,6 +114,10 @@ func (r *Router) scheduleExpiry(call *pendingCall) {
 }
 
 func (r *Router) sendCall(call *pendingCall) {
+	if call.request.Session != nil {
+		r.startSessionRead(call)
+		return
+	}
 	isFirstAttempt, leader := call.resendTime == 0, r.turn.Leaders[call.shard]
 	if call.resendTime = r.turn.Now + ResendInterval; leader.Term == 0 {
 		return
@@ -115,6 +128,10 @@ func (r *Router) sendCall(call *pendingCall) {
 	} else {
 		envelope = r.outbox.GetEnvelope(leader.Node, false)
 	}
+	r.appendCall(envelope, call)
+}
+
+func (r *Router) appendCall(envelope *wire.Envelope, call *pendingCall) {
 	message := r.outbox.NewCall()
 	message.Id, message.Shard, message.Request = call.id, uint32(call.shard), call.request
 	message.TimeoutMs, message.Times = r.turn.GetRemainingMilliseconds(call.deadline), call.newCallTimes()
@@ -140,7 +157,9 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 	case reply.Response == nil: // The leader has committed a freeze or unfreeze, which now waits for other regions.
 		r.markCallBlocked(&r.slots[slot])
 	case reply.Response.Code == wire.Code_NOT_LEADER:
-		r.slots[slot].resendTime = r.turn.Now + 5*SweepInterval
+		if call := &r.slots[slot]; call.request.Session == nil || !r.tryNextReplica(call) {
+			call.resendTime = r.turn.Now + 5*SweepInterval
+		}
 	case reply.Response.RestoreCount > r.slots[slot].restoreCount:
 		// The restored region's cuts pass the token's timestamp even if its write is lost.
 		r.finishCall(slot, wire.NewFailure(wire.Code_UNAVAILABLE, "a region was restored during the request; retry it"))
@@ -190,6 +209,7 @@ func (r *Router) Tick() {
 			r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
 		case call.resendTime <= now:
 			r.sendCall(call)
+		case call.request.Session != nil && r.isSilent(call.replica) && r.tryNextReplica(call):
 		case now-call.startTime >= blockedCallAge:
 			r.markCallBlocked(call)
 		}

@@ -6,12 +6,16 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // resolveToken sets what a read must wait for from its consistency token, or returns the failure for that. Writes ignore tokens.
 func (r *Router) resolveToken(request *wire.Request) (failure *wire.Response) {
-	if request.ConsistencyToken == "" || request.IsWrite() {
+	if request.Session != nil && r.turn.ClusterVersion < version.V6 {
+		return wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "a session read").Error())
+	}
+	if request.ConsistencyToken == "" && request.Session == nil || request.IsWrite() {
 		return nil
 	}
 	var buffer, resolved [2 * token.CompactSize]token.Position
@@ -31,8 +35,12 @@ func (r *Router) resolveToken(request *wire.Request) (failure *wire.Response) {
 		return wire.NewFailure(wire.Code_UNAVAILABLE, err.Error())
 	}
 	request.Token = make([]uint64, r.turn.RegionCount)
-	for _, position := range positions {
-		request.Token[position.Region] = max(request.Token[position.Region], position.Timestamp)
+	if request.Session != nil {
+		r.resolveSessionToken(request, positions)
+	} else {
+		for _, position := range positions {
+			request.Token[position.Region] = max(request.Token[position.Region], position.Timestamp)
+		}
 	}
 	if request.OmitsSentToken { // Nothing reads the text any more, so the leader is not sent it.
 		request.ConsistencyToken, request.OmitsSentToken = "", false

@@ -16,6 +16,8 @@ const auditProgressInterval = router.ResendInterval / 3
 // ServeCall starts to serve a request from a node of the region, or answers NOT_LEADER.
 func (s *Replica) ServeCall(from call.Caller, received *wire.Call) {
 	switch {
+	case received.Request.GetSession() != nil:
+		s.sessions.serveCall(from, received)
 	case s.leader != nil:
 		s.leader.ServeCall(from, received)
 	case received.Request.GetOperation() == wire.Operation_AUDIT_AT_CUT:

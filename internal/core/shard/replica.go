@@ -45,12 +45,13 @@ type Replica struct {
 	sums       *replication.ReadySums
 	backfill   *replication.BackfillSender
 	audits     *followerAudits
+	sessions   *sessionReads
 	archiving  *archiving.Worker
 }
 
 // NewReplica returns a replica that has not started.
 func NewReplica(services Services, state *ledger.Ledger) *Replica {
-	return &Replica{
+	s := &Replica{
 		Ledger: state, services: services, turn: services.Turn, shard: state.GetShard(),
 		comparison: comparison{differingIndexes: map[config.NodeID]uint64{}},
 		sums:       replication.NewReadySums(replication.NewEnvironment(services.Turn), state),
@@ -58,6 +59,8 @@ func NewReplica(services Services, state *ledger.Ledger) *Replica {
 		audits:     newFollowerAudits(services, state),
 		archiving:  archiving.NewWorker(archiving.NewEnvironment(services.Turn), services.Outbox, state),
 	}
+	s.sessions = newSessionReads(s)
+	return s
 }
 
 // GetLeader returns nil unless this replica leads.
@@ -119,6 +122,7 @@ func (s *Replica) Apply(entry []byte) error {
 	} else {
 		s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
 	}
+	s.sessions.observeApplied()
 	return nil
 }
 
@@ -151,6 +155,7 @@ func (s *Replica) Tick() {
 	}
 	s.verifyKeys()
 	s.audits.handleTick()
+	s.sessions.handleTick()
 	s.backfill.Tick()
 	if !s.group.IsTransferring() {
 		s.Files.CancelTransfer()

@@ -1,6 +1,9 @@
 package stream
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Limits configures a Sender.
 type Limits struct {
@@ -8,6 +11,8 @@ type Limits struct {
 	BatchSize, WindowSize int
 	// ResendTimeout is how long batches may stay in flight without any acknowledged progress before the sender probes.
 	ResendTimeout time.Duration
+	// AreInseparable, if set, reports whether two consecutive records must share a batch, which may then exceed its size.
+	AreInseparable func(first, second []byte) bool
 }
 
 // probeSize bounds the records that a timeout repeats.
@@ -93,11 +98,11 @@ func (s *Sender) NextBatch(source Source, limits Limits, now time.Duration) (bat
 		s.isProbing = false
 		batch.Start, err = ReadCursor(source, min(s.next, source.GetEnd().Offset))
 	case s.isTimedOut(limits, now):
-		batch, err = readBatch(source, s.acknowledged, min(probeSize, limits.BatchSize))
+		batch, err = readBatch(source, s.acknowledged, min(probeSize, limits.BatchSize), limits)
 		end := s.acknowledged + uint64(len(batch.Records))
 		s.progressTime, s.isProbing, s.next = now, end < s.next, max(s.next, end)
 	default:
-		if batch, err = readBatch(source, s.next, limits.BatchSize); s.next == s.acknowledged {
+		if batch, err = readBatch(source, s.next, limits.BatchSize, limits); s.next == s.acknowledged {
 			s.progressTime = now
 		}
 		s.next += uint64(len(batch.Records))
@@ -105,9 +110,24 @@ func (s *Sender) NextBatch(source Source, limits Limits, now time.Duration) (bat
 	return batch, err == nil, err
 }
 
-func readBatch(source Source, offset uint64, sizeLimit int) (batch Batch, err error) {
+func readBatch(source Source, offset uint64, sizeLimit int, limits Limits) (batch Batch, err error) {
 	if batch.Start, err = ReadCursor(source, offset); err == nil {
 		batch.Records, err = ReadRecords(source, offset, sizeLimit)
 	}
-	return batch, err
+	if err != nil || limits.AreInseparable == nil || offset+uint64(len(batch.Records)) == source.GetEnd().Offset {
+		return batch, err
+	}
+	var last []byte
+	for records, size := batch.Records, 0; len(records) > 0; records = records[size:] {
+		last, size = SplitRecord(records)
+	}
+	for end := offset + uint64(len(batch.Records)); end < source.GetEnd().Offset; {
+		record, err := ReadRecords(source, end, min(probeSize, sizeLimit))
+		next, size := SplitRecord(record)
+		if err != nil || !limits.AreInseparable(last, next) {
+			return batch, err
+		}
+		batch.Records, end = append(slices.Clip(batch.Records), record[:size]...), end+uint64(size)
+	}
+	return batch, nil
 }

@@ -131,3 +131,28 @@ func FuzzRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestNoBatchOrProbeDividesInseparableRecords(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		source, boundaries := new(Backlog), map[uint64]bool{0: true}
+		for group, count := range rapid.SliceOfN(rapid.IntRange(1, 6), 1, 20).Draw(t, "recordCounts") {
+			for range count {
+				source.Append([]byte{byte(group), 0, 0})
+			}
+			boundaries[source.GetEnd().Offset] = true
+		}
+		limits := testLimits
+		limits.AreInseparable = func(first, second []byte) bool { return first[0] == second[0] }
+		var sender Sender
+		var received Cursor
+		for now := time.Duration(0); received != source.GetEnd(); now += limits.ResendTimeout / 3 {
+			batch, isDue, err := sender.NextBatch(source, limits, now)
+			require.NoError(t, err)
+			require.True(t, boundaries[batch.Start.Offset+uint64(len(batch.Records))])
+			if records, err := received.Accept(batch); isDue && err == nil && rapid.IntRange(0, 2).Draw(t, "loss") < 2 {
+				received = received.Advance(records)
+				require.NoError(t, sender.Acknowledge(source, received, now))
+			}
+		}
+	})
+}

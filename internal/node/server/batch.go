@@ -172,7 +172,7 @@ func (r *resultRenderer) renderResult(c *completion, slot *resultSlot) {
 	case err != nil:
 		slot.result.Response = &pb.Result_Error{Error: newOperationError(err, r.retryDelay)}
 	case c.request.Operation == wire.Operation_GET_ACCOUNT:
-		slot.accountVariant.Account = r.converter.fillAccount(c.response.Accounts[0], &slot.account)
+		slot.accountVariant.Account = r.converter.fillAccountResult(c.request, c.response, &slot.account)
 		slot.result.Response = &slot.accountVariant
 	case c.request.Operation == wire.Operation_GET_PAYMENT:
 		slot.result.Response = &pb.Result_Payment{Payment: r.converter.RenderPayment(c.request, c.response)}

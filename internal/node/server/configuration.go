@@ -69,7 +69,8 @@ func (s *service) ApplyConfiguration(ctx context.Context, message *pb.Configurat
 }
 
 func convertConfigurationError(err error) error {
-	code, cause := codes.FailedPrecondition, pb.ErrorCause_cause_unspecified
+	var cause pb.ErrorCause
+	code := codes.FailedPrecondition
 	if errors.Is(err, context.DeadlineExceeded) {
 		code = codes.DeadlineExceeded
 	}

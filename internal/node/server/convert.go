@@ -159,6 +159,15 @@ func (c *Converter) convertPayees(payees []*pb.Payee, target *wire.Request) erro
 func (c *Converter) ConvertGetAccount(source *pb.GetAccountRequest, target *wire.Request) error {
 	target.Operation, target.Account = wire.Operation_GET_ACCOUNT, source.GetId()
 	target.AllowPendingCredits = source.GetAllowPendingCredits()
+	switch consistency := source.GetConsistency(); {
+	case consistency == pb.Consistency_linearizable:
+	case consistency != pb.Consistency_session:
+		return newFieldError("consistency", consistency, "expected linearizable or session")
+	case target.AllowPendingCredits:
+		return newFieldError("allow_pending_credits", true, "omit it with consistency=session, which waits only for the credits of its token")
+	default:
+		target.Session = new(wire.SessionRead)
+	}
 	return c.validateID("id", target.Account)
 }
 

@@ -160,6 +160,23 @@ func (c *Converter) formatWriteToken(request *wire.Request, response *wire.Respo
 	return merged.Compact(token.CompactSize).String()
 }
 
+// formatReadToken returns the consistency token for a session read that a replica has answered at state.
+func (c *Converter) formatReadToken(request *wire.Request, state *wire.Position) string {
+	var buffer tokenBuffer
+	merged, shardCount := parseSentToken(request, &buffer), c.getRunningCluster().ShardCount
+	shard := uint16(ids.GetShard(request.Account, shardCount))
+	merged = merged.AddPosition(token.Position{
+		Origin: c.ownOrigin, ShardCount: uint16(shardCount), Shard: shard, PayeeShard: shard,
+		Timestamp: state.GetLatestTimestamp(), ArrivalCount: state.GetArrivalCount(),
+	})
+	for region, timestamp := range state.GetCut() {
+		if timestamp != 0 {
+			merged = merged.AddPosition(token.Position{Origin: c.getTokenOrigin(region), Timestamp: timestamp})
+		}
+	}
+	return merged.Compact(token.CompactSize).String()
+}
+
 // listCreditedPayees returns the accounts that a write has credited. A hold only names its payee, and a capture need not.
 func listCreditedPayees(request *wire.Request, response *wire.Response) (payees []*pb.Payee, areKnown bool) {
 	kind := response.Payment.GetKind()

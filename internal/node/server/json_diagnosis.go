@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/jsonerror"
 )
 
@@ -49,6 +50,9 @@ func findValueForm(field protoreflect.FieldDescriptor) (valueForm, bool) {
 		typeName = string(field.Message().FullName())
 	}
 	form, found := valueForms[typeName]
+	if field.Enum() == pb.Consistency_session.Descriptor() {
+		form.description = "linearizable or session"
+	}
 	return form, found
 }
 

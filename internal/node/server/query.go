@@ -70,7 +70,7 @@ func (f queryFields) findField(name string) (protoreflect.FieldDescriptor, error
 	}
 	hint := "this route takes " + strings.Join(expectedNames, ", ")
 	switch {
-	case strings.HasPrefix(strings.ToLower(name), "consistency"):
+	case name != "consistency" && strings.HasPrefix(strings.ToLower(name), "consistency"):
 		hint = "send a consistency token in the " + tokenHeader + " header"
 	case len(f) == 0:
 		hint = "this route takes no query parameters"

@@ -18,8 +18,16 @@ func (c *Converter) RenderWrite(request *wire.Request, response *wire.Response) 
 }
 
 // RenderAccount returns the result of a GET_ACCOUNT request whose response has code OK.
-func (c *Converter) RenderAccount(_ *wire.Request, response *wire.Response) *pb.Account {
-	return c.fillAccount(response.Accounts[0], new(pb.Account))
+func (c *Converter) RenderAccount(request *wire.Request, response *wire.Response) *pb.Account {
+	return c.fillAccountResult(request, response, new(pb.Account))
+}
+
+// fillAccountResult is fillAccount for the response to a GET_ACCOUNT.
+func (c *Converter) fillAccountResult(request *wire.Request, response *wire.Response, account *pb.Account) *pb.Account {
+	if c.fillAccount(response.Accounts[0], account); request.GetSession() != nil {
+		account.ConsistencyToken = new(c.formatReadToken(request, response.Position))
+	}
+	return account
 }
 
 // RenderAccounts returns the result of a GET_SNAPSHOT request whose response has code OK.

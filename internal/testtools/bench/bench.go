@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/progress"
@@ -81,6 +83,8 @@ type Options struct {
 	Exclusive bool
 	// AllowPendingCredits sets allow_pending_credits on the account reads of the load, but not of the verification.
 	AllowPendingCredits bool
+	// ReadConsistency is "session" if each of those reads is a session read with its customer's token. "" means "linearizable".
+	ReadConsistency string
 	ClientOptions
 	// BatchInterval is the SDK's minimum time between messages on a stream. 0 sends at once.
 	BatchInterval time.Duration
@@ -97,6 +101,8 @@ type Options struct {
 	// Progress receives the progress display. Nil disables it.
 	Progress io.Writer
 }
+
+func (o *Options) readsInSession() bool { return o.ReadConsistency == pb.Consistency_session.String() }
 
 func (o *Options) validate() error {
 	switch {
@@ -117,6 +123,10 @@ func (o *Options) validate() error {
 	case o.ReuseAccounts && (o.AccountPrefix == "" || o.Exclusive):
 		return fmt.Errorf("reuse-accounts is set with account-prefix %q and exclusive %t, expected an earlier run's prefix and false",
 			o.AccountPrefix, o.Exclusive)
+	case o.ReadConsistency != "" && o.ReadConsistency != pb.Consistency_linearizable.String() && !o.readsInSession():
+		return fmt.Errorf("read consistency is %q, expected linearizable or session", o.ReadConsistency)
+	case o.readsInSession() && o.AllowPendingCredits:
+		return errors.New("allow-pending-credits is set with read consistency session, expected one of them")
 	case o.AuditInterval < 0:
 		return fmt.Errorf("audit interval is %v, expected at least 0", o.AuditInterval)
 	case len(o.Endpoints.Regions) > config.MaxRegions:

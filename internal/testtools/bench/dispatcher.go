@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
@@ -54,6 +55,9 @@ type request struct {
 	// isReaction selects run.payeeCluster as the sender.
 	isReaction bool
 	shard      shardIndex
+	// sessionToken and previousRead are the customer's at the start of a session read.
+	sessionToken string
+	previousRead checker.ReadIndex
 }
 
 // answer is an attempt's result in the inbox. Receiving it does not touch the request, which another core has cached.
@@ -72,6 +76,9 @@ type lastWrite struct {
 	account          checker.AccountIndex
 	writeIndex       checker.WriteIndex
 	region           int
+	// sessionToken covers the write and lastRead, the customer's last session read. Only Options.readsInSession sets them.
+	sessionToken string
+	lastRead     checker.ReadIndex
 }
 
 // dispatcher sends requests, retries unknown outcomes with the same ID, and records every answer.
@@ -140,7 +147,9 @@ func (d *dispatcher) startRequest(item *request) {
 		// The read must see that write, in its region also without a token. Naming the write keeps this check exact
 		// when the collector widens the intervals.
 		item.attempt.Token = last.writeIndex
-		if last.region != item.schedule.Region {
+		if d.readsInSession() {
+			item.sessionToken, item.previousRead = last.sessionToken, last.lastRead
+		} else if last.region != item.schedule.Region {
 			consistencyToken = string(last.consistencyToken)
 		}
 	case item.schedule.IsRetry:
@@ -235,7 +244,28 @@ func (r *run) buildOperation(item *request) *pb.Operation {
 	read := &pb.GetAccountRequest{
 		Id: r.workload.GetAccountID(item.schedule.Account), AllowPendingCredits: r.AllowPendingCredits && !item.isOpening(),
 	}
-	return &pb.Operation{Request: &pb.Operation_GetAccount{GetAccount: read}}
+	if r.isSessionRead(item) {
+		read.Consistency = pb.Consistency_session
+	}
+	return &pb.Operation{ConsistencyToken: item.sessionToken, Request: &pb.Operation_GetAccount{GetAccount: read}}
+}
+
+// isSessionRead takes a read. That of a payee who reacts to a payment has no token, and so stays linearizable.
+func (r *run) isSessionRead(item *request) bool {
+	return r.readsInSession() && !item.isOpening() && !item.isReaction
+}
+
+// extendSession merges text into the token of an account's customer, and returns the customer's entry.
+func (d *dispatcher) extendSession(account checker.AccountIndex, text string) *lastWrite {
+	last := &d.lastWrites[account%tokenSlotCount]
+	if last.account != account {
+		*last = lastWrite{account: account}
+	}
+	var err error
+	if last.sessionToken, err = client.MergeTokens(last.sessionToken, text); err != nil {
+		last.sessionToken = text // The next read sends it, and gets the error.
+	}
+	return last
 }
 
 // postTask makes the dispatcher's goroutine call task. It is safe for concurrent use.
@@ -316,6 +346,9 @@ func (d *dispatcher) handleAnswer(item *request) {
 		switch {
 		case state == nil:
 			d.checker.RecordReadError(item.write.Account, item.attempt, outcome)
+		case d.isSessionRead(item):
+			index := d.checker.RecordSessionRead(item.write.Account, item.attempt, item.previousRead, state)
+			d.extendSession(item.write.Account, state.GetConsistencyToken()).lastRead = index
 		case d.AllowPendingCredits:
 			d.checker.RecordPendingCreditsRead(item.write.Account, item.attempt, state)
 		default:
@@ -337,6 +370,9 @@ func (d *dispatcher) handleAnswer(item *request) {
 		d.notifyObserver(item)
 		if hasPendingReaction {
 			d.startReaction(&item.schedule)
+		}
+		if d.readsInSession() {
+			d.extendSession(item.write.Account, item.result.GetWrite().GetConsistencyToken())
 		}
 		last := &d.lastWrites[item.write.Account%tokenSlotCount]
 		last.consistencyToken = append(last.consistencyToken[:0], item.result.GetWrite().GetConsistencyToken()...)

@@ -141,6 +141,8 @@ func encodeJSONRequest(operation *pb.Operation) (path string, content []byte, er
 	default:
 		if path = operation.GetGetAccount().GetId(); operation.GetGetAccount().GetAllowPendingCredits() {
 			path += "?allow_pending_credits=true"
+		} else if operation.GetGetAccount().GetConsistency() == pb.Consistency_session {
+			path += "?consistency=session"
 		}
 		return path, nil, nil
 	}

@@ -77,7 +77,7 @@ type introduction struct {
 func (r *run) computeFingerprint() ([sha256.Size]byte, error) {
 	encoded, err := json.Marshal([]any{
 		protocolVersion, r.Endpoints.Token, r.regions, r.Spec, r.AccountCount, r.Rate, r.Surge, r.Duration, r.Interface, r.Part.Count,
-		r.AllowPendingCredits, r.ReuseAccounts, r.ClientOptions,
+		r.AllowPendingCredits, r.readsInSession(), r.ReuseAccounts, r.ClientOptions,
 	})
 	return sha256.Sum256(encoded), err
 }

@@ -123,7 +123,7 @@ func (c *unaryClient) sendOperations(operations []*pb.Operation, consistencyToke
 	for index, operation := range operations {
 		node := c.chooseNode()
 		node.inFlightCount.Add(1)
-		node.connection.startOperation(operation, consistencyToken, func(result *pb.Result) {
+		node.connection.startOperation(operation, cmp.Or(consistencyToken, operation.GetConsistencyToken()), func(result *pb.Result) {
 			if operation.GetGetAccount() == nil && checker.ParseResult(result) == checker.Unknown {
 				node.avoidUntil.Store(int64(c.clock.Now() + nodeAvoidanceTime))
 			}

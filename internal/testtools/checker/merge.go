@@ -69,7 +69,7 @@ func (c *Checker) ExportChunks(emit func(chunk []byte) error) error {
 			read := c.reads.get(index - c.writes.length)
 			appendInterval(read.sentAt, read.answeredAt)
 			chunk = appendUvarints(binary.AppendVarint(chunk, read.balance), uint64(read.account), uint64(read.token),
-				uint64(read.region), uint64(read.kind))
+				uint64(read.region), uint64(read.kind), uint64(read.previous))
 		}
 		if len(chunk) >= exportChunkSize || index == count-1 {
 			if err := emit(chunk); err != nil {
@@ -188,7 +188,7 @@ func (i *Importer) ImportChunk(chunk []byte) error {
 		*i.checker.reads.get(i.readBase + i.importedCount - i.header.WriteCount) = readRecord{
 			sentAt: sentAt, answeredAt: answeredAt, balance: reader.ReadVarint(), account: i.readAccount(&reader),
 			token: i.TranslateIndex(WriteIndex(reader.ReadUvarint(uint64(i.header.WriteCount)))), region: i.readRegion(&reader),
-			kind: ReadKind(reader.ReadUvarint(uint64(len(readKinds) - 1))),
+			kind: ReadKind(reader.ReadUvarint(uint64(len(readKinds) - 1))), previous: i.readPreviousIndex(&reader),
 		}
 	}
 	return reader.Err()
@@ -214,6 +214,14 @@ func (i *Importer) importWrite(reader *codec.Reader, sentAt, answeredAt time.Dur
 		reader.Fail()
 	}
 	*i.checker.getWrite(index) = write
+}
+
+// readPreviousIndex reads the index of a read that precedes the one being imported.
+func (i *Importer) readPreviousIndex(reader *codec.Reader) ReadIndex {
+	if index := reader.ReadUvarint(uint64(i.importedCount - i.header.WriteCount)); index != 0 {
+		return ReadIndex(index) + ReadIndex(i.readBase)
+	}
+	return 0
 }
 
 func (i *Importer) readAccount(reader *codec.Reader) AccountIndex {

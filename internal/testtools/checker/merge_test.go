@@ -27,6 +27,9 @@ func newExportedFixture() fixture {
 	source.recordPayment(split, newAttempt(ap, 5, 30), Unknown)
 	source.RecordRead(bob, Attempt{Region: ap, SentAt: 30, AnsweredAt: 40, Token: paid}, newState(-1))
 	source.RecordBalance(StatementRead, bob, newAttempt(us, 30, 40), 30)
+	state := newState(100)
+	state.ConsistencyToken = new("token")
+	source.RecordSessionRead(alice, newAttempt(us, 7, 8), source.RecordSessionRead(alice, newAttempt(us, 5, 6), 0, state), state)
 	return source
 }
 
@@ -40,7 +43,7 @@ func TestImportWithoutOffsetReproducesTheRecord(t *testing.T) {
 func TestExportCoversEveryRecordField(t *testing.T) {
 	const message = "add the new field to ExportChunks, the Importer and newExportedFixture"
 	require.Equal(t, 12, reflect.TypeFor[writeRecord]().NumField(), message)
-	require.Equal(t, 7, reflect.TypeFor[readRecord]().NumField(), message)
+	require.Equal(t, 8, reflect.TypeFor[readRecord]().NumField(), message)
 }
 
 func TestFrequentViolationsDoNotHideAnotherRule(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // ReadKind is the request that showed a balance.
 type ReadKind uint8
 
-// All kinds but SnapshotRead and PendingCreditsRead are linearizable within a region. A snapshot is the state at a cut,
+// All kinds but SnapshotRead, PendingCreditsRead and SessionRead are linearizable within a region. A snapshot is the state at a cut,
 // which orders concurrent postings by timestamp. A PendingCreditsRead may lack confirmed credits from other accounts.
 const (
 	AccountRead ReadKind = iota
@@ -23,6 +23,7 @@ const (
 	EntriesRead
 	StatementRead
 	PendingCreditsRead
+	SessionRead
 )
 
 var readKinds = [...]struct {
@@ -30,7 +31,7 @@ var readKinds = [...]struct {
 	boundsRule Rule
 }{
 	{"read", RuleReadBounds}, {"snapshot", RuleReadBounds}, {"entry listing", RuleHistory}, {"statement", RuleStatement},
-	{"read with allow_pending_credits", RuleReadBounds},
+	{"read with allow_pending_credits", RuleReadBounds}, {"session read", RuleSessionLag},
 }
 
 type readRecord struct {
@@ -38,6 +39,7 @@ type readRecord struct {
 	balance            int64
 	account            AccountIndex
 	token              WriteIndex
+	previous           ReadIndex
 	region             uint8
 	kind               ReadKind
 }
@@ -150,7 +152,7 @@ func (c *Checker) RecordClosingBalance(account AccountIndex, attempt Attempt, st
 }
 
 func newReadRecord(kind ReadKind, account AccountIndex, attempt Attempt, balance int64) readRecord {
-	return readRecord{attempt.SentAt, attempt.AnsweredAt, balance, account, attempt.Token, uint8(attempt.Region), kind}
+	return readRecord{attempt.SentAt, attempt.AnsweredAt, balance, account, attempt.Token, 0, uint8(attempt.Region), kind}
 }
 
 // DeclareAccountSet makes RecordSnapshot also check the sum of every snapshot of exactly these distinct accounts,

@@ -163,9 +163,11 @@ func (p *checkPass) checkAccount(account AccountIndex) {
 		p.addWrite(WriteIndex(index), account)
 	}
 	for _, index := range reads {
-		read := p.reads.get(int(index))
-		p.timeline.addQuery(query{read: read, region: read.region}, read.sentAt, read.answeredAt)
+		if read := p.reads.get(int(index)); read.kind != SessionRead {
+			p.timeline.addQuery(query{read: read, region: read.region}, read.sentAt, read.answeredAt)
+		}
 	}
+	p.checkSessionReads(account, reads)
 	p.checkFreezes(account)
 	getSubject := func() string { return p.options.GetAccountID(account) }
 	p.sweepTimeline(getSubject)

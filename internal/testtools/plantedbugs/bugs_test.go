@@ -20,6 +20,9 @@ var scenarioBugs = []plantedBug{
 	{"review_every_waiting_debit", "", []substitution{
 		{"core/shard/borrow/review.go", "shortQueueLength = 64", "shortQueueLength = 1 << 30"},
 	}},
+	{"session_read_skips_arrivals", "", []substitution{
+		{"core/shard/session.go", " && r.History.GetArrivalCount() >= required.ArrivalCount", ""},
+	}},
 	{"hand_back_to_slow_node", "", []substitution{
 		{"core/raftgroup/leader_choice.go", "return g.isAvoided(preferred) && ", "return false && "},
 	}},
@@ -221,6 +224,21 @@ var plantedBugs = []plantedBug{
 	}},
 	{"no_relay_between_nodes", "partition", []substitution{
 		{"core/relay/relay.go", "if target.check == nil {\n\t\ttarget.check = &linkCheck", "if false {\n\t\ttarget.check = &linkCheck"},
+	}},
+	{"session_read_skips_credits", "", []substitution{
+		{"core/shard/session.go", "range required.CreditSources {", "range required.CreditSources[:0] {"},
+	}},
+	{"session_read_skips_own_write", "pause,local_delay,loss", []substitution{
+		{"core/shard/session.go", "r.GetClock() >= required.Clock && ", ""},
+	}},
+	{"session_read_skips_cut", "", []substitution{
+		{"core/shard/session.go", "cut.NewVector(operation.Token)", "cut.NewVector(nil)"},
+	}},
+	{"read_token_omits_other_regions", "", []substitution{
+		{"core/shard/session.go", "if origin != r.turn.Region {", "if origin < 0 {"},
+	}},
+	{"stale_replica_answers_session_read", "partition,pause", []substitution{
+		{"core/raftgroup/freshness.go", " && g.freshness.reached.time >= start", ""},
 	}},
 	{"ignore_consistency_token", "", []substitution{
 		{"core/shard/read.go", "required := cut.NewVector(operation.Token)", "required := cut.NewVector(nil)"},

@@ -133,7 +133,7 @@ func (s *simulation) sendOperation(
 		result := new(pb.Result)
 		switch err := server.ConvertError(response); {
 		case err != nil:
-			result.Response = &pb.Result_Error{Error: &pb.OperationError{Code: int32(status.Code(err)), Message: response.GetMessage()}}
+			result.Response = &pb.Result_Error{Error: &pb.OperationError{Code: int32(status.Code(err)), Message: response.GetMessage(), Details: response.GetDetails()}}
 		case request.GetOperation() == wire.Operation_GET_ACCOUNT:
 			result.Response = &pb.Result_Account{Account: converter.RenderAccount(request, response)}
 		case request.GetOperation() == wire.Operation_GET_PAYMENT:

@@ -146,12 +146,16 @@ func (c *client) readAccount(from reader, account checker.AccountIndex, accountI
 			c.s.checker.RecordPendingCreditsRead(account, from.addToken(attempt), state)
 		default:
 			c.s.counters["sim_reads"]++
-			if len(c.payments) > 0 && attempt.SentAt >= c.payments[0].startTime+c.s.options.WarmUp {
-				c.readLatencies = append(c.readLatencies, attempt.AnsweredAt-attempt.SentAt)
-			}
+			c.recordReadLatency(attempt)
 			c.s.checker.RecordRead(account, from.addToken(attempt), state)
 		}
 	})
+}
+
+func (c *client) recordReadLatency(attempt checker.Attempt) {
+	if len(c.payments) > 0 && attempt.SentAt >= c.payments[0].startTime+c.s.options.WarmUp {
+		c.readLatencies = append(c.readLatencies, attempt.AnsweredAt-attempt.SentAt)
+	}
 }
 
 // sendRead sends a read of accounts that are known to be open, account among them, and calls handle if it succeeds.
@@ -217,6 +221,7 @@ type Metrics struct {
 	LocalP99Millis    float64 `json:"local_p99_ms"`
 	P99Millis         float64 `json:"p99_ms"`
 	P999Millis        float64 `json:"p999_ms"`
+	ReadP50Millis     float64 `json:"read_p50_ms"`
 	ReadP99Millis     float64 `json:"read_p99_ms"`
 }
 
@@ -255,7 +260,7 @@ func (c *client) computeMetrics() Metrics {
 		FalseRefusalShare: falseRefusalCount / max(paymentCount, 1),
 		LocalP50Millis:    getQuantileMillis(local, 0.5), LocalP99Millis: getQuantileMillis(local, 0.99),
 		P99Millis: getQuantileMillis(all, 0.99), P999Millis: getQuantileMillis(all, 0.999),
-		ReadP99Millis: getQuantileMillis(c.readLatencies, 0.99),
+		ReadP50Millis: getQuantileMillis(c.readLatencies, 0.5), ReadP99Millis: getQuantileMillis(c.readLatencies, 0.99),
 	}
 }
 

@@ -39,6 +39,7 @@ func (t *randomTraffic) sendPayeeBurst() {
 			client.scheduleLoad(random.drawUniform(2*length), func() { t.readPayee(payee, t.s.getOwner(t.accountIDs[payee])) })
 		}
 	}
+	client.scheduleLoad(random.drawUniform(2*length), func() { t.startSession(payee, t.s.getOwner(t.accountIDs[payee]), nil) })
 	client.scheduleArrival(random.drawUniform(60*time.Millisecond), t.sendPayeeBurst)
 }
 
@@ -49,7 +50,10 @@ func (t *randomTraffic) sendCredit(payee checker.AccountIndex) {
 		Kind: pb.PaymentKind_transfer, ID: t.s.mintOrderedID(home), Account: t.drawAccount(t.funders), Payee: payee, Amount: t.drawAmount(),
 	}
 	amount := credit.Amount
-	react := func(_ *payment, region int) {
+	react := func(sent *payment, region int) {
+		if t.s.random.drawChance(0.5) {
+			t.startSession(payee, region, sent)
+		}
 		t.readPayee(payee, drawElement(t.s.random, home, region))
 		t.spendCredit(payee, amount)
 	}
@@ -103,7 +107,11 @@ func (t *randomTraffic) spendCredit(payee checker.AccountIndex, amount int64) {
 	if debit.ID = t.s.mintOrderedID(region); random.drawChance(0.3) {
 		debit.Kind, debit.Payee = pb.PaymentKind_transfer, t.drawAccount(t.funders)
 	}
-	t.sendWithDuplicates(debit, func(*payment, int) { t.s.counters["sim_spent_credits"]++ })
+	t.sendWithDuplicates(debit, func(sent *payment, region int) {
+		if t.s.counters["sim_spent_credits"]++; random.drawChance(0.5) {
+			t.startSession(payee, region, sent)
+		}
+	})
 }
 
 // getPayeeBalance returns an opening balance. With one, a debit can commit before the credit that it follows.

@@ -300,6 +300,7 @@ func TestRolledBackCutOffRegionDoesNotSpendTwice(t *testing.T) {
 			r.changeNodeBlocks(1, r.us, r.eu)
 		}
 		r.withdrawAndRollBack(r.us[0], r.us...)
+		clear(r.termWinners) // No disk remembers the terms after the copies, so they can be won again. That is part of the known bug.
 		r.changeNodeBlocks(1, r.us, r.eu)
 		startProcesses(r.us...)
 		r.runFor(3 * time.Second)

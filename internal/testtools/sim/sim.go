@@ -57,6 +57,8 @@ type Options struct {
 	SlowShare float64
 	// ClientCount applies with ChargesCPU, and is the number of SDK clients per region. With 0, each operation is a unary call.
 	ClientCount int
+	// ReadsInSession makes the account reads of Workload session reads, with the token of the account's last payment.
+	ReadsInSession bool
 	// SkipsVerification ends the run when the load has been answered. Only the answers are then checked, not the final state.
 	SkipsVerification bool
 	// ChangeMembership adds, drains and removes nodes of two regions during the load.

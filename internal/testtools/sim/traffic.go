@@ -285,6 +285,8 @@ func (t *randomTraffic) sendFollowUp(sent *payment, region int, outcome checker.
 		t.sendLookup(sent)
 	case draw < 35 && account < t.late.start:
 		client.listEntries(from, account, t.accountIDs[account], int32(drawLogUniform(random, 5, server.MaxPageSize)))
+	case draw >= 80 && draw < 92 && outcome == checker.Confirmed:
+		t.startSession(account, from.region, sent)
 	case draw < 60 && account < t.closed.end:
 		client.readSnapshot(from, t.closedSet, t.accountIDs[t.closed.start:t.closed.end])
 	default:
@@ -318,6 +320,9 @@ func (t *randomTraffic) lookUpPayment(sent *payment, region int, answered func(c
 	t.s.sendOperation(region, operation, "", server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
 		outcome := checker.ParseResult(result)
 		t.s.checker.RecordLookup(sent.index, attempt, outcome)
+		if outcome == checker.Confirmed {
+			sent.token = result.GetPayment().GetConsistencyToken()
+		}
 		answered(outcome)
 	})
 }

@@ -29,7 +29,9 @@ func (s *simulation) newTraffic() traffic {
 	if err != nil {
 		failRun("workload: %w", err)
 	}
-	return &fileTraffic{s: s, workload: source, retried: map[uint64]*payment{}, followed: map[uint64]*payment{}}
+	return &fileTraffic{
+		s: s, workload: source, retried: map[uint64]*payment{}, followed: map[uint64]*payment{}, lastPayments: map[checker.AccountIndex]*payment{},
+	}
 }
 
 func (s *simulation) getOwner(id string) int {
@@ -51,6 +53,8 @@ type fileTraffic struct {
 	retried map[uint64]*payment
 	// followed holds those that a capture, void or refund will follow.
 	followed map[uint64]*payment
+	// lastPayments has each account's last confirmed payment, with Options.ReadsInSession.
+	lastPayments map[checker.AccountIndex]*payment
 }
 
 var paymentKinds = map[workload.Kind]pb.PaymentKind{
@@ -93,7 +97,10 @@ func (t *fileTraffic) startLoad() {
 
 func (t *fileTraffic) sendOperation(operation workload.Operation) {
 	client, account := t.s.client, checker.AccountIndex(operation.Account)
-	if operation.Kind == workload.Read {
+	if operation.Kind == workload.Read && t.s.options.ReadsInSession {
+		client.readInSession(newSession(account, t.getAccountID(account), t.lastPayments[account]), operation.Region, nil)
+		return
+	} else if operation.Kind == workload.Read {
 		client.readAccount(reader{region: operation.Region}, account, t.getAccountID(account))
 		return
 	}
@@ -106,6 +113,9 @@ func (t *fileTraffic) sendOperation(operation workload.Operation) {
 	client.sendPayment(sent, operation.Region, server.DefaultTimeout, func(outcome checker.Outcome) {
 		if outcome != checker.Confirmed || sent.finalAnswerCount > 1 || !client.isLoading {
 			return
+		}
+		if t.s.options.ReadsInSession {
+			t.lastPayments[sent.Account] = sent
 		}
 		client.readBalance(operation.Reaction.Read, operation.Region, sent.Payee, t.getAccountID(sent.Payee))
 		if operation.Reaction.HasSpend {

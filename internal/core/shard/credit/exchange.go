@@ -21,7 +21,11 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-var creditLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 1 << 20, ResendTimeout: timing.ReplyTimeout}
+// A session read takes one credit of a payment as proof of all that it has for the same shard, so they share a batch.
+var creditLimits = stream.Limits{
+	BatchSize: 64 << 10, WindowSize: 1 << 20, ResendTimeout: timing.ReplyTimeout,
+	AreInseparable: func(first, second []byte) bool { return postings.GetTimestamp(first) == postings.GetTimestamp(second) },
+}
 
 // maxCreditBacklog is the volume of uncommitted credits to one shard at which transfers to it are turned away.
 const maxCreditBacklog = 2 << 20

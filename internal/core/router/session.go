@@ -1,0 +1,88 @@
+package router
+
+import (
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// A session read goes to its shard's leader, with which the node exchanges batches anyway, so it adds no packet. The leader also has
+// the client's last write, which a follower applies only with the next append. The read moves on to the other replicas when the leader
+// is unknown, silent or too far behind.
+
+// resolveSessionToken sets what a session read must wait for. That is only what concerns its account's shard.
+func (r *Router) resolveSessionToken(request *wire.Request, positions []token.Position) {
+	required, shard := request.Session, r.turn.GetShard(request.Account)
+	required.Reset()
+	for _, position := range positions {
+		switch {
+		case !position.CoversAccount(request.Account):
+		case int(position.Region) != r.turn.Region || int(position.ShardCount) != r.turn.ShardCount:
+			request.Token[position.Region] = max(request.Token[position.Region], position.Timestamp)
+		case int(position.Shard) == shard:
+			required.Clock, required.ArrivalCount = max(required.Clock, position.Timestamp), max(required.ArrivalCount, position.ArrivalCount)
+		default:
+			required.CreditSources = append(required.CreditSources, uint32(position.Shard))
+			required.CreditTimestamps = append(required.CreditTimestamps, position.Timestamp)
+		}
+	}
+}
+
+// appendReplicas appends the replicas of shard in the order of preference: the leader, this node, and the others.
+func (r *Router) appendReplicas(replicas []config.NodeID, shard int) []config.NodeID {
+	if leader := r.turn.Leaders[shard]; leader.Term != 0 {
+		replicas = append(replicas, leader.Node)
+	}
+	placement := r.turn.Placement[r.turn.Region][shard]
+	if slices.Contains(placement, r.turn.Node) && !slices.Contains(replicas, r.turn.Node) {
+		replicas = append(replicas, r.turn.Node)
+	}
+	for _, node := range placement {
+		if !slices.Contains(replicas, node) {
+			replicas = append(replicas, node)
+		}
+	}
+	return replicas
+}
+
+// isSilent reports whether node has sent nothing for a SweepInterval since it was sent a session read.
+func (r *Router) isSilent(node config.NodeID) bool {
+	sendTime, isAwaited := r.awaitedReplicas[node]
+	return isAwaited && r.turn.Now-sendTime >= SweepInterval
+}
+
+// ObserveEnvelope is called for every envelope from a node of the region.
+func (r *Router) ObserveEnvelope(from config.NodeID) { delete(r.awaitedReplicas, from) }
+
+// startSessionRead begins a pass over the replicas. Only the first pass skips a silent leader, whose silence may be a lost message.
+func (r *Router) startSessionRead(call *pendingCall) {
+	isFirstPass := call.resendTime == 0
+	call.resendTime, call.nextReplica = r.turn.Now+ResendInterval, 0
+	if !isFirstPass || !r.tryNextReplica(call) {
+		var buffer [2 * config.ReplicaCount]config.NodeID
+		r.sendSessionRead(call, r.appendReplicas(buffer[:0], call.shard), 0)
+	}
+}
+
+// tryNextReplica sends call to the next replica of its pass that is not silent, and reports whether there was one.
+func (r *Router) tryNextReplica(call *pendingCall) bool {
+	var buffer [2 * config.ReplicaCount]config.NodeID
+	replicas := r.appendReplicas(buffer[:0], call.shard)
+	for index := int(call.nextReplica); index < len(replicas); index++ {
+		if !r.isSilent(replicas[index]) {
+			r.sendSessionRead(call, replicas, index)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Router) sendSessionRead(call *pendingCall, replicas []config.NodeID, index int) {
+	call.replica, call.nextReplica = replicas[index], uint8(index+1)
+	if _, isAwaited := r.awaitedReplicas[call.replica]; !isAwaited && call.replica != r.turn.Node {
+		r.awaitedReplicas[call.replica] = r.turn.Now
+	}
+	r.appendCall(r.outbox.GetEnvelope(call.replica, false), call)
+}

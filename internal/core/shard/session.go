@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/query"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// sessionReads answers the reads with consistency=session from a replica's applied state, whether it leads or not. It needs no quorum
+// round and no other shard, and watches no account. A replica that cannot answer says NOT_LEADER, and the router tries another.
+type sessionReads struct {
+	replica *Replica
+	reader  *query.Reader
+	// entryWaiters lack a posting of this region, and cutWaiters a cut. The latter can be many, for as long as a partition lasts.
+	entryWaiters, cutWaiters []*call.Operation
+	cutNumber                uint64
+	sweepTimer               timing.Timer
+}
+
+func newSessionReads(replica *Replica) *sessionReads {
+	s := &sessionReads{replica: replica}
+	s.reader = query.NewReader(query.NewEnvironment(replica.turn), replica.Ledger, s.sendReply)
+	return s
+}
+
+func (s *sessionReads) serveCall(from call.Caller, received *wire.Call) {
+	now := s.replica.turn.Now
+	s.serveRead(&call.Operation{
+		Request: received.Request, Caller: from, CallID: received.Id, Times: received.Times.StampArrival(now),
+		Deadline: now + time.Duration(received.TimeoutMs)*time.Millisecond,
+	})
+}
+
+func (s *sessionReads) canAnswer() bool {
+	r := s.replica
+	return r.group != nil && r.turn.Err == nil && r.Files.IsCurrent() && !r.isDisputed() && r.group.IsFreshSince(r.turn.Now-timing.MaxSessionLag)
+}
+
+func (s *sessionReads) serveRead(operation *call.Operation) {
+	switch r := s.replica; {
+	case operation.IsExpired(r.turn.Now):
+	case !s.canAnswer():
+		s.declineRead(operation)
+	case !r.History.GetCut().Vector.Covers(new(cut.NewVector(operation.Token))):
+		s.cutWaiters = append(s.cutWaiters, operation)
+	case !s.hasPostings(operation.Session):
+		s.entryWaiters = append(s.entryWaiters, operation)
+	case !s.reader.DeferAccountRead(operation, s.replyWithAccount):
+		s.replyWithAccount(operation)
+	}
+}
+
+// hasPostings reports whether the replica has this region's postings that required names.
+func (s *sessionReads) hasPostings(required *wire.SessionRead) bool {
+	r := s.replica
+	for index, source := range required.CreditSources {
+		// A cut also covers a position for which its source has sent no credit here.
+		if max(r.GetCreditTimestamp(int(source)), r.History.GetCut().Vector[r.turn.Region]) < required.CreditTimestamps[index] {
+			return false
+		}
+	}
+	return r.GetClock() >= required.Clock && r.History.GetArrivalCount() >= required.ArrivalCount
+}
+
+// replyWithAccount requires that the replica has covered the operation's token.
+func (s *sessionReads) replyWithAccount(operation *call.Operation) {
+	r := s.replica
+	key, found := r.Accounts.FindAccount([]byte(operation.Account))
+	switch {
+	case !s.canAnswer(), !found && r.leader == nil:
+		s.declineRead(operation)
+		return
+	case !found: // Only a linearizable read may deny that an account exists.
+		r.leader.serveRead(operation, s.replyWithAccount)
+		return
+	}
+	response, err := s.reader.NewAccountResponse(operation, new(r.Accounts.GetAccount(key)))
+	if s.reader.HandleError(operation, err, s.replyWithAccount) {
+		return
+	}
+	if r.turn.Counters["session_reads"]++; r.leader != nil {
+		r.leader.placer.Policy.ObserveRead(key)
+	} else {
+		r.turn.Counters["follower_session_reads"]++
+	}
+	response.Position = s.buildPosition()
+	s.sendReply(operation, response)
+}
+
+// buildPosition describes the applied state for the read's token. It names the last postings, and not the later clock or cut: an idle
+// region cuts only once a second, for which a read in another region would wait.
+func (s *sessionReads) buildPosition() *wire.Position {
+	r := s.replica
+	position := &wire.Position{
+		Cut: make([]uint64, r.turn.RegionCount), LatestTimestamp: r.History.GetLatest(r.turn.Region), ArrivalCount: r.History.GetArrivalCount(),
+	}
+	for origin := range position.Cut {
+		if origin != r.turn.Region {
+			position.Cut[origin] = min(r.History.GetCut().Vector[origin], r.History.GetLatest(origin))
+		}
+	}
+	return position
+}
+
+func (s *sessionReads) declineRead(operation *call.Operation) {
+	s.replica.turn.Counters["session_reads_declined"]++
+	s.sendReply(operation, &wire.Response{Code: wire.Code_NOT_LEADER})
+}
+
+// sendReply adds no packet under load: the outbox sends a read's reply with those of the next commit.
+func (s *sessionReads) sendReply(operation *call.Operation, response *wire.Response) {
+	r := s.replica
+	response.RestoreCount = r.turn.Cluster.CountRestores()
+	r.services.Outbox.SendReply(operation.Caller.Node, operation.CallID, response).Times = operation.Times.StampAnswer(r.turn.Now)
+}
+
+// observeApplied follows each entry.
+func (s *sessionReads) observeApplied() {
+	if number := s.replica.History.GetCut().Number; number != s.cutNumber {
+		s.cutNumber = number
+		s.pollWaiters(&s.cutWaiters)
+	}
+	s.pollWaiters(&s.entryWaiters)
+}
+
+func (s *sessionReads) pollWaiters(list *[]*call.Operation) {
+	waiters := *list
+	*list = nil
+	for _, operation := range waiters {
+		s.serveRead(operation)
+	}
+}
+
+// handleTick drops the expired reads, and declines the others if the replica has fallen behind.
+func (s *sessionReads) handleTick() {
+	if s.replica.turn.ClusterVersion >= version.V6 {
+		s.replica.group.EnableFreshness()
+	}
+	if s.reader.Tick(); s.sweepTimer.TryFire(s.replica.turn.Now, timing.MaxSessionLag/10) {
+		s.pollWaiters(&s.cutWaiters)
+		s.pollWaiters(&s.entryWaiters)
+	}
+}
