@@ -59,6 +59,9 @@ func (r *restoreNodeCommand) serveRestore(ctx context.Context) (err error) {
 	if r.Cluster, err = config.LoadAccepted(r.ConfigPath, time.Now()); err != nil {
 		return err
 	}
+	if id, found := r.Cluster.FindNode(r.name); found && r.Cluster.IsGateway(id) {
+		return fmt.Errorf("--name is %q, a gateway, which has no data to restore; leave it running, or start it after the restore", r.name)
+	}
 	if err := r.resolveDataDirectory(); err != nil {
 		return err
 	}

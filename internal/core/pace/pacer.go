@@ -29,6 +29,8 @@ const (
 	// A stream is busy if it sends busyBatchCount batches in one period, which timing.MaxBatchInterval still allows.
 	period         = 200 * time.Millisecond
 	busyBatchCount = 6
+	// With stallWeight, an idle gateway that loses a fifth of its time seems as loaded as a healthy one at peak.
+	stallWeight = 3
 	// maxDirectStreamCount is the number of equally busy streams that a loaded leader serves itself.
 	maxDirectStreamCount = 8
 )
@@ -39,6 +41,8 @@ type NodeState struct {
 	RoundInterval time.Duration
 	// Utilization is the busy fraction of the CPU in the last period.
 	Utilization float64
+	// StallShare is the fraction of its time that the node's machine keeps losing in stalls, or 0.
+	StallShare float64
 	// IsLeader means that the node leads a shard.
 	IsLeader, IsGateway bool
 	// SettingsDigest changes with the region's nodes and the revoked certificates.
@@ -57,6 +61,12 @@ type Advice struct {
 	IsNotServing bool
 	// PrefersGateways means that the node is a loaded leader, and that the stream has a small share of its clients' operations.
 	PrefersGateways bool
+}
+
+// GetLoadPercent returns the number by which clients compare gateways. A stall makes every payment in it late, so it counts for more
+// than the same time of work.
+func (a *Advice) GetLoadPercent() uint32 {
+	return uint32(100 * min(a.Utilization+stallWeight*a.StallShare, 1))
 }
 
 // Pacer advises the clients of a node's Execute streams. It is safe for concurrent use, and asks for nothing until SetNodeState.

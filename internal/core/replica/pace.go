@@ -26,6 +26,9 @@ func (h *Host) updatePace() {
 	if h.options.Pacer == nil {
 		return
 	}
+	if h.groupNode.meter.IsStalling() {
+		state.StallShare = h.groupNode.meter.GetStallShare()
+	}
 	if h.options.SampleUtilization != nil {
 		state.Utilization = h.options.SampleUtilization()
 	}
