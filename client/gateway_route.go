@@ -81,7 +81,7 @@ func (r *gatewayRoute) selectGateway(previous *node) *node {
 	return nil
 }
 
-// update runs once per tick, and when a node recovers. It selects the nodes that need a stream.
+// update runs periodically, and when a node recovers. It selects the nodes that need a stream.
 func (r *gatewayRoute) update(now time.Time) {
 	r.rankGateways()
 	r.assignRoles(r.selectPair(now))

@@ -13,6 +13,8 @@ import (
 const (
 	// tickInterval is the resolution of back-off and silence detection. Deadlines are checked on every second tick.
 	tickInterval = 10 * time.Millisecond
+	// routeTickCount is the number of ticks between two updates of the gatewayRoute. A change to the standby needs none.
+	routeTickCount = 4
 
 	initialBackoff     = 20 * time.Millisecond
 	maxBackoff         = 250 * time.Millisecond
@@ -156,8 +158,11 @@ func (c *Client) runMonitor() {
 		case <-c.lifetime.Done():
 			return
 		case <-c.retries.nodeRecovered:
+			c.route.update(time.Now())
 		case <-ticker.C:
-			tickCount++
+			if tickCount++; tickCount%routeTickCount == 0 {
+				c.route.update(time.Now())
+			}
 			for _, node := range c.getNodes() {
 				if node.failure.Load() == node.unselected {
 					continue
@@ -168,7 +173,6 @@ func (c *Client) runMonitor() {
 			}
 		}
 		now := time.Now()
-		c.route.update(now)
 		if due := c.retries.takeDue(now, c.hasResponsiveNode() || c.findRejection() != nil); len(due) > 0 {
 			c.dispatchOperations(due, now)
 		}

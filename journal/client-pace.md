@@ -135,6 +135,8 @@ no proxies, as it had before.
 
 ## The rules at b49466a
 
+[Gateways](gateway-role.md) have since replaced the redirects, and the intervals below now apply only to a loaded node.
+
 - A shard has one partial entry in flight, or two if a client's batch waits, and on average at most one per millisecond. On one core that
   **round interval** grows from 3 to 6 ms with the node's **load**, which is full at 800 KB of entries per second,
   or with envelopes to 16 shard leaders in 200 ms. Everything that
