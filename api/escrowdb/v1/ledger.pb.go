@@ -6671,7 +6671,7 @@ type ResultBatch struct {
 	PrefersGateways bool `protobuf:"varint,4,opt,name=prefers_gateways,json=prefersGateways,proto3" json:"prefers_gateways,omitempty"`
 	// The node is a gateway that drains, or knows no leader. New operations should go to another node.
 	NotServing bool `protobuf:"varint,5,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
-	// How busy the node's CPU is, from 0 to 100, and how many Execute streams it has.
+	// How busy the node's CPU is, from 0 to 100, raised while its machine stalls, and how many Execute streams it has.
 	LoadPercent uint32 `protobuf:"varint,6,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
 	StreamCount uint32 `protobuf:"varint,7,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
 	// Changes when GetStatus may list other nodes or revoked certificates.
