@@ -71,7 +71,7 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 	flags.BoolVar(&options.SkipWitnessCheck, "skip-witness-check", false,
 		"vote without a witness's confirmation that the disk is current; a rolled-back disk can then lose confirmed payments")
 	flags.DurationVar(&options.RecreationDelay, "recreate-after", recreation.DefaultDelay,
-		"how long a node must be silent before its replicas are re-created on others; 0 for never")
+		"how long a node must be silent before its replicas are re-created on others; 0 for never, also for a slow node")
 	flags.StringVar(&options.ProfileAddress, "pprof", "", "loopback host:port on which to serve /debug/pprof/")
 	for _, name := range []string{"config", "name", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))

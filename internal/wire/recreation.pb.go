@@ -30,8 +30,12 @@ type NodeReport struct {
 	AvailableMemory uint64           `protobuf:"varint,2,opt,name=available_memory,json=availableMemory,proto3" json:"available_memory,omitempty"`
 	AvailableDisk   uint64           `protobuf:"varint,3,opt,name=available_disk,json=availableDisk,proto3" json:"available_disk,omitempty"`
 	Replicas        []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Cluster version 6.
+	Lateness *Lateness `protobuf:"bytes,160,opt,name=lateness,proto3" json:"lateness,omitempty"`
+	// The machine keeps stalling, enough to delay commits as a follower, and not because of its load. Cluster version 6.
+	NeedsReplacement bool `protobuf:"varint,161,opt,name=needs_replacement,json=needsReplacement,proto3" json:"needs_replacement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -92,6 +96,93 @@ func (x *NodeReport) GetReplicas() []*ReplicaReport {
 	return nil
 }
 
+func (x *NodeReport) GetLateness() *Lateness {
+	if x != nil {
+		return x.Lateness
+	}
+	return nil
+}
+
+func (x *NodeReport) GetNeedsReplacement() bool {
+	if x != nil {
+		return x.NeedsReplacement
+	}
+	return false
+}
+
+// Lateness describes the sender's machine over the last seconds.
+type Lateness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of the time in which its timers or syncs were overdue.
+	LateShare float32 `protobuf:"fixed32,1,opt,name=late_share,json=lateShare,proto3" json:"late_share,omitempty"`
+	// It stalls repeatedly, and not through the work of its process.
+	IsSlow bool `protobuf:"varint,2,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// If it has recently given up leadership because it was late, its late share at that time.
+	LeaderShare float32 `protobuf:"fixed32,3,opt,name=leader_share,json=leaderShare,proto3" json:"leader_share,omitempty"`
+	// It leads a group whose preferred leader is slow, or has a leader_share.
+	IsSubstitute  bool `protobuf:"varint,4,opt,name=is_substitute,json=isSubstitute,proto3" json:"is_substitute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lateness) Reset() {
+	*x = Lateness{}
+	mi := &file_internal_wire_recreation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lateness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lateness) ProtoMessage() {}
+
+func (x *Lateness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recreation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lateness.ProtoReflect.Descriptor instead.
+func (*Lateness) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lateness) GetLateShare() float32 {
+	if x != nil {
+		return x.LateShare
+	}
+	return 0
+}
+
+func (x *Lateness) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+func (x *Lateness) GetLeaderShare() float32 {
+	if x != nil {
+		return x.LeaderShare
+	}
+	return 0
+}
+
+func (x *Lateness) GetIsSubstitute() bool {
+	if x != nil {
+		return x.IsSubstitute
+	}
+	return false
+}
+
 // ReplicaReport describes one running replica.
 type ReplicaReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -109,7 +200,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_wire_recreation_proto_msgTypes[1]
+	mi := &file_internal_wire_recreation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -121,7 +212,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recreation_proto_msgTypes[1]
+	mi := &file_internal_wire_recreation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -134,7 +225,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -195,7 +286,7 @@ type PlacementSummary struct {
 
 func (x *PlacementSummary) Reset() {
 	*x = PlacementSummary{}
-	mi := &file_internal_wire_recreation_proto_msgTypes[2]
+	mi := &file_internal_wire_recreation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +298,7 @@ func (x *PlacementSummary) String() string {
 func (*PlacementSummary) ProtoMessage() {}
 
 func (x *PlacementSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recreation_proto_msgTypes[2]
+	mi := &file_internal_wire_recreation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +311,7 @@ func (x *PlacementSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementSummary.ProtoReflect.Descriptor instead.
 func (*PlacementSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlacementSummary) GetSettingsDigest() uint64 {
@@ -263,7 +354,7 @@ type RegionPlacement struct {
 
 func (x *RegionPlacement) Reset() {
 	*x = RegionPlacement{}
-	mi := &file_internal_wire_recreation_proto_msgTypes[3]
+	mi := &file_internal_wire_recreation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +366,7 @@ func (x *RegionPlacement) String() string {
 func (*RegionPlacement) ProtoMessage() {}
 
 func (x *RegionPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recreation_proto_msgTypes[3]
+	mi := &file_internal_wire_recreation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +379,7 @@ func (x *RegionPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionPlacement.ProtoReflect.Descriptor instead.
 func (*RegionPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_recreation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegionPlacement) GetMembershipVersion() uint64 {
@@ -309,13 +400,21 @@ var File_internal_wire_recreation_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recreation_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/recreation.proto\x12\rescrowdb.wire\"\xc7\x01\n" +
+	"\x1einternal/wire/recreation.proto\x12\rescrowdb.wire\"\xab\x02\n" +
 	"\n" +
 	"NodeReport\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12)\n" +
 	"\x10available_memory\x18\x02 \x01(\x04R\x0favailableMemory\x12%\n" +
 	"\x0eavailable_disk\x18\x03 \x01(\x04R\ravailableDisk\x128\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1c.escrowdb.wire.ReplicaReportR\breplicas\"\xb8\x01\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1c.escrowdb.wire.ReplicaReportR\breplicas\x124\n" +
+	"\blateness\x18\xa0\x01 \x01(\v2\x17.escrowdb.wire.LatenessR\blateness\x12,\n" +
+	"\x11needs_replacement\x18\xa1\x01 \x01(\bR\x10needsReplacement\"\x8a\x01\n" +
+	"\bLateness\x12\x1d\n" +
+	"\n" +
+	"late_share\x18\x01 \x01(\x02R\tlateShare\x12\x17\n" +
+	"\ais_slow\x18\x02 \x01(\bR\x06isSlow\x12!\n" +
+	"\fleader_share\x18\x03 \x01(\x02R\vleaderShare\x12#\n" +
+	"\ris_substitute\x18\x04 \x01(\bR\fisSubstitute\"\xb8\x01\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x19\n" +
@@ -345,21 +444,23 @@ func file_internal_wire_recreation_proto_rawDescGZIP() []byte {
 	return file_internal_wire_recreation_proto_rawDescData
 }
 
-var file_internal_wire_recreation_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_recreation_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_recreation_proto_goTypes = []any{
 	(*NodeReport)(nil),       // 0: escrowdb.wire.NodeReport
-	(*ReplicaReport)(nil),    // 1: escrowdb.wire.ReplicaReport
-	(*PlacementSummary)(nil), // 2: escrowdb.wire.PlacementSummary
-	(*RegionPlacement)(nil),  // 3: escrowdb.wire.RegionPlacement
+	(*Lateness)(nil),         // 1: escrowdb.wire.Lateness
+	(*ReplicaReport)(nil),    // 2: escrowdb.wire.ReplicaReport
+	(*PlacementSummary)(nil), // 3: escrowdb.wire.PlacementSummary
+	(*RegionPlacement)(nil),  // 4: escrowdb.wire.RegionPlacement
 }
 var file_internal_wire_recreation_proto_depIdxs = []int32{
-	1, // 0: escrowdb.wire.NodeReport.replicas:type_name -> escrowdb.wire.ReplicaReport
-	3, // 1: escrowdb.wire.PlacementSummary.regions:type_name -> escrowdb.wire.RegionPlacement
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: escrowdb.wire.NodeReport.replicas:type_name -> escrowdb.wire.ReplicaReport
+	1, // 1: escrowdb.wire.NodeReport.lateness:type_name -> escrowdb.wire.Lateness
+	4, // 2: escrowdb.wire.PlacementSummary.regions:type_name -> escrowdb.wire.RegionPlacement
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recreation_proto_init() }
@@ -373,7 +474,7 @@ func file_internal_wire_recreation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recreation_proto_rawDesc), len(file_internal_wire_recreation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -166,7 +166,7 @@ func PredictShare(report *wire.Lateness) float64 {
 // IsAvoided reports whether the node of report should lead only if no other can. report may be nil.
 func IsAvoided(report *wire.Lateness) bool { return report.GetIsSlow() || report.GetLeaderShare() > 0 }
 
-// IsHarmful reports whether the node of report is slow enough to tell an operator. report may be nil.
+// IsHarmful reports whether the node of report is slow enough to tell an operator, or to be replaced. report may be nil.
 func IsHarmful(report *wire.Lateness) bool {
 	return report.GetIsSlow() && report.GetLateShare() >= harmfulShare
 }

@@ -1,4 +1,4 @@
-// Package recreation decides when and where a region re-creates the replicas of its dead nodes. It only plans changes of the
+// Package recreation decides when and where a region re-creates the replicas of its dead or slow nodes. It only plans changes of the
 // placement: the coordinator commits them, and each group's leader carries them out like an operator's moves.
 package recreation
 
@@ -32,7 +32,8 @@ type Monitor struct {
 	// polledCount is the number of nodes whose turn in this round has passed.
 	polledCount int
 	// nodes is indexed like config.Region.Nodes.
-	nodes []nodeState
+	nodes  []nodeState
+	groups []groupState
 }
 
 type nodeState struct {
@@ -51,6 +52,12 @@ func (n *nodeState) findReplica(number uint32) *wire.ReplicaReport {
 		return replicas[index]
 	}
 	return nil
+}
+
+// hasRoom reports whether the node, which has answered, can take a copy of source. That replaces its departing replica, if it has one.
+func (n *nodeState) hasRoom(source *wire.ReplicaReport) bool {
+	departing := n.findReplica(source.Group)
+	return n.report.AvailableMemory+departing.GetMemorySize() >= source.MemorySize && n.report.AvailableDisk+departing.GetDiskSize() >= source.DiskSize
 }
 
 // NewMonitor returns a Monitor whose first round starts at now.
@@ -82,5 +89,8 @@ func (m *Monitor) Tick(now time.Duration, cluster *config.Cluster, pollNode func
 		return nil
 	}
 	m.roundStart, m.polledCount = now, 0
-	return newPlanner(cluster, m.region, m.nodes).buildPlan()
+	if len(m.groups) != cluster.CountGroups() {
+		m.groups = make([]groupState, cluster.CountGroups())
+	}
+	return newPlanner(cluster, m.region, m.nodes).buildPlan(m.groups)
 }

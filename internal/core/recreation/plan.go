@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/lateness"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -20,6 +21,8 @@ type Plan struct {
 	UnmetConditions []string
 	// MissingCount is the number of target replicas on dead nodes, before Next.
 	MissingCount int
+	// SlowMoveCount is the number of Changes that leave a slow node.
+	SlowMoveCount int
 }
 
 // planner builds one Plan.
@@ -38,7 +41,7 @@ func newPlanner(cluster *config.Cluster, regionIndex int, nodes []nodeState) *pl
 	return &planner{cluster: cluster, regionIndex: regionIndex, region: region, nodes: nodes, nodeIndexes: region.IndexNodesByName()}
 }
 
-func (p *planner) buildPlan() *Plan {
+func (p *planner) buildPlan(groups []groupState) *Plan {
 	if len(p.region.Groups) == 0 {
 		p.region = new(*p.region)
 		p.region.Groups = p.cluster.GetGroups(p.regionIndex)
@@ -48,6 +51,7 @@ func (p *planner) buildPlan() *Plan {
 	for group := p.cluster.CountGroups() - 1; group >= 0; group-- {
 		p.planGroup(group)
 	}
+	p.planSlowGroups(groups)
 	return &p.plan
 }
 
@@ -116,12 +120,14 @@ func (p *planner) isPlaced(group int) bool {
 	})
 }
 
-// cancelRedundantCopy moves a group back to a node that has returned with its replica, unless the new replica votes already.
+// cancelRedundantCopy moves a group back to a node that has returned with its replica, unless the new replica votes already. A slow
+// node counts as returned once it has recovered, or the new one is slow too.
 func (p *planner) cancelRedundantCopy(group int) {
 	placement := p.region.Groups[group]
 	for _, returned := range placement.Departing {
 		for _, created := range placement.Replicas {
-			if created.JoinVersion > returned.JoinVersion && p.getState(returned).findReplica(p.cluster.GetGroupNumber(group)).GetIsVoter() &&
+			isStillSlower := p.getState(returned).report.GetLateness().GetIsSlow() && !lateness.IsHarmful(p.getState(created).report.GetLateness())
+			if created.JoinVersion > returned.JoinVersion && !isStillSlower && p.getState(returned).findReplica(p.cluster.GetGroupNumber(group)).GetIsVoter() &&
 				!p.getState(created).findReplica(p.cluster.GetGroupNumber(group)).GetIsVoter() && p.region.CanMove(placement, created, p.nodeIndexes[returned.Node], p.nodeIndexes) {
 				edited := p.editGroup(group, fmt.Sprintf("returns from %s to %s", created.Node, returned.Node))
 				edited.StartMove(created.Node, returned.Node, p.region.Version)
@@ -131,24 +137,36 @@ func (p *planner) cancelRedundantCopy(group int) {
 	}
 }
 
+// findLeader returns the index in the group's members of one that reports that it leads, and that report, or -1 and nil.
+func (p *planner) findLeader(group int) (int, *wire.ReplicaReport) {
+	for index, member := range p.region.Groups[group].ListMembers() {
+		if reported := p.getState(member).findReplica(p.cluster.GetGroupNumber(group)); reported.GetIsLeader() {
+			return index, reported
+		}
+	}
+	return -1, nil
+}
+
 func (p *planner) replaceReplica(group int, dead config.Replica) {
-	members := p.region.Groups[group].ListMembers()
-	leaderIndex := slices.IndexFunc(members, func(member config.Replica) bool {
-		return p.getState(member).findReplica(p.cluster.GetGroupNumber(group)).GetIsLeader()
-	})
-	if leaderIndex < 0 {
+	leaderIndex, source := p.findLeader(group)
+	if source == nil {
 		p.addUnmetCondition("%s is dead, and %s cannot be re-created: it has no leader", dead.Node, p.cluster.GetGroupName(group))
 		return
 	}
-	target := p.selectTarget(group, dead, p.getState(members[leaderIndex]).findReplica(p.cluster.GetGroupNumber(group)))
+	target := p.selectTarget(group, dead, source)
 	if target == "" || p.cluster.IsShardGroup(group) && !p.region.Groups[group].IsRecreating &&
 		CountRecreatingGroups(p.region.Groups[:p.cluster.ShardCount]) >= maxCopyCount {
 		return
 	}
-	edited := p.editGroup(group, fmt.Sprintf("moves from %s to %s", dead.Node, target))
-	edited.StartMove(dead.Node, target, p.region.Version)
+	p.startRecreation(group, dead, target, leaderIndex, fmt.Sprintf("moves from %s to %s", dead.Node, target))
+}
+
+func (p *planner) startRecreation(group int, moved config.Replica, target string, leaderIndex int, description string) {
+	edited := p.editGroup(group, description)
+	isPreferred := edited.Replicas[0] == moved
+	edited.StartMove(moved.Node, target, p.region.Version)
 	// The elected leader becomes the preferred one, which saves a handover to the new replica.
-	if edited.IsRecreating = true; members[0] == dead && leaderIndex < config.ReplicaCount {
+	if edited.IsRecreating = true; isPreferred && leaderIndex < config.ReplicaCount {
 		edited.Replicas[0], edited.Replicas[leaderIndex] = edited.Replicas[leaderIndex], edited.Replicas[0]
 	}
 }
@@ -201,9 +219,8 @@ func (p *planner) selectTarget(group int, dead config.Replica, source *wire.Repl
 			continue
 		}
 		hasCandidate = true
-		switch departing := state.findReplica(p.cluster.GetGroupNumber(group)); {
-		case state.report.AvailableMemory+departing.GetMemorySize() < source.MemorySize:
-		case state.report.AvailableDisk+departing.GetDiskSize() < source.DiskSize:
+		switch {
+		case !state.hasRoom(source):
 		case loads[index].isReceiving && p.cluster.IsShardGroup(group):
 			mustWait = true
 		case bestIndex < 0 || loads[index].isLess(loads[bestIndex]):

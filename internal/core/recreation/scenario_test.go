@@ -20,7 +20,7 @@ type testRegion struct {
 	cluster *config.Cluster
 	monitor *recreation.Monitor
 	now     time.Duration
-	// conditions maps a node's name to "up", "down", "low-memory" or "low-disk".
+	// conditions maps a node's name to "up", "down", "low-memory", "low-disk", "slow", "slower", "busy" or "large".
 	conditions map[string]string
 	// voters is indexed by group.
 	voters          [][]config.Replica
@@ -31,6 +31,8 @@ type testRegion struct {
 //
 //	init nodes=N zones=Z shards=S      node nI is in zone z((I-1) mod Z)
 //	up|down|low-memory|low-disk NODE...
+//	slow|slower|busy NODE...           late for 20% or 60% of the time, or for 20% through the load
+//	large NODE...                      its replicas have 2 GiB
 //	drain NODE
 //	catch-up                           every group commits its target membership
 //	elect                              the coordinator has a new leader
@@ -62,7 +64,7 @@ func (r *testRegion) runCommand(t *testing.T, data *datadriven.TestData) string 
 		fallthrough
 	case "elect":
 		r.monitor = recreation.NewMonitor(0, recreation.DefaultDelay, r.now)
-	case "up", "down", "low-memory", "low-disk":
+	case "up", "down", "low-memory", "low-disk", "slow", "slower", "busy", "large":
 		for _, argument := range data.CmdArgs {
 			r.conditions[argument.Key] = data.Cmd
 		}
@@ -135,7 +137,7 @@ func (r *testRegion) runTick(t *testing.T, output *strings.Builder) {
 // answerPoll reports the first running voter of a group with a majority as its leader. A shard needs 1 byte of each resource.
 func (r *testRegion) answerPoll(id config.NodeID) {
 	name := r.cluster.GetNode(id).Name
-	report := &wire.NodeReport{MembershipVersion: r.cluster.Regions[0].Version, AvailableMemory: 1, AvailableDisk: 1}
+	report := &wire.NodeReport{MembershipVersion: r.cluster.Regions[0].Version, AvailableMemory: 1, AvailableDisk: 1 << 40}
 	switch r.conditions[name] {
 	case "down":
 		return
@@ -143,6 +145,10 @@ func (r *testRegion) answerPoll(id config.NodeID) {
 		report.AvailableMemory = 0
 	case "low-disk":
 		report.AvailableDisk = 0
+	case "slow", "busy":
+		report.Lateness, report.NeedsReplacement = &wire.Lateness{IsSlow: true, LateShare: 0.2}, r.conditions[name] == "slow"
+	case "slower":
+		report.Lateness, report.NeedsReplacement = &wire.Lateness{IsSlow: true, LateShare: 0.6}, true
 	}
 	for index, group := range r.cluster.GetGroups(0) {
 		member, isMember := group.FindMember(name)
@@ -156,6 +162,9 @@ func (r *testRegion) answerPoll(id config.NodeID) {
 		}
 		if replica.IsVoter && index < r.cluster.ShardCount {
 			replica.MemorySize, replica.DiskSize = 1, 1
+		}
+		if r.conditions[name] == "large" {
+			replica.DiskSize = 2 << 30
 		}
 		report.Replicas = append(report.Replicas, replica)
 	}

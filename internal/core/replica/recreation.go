@@ -2,6 +2,8 @@ package replica
 
 import (
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/lateness"
 	"woodhaven.example/escrowdb/internal/core/recreation"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -20,7 +22,7 @@ type recreationState struct {
 	missingCount int
 }
 
-// tickRecreation polls the region's nodes, and proposes the re-creation of the replicas of dead ones.
+// tickRecreation polls the region's nodes, and proposes the re-creation of the replicas of dead or slow ones.
 func (h *Host) tickRecreation() {
 	state := &h.membership.recreation
 	if h.Err != nil || !h.isCoordinatorLeader() || h.options.RecreationDelay <= 0 {
@@ -41,6 +43,7 @@ func (h *Host) tickRecreation() {
 	if plan.Next != nil {
 		h.Logger.Warn("re-creating replicas", "changes", plan.Changes)
 		h.Counters["recreation_proposals"]++
+		h.Counters["slow_replica_moves"] += uint64(plan.SlowMoveCount)
 		h.ProposeMembership(plan.Next)
 	}
 }
@@ -65,6 +68,9 @@ func (h *Host) buildNodeReport() *wire.NodeReport {
 	}
 	report := &wire.NodeReport{
 		MembershipVersion: h.getMembershipVersion(), AvailableMemory: resources.AvailableMemory, AvailableDisk: resources.AvailableDisk,
+	}
+	if meter := h.groupNode.meter; h.ClusterVersion >= version.V6 {
+		report.Lateness, report.NeedsReplacement = h.groupNode.own, lateness.IsHarmful(h.groupNode.own) && meter.IsStalling() && !meter.IsBusy()
 	}
 	for _, replica := range h.replicas {
 		group, status := replica.GetGroup().Group, replica.GetGroup().GetStatus()

@@ -35,6 +35,15 @@ var scenarioBugs = []plantedBug{
 	{"move_between_equally_slow_nodes", "", []substitution{
 		{"core/lateness/meter.go", "share >= 2*other+slowShare", "share > other"},
 	}},
+	{"replace_the_only_slow_replica", "", []substitution{
+		{"core/recreation/slow.go", "len(slow) > config.ReplicaCount/2", "len(slow) > 0"},
+	}},
+	{"move_slow_replica_to_slow_spare", "", []substitution{
+		{"core/recreation/slow.go", "!spare.report.Lateness.GetIsSlow() && lateness.IsClearlyWorse(p.getState(moved).getLateShare(), spare.getLateShare()) && ", ""},
+	}},
+	{"cancel_copy_from_slow_node", "", []substitution{
+		{"core/recreation/plan.go", "&& !isStillSlower &&", "&& (!isStillSlower || true) &&"},
+	}},
 	{"count_own_work_as_stall", "", []substitution{
 		{"core/lateness/meter.go", "2*cpuTime < elapsed", "true"},
 	}},

@@ -115,7 +115,7 @@ func TestScenarioCatchesBug(t *testing.T) {
 			t.Parallel()
 			output, _ := exec.Command("go", "test", "-overlay", writeOverlay(t, applySubstitutions(t, bug)), "-vet=off",
 				"-run", "^(TestScenarios|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestDebitsOfADryPayer.*)$",
-				"../../core/shard/...", "../../core/lateness", "../../core/raftgroup", "../sim").CombinedOutput()
+				"../../core/shard/...", "../../core/lateness", "../../core/raftgroup", "../../core/recreation", "../sim").CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: ")
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/core/recreation"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
@@ -32,6 +33,8 @@ func (s *simulation) sampleUtilization() float64 {
 func (s *simulation) selectRecreationDelay() {
 	if faults := s.options.Faults; slices.Contains(faults, nodeLossFault) && (len(faults) <= 2 || s.options.Seed%nodeLossSeedInterval == 0) {
 		s.recreationDelay = shortRecreationDelay
+	} else if s.options.SlowShare > 0 {
+		s.recreationDelay = recreation.DefaultDelay
 	}
 }
 

@@ -59,6 +59,7 @@ func startScriptedRun(t *testing.T, options Options, adjust func(*scenario)) *sc
 	s := newSimulation(options)
 	s.scenario = drawScenario(s.random, options)
 	adjust(&s.scenario)
+	s.selectRecreationDelay()
 	s.startCluster()
 	r := &scriptedRun{simulation: s, t: t, traffic: s.newTraffic().(*fileTraffic)}
 	s.checker = checker.New(checker.Options{

@@ -28,12 +28,19 @@ func (p *process) measureTick() time.Duration {
 	return delay
 }
 
-// slowDownCPU gives one machine a busy host.
+// slowDownCPU gives one machine a busy host, or two replicas of one group, which may then move to a spare.
 func (i *injector) slowDownCPU() {
-	target, duration, isActive := i.drawNode(), 500*time.Millisecond+i.drawDuration(), true
-	lostShare := drawLostShare(i.s.random)
-	i.s.logger.Info("slow CPU", "node", target.name, "duration", duration, "lost_share", lostShare)
-	target.repeatStalls(i.s.random, lostShare, func() bool { return isActive })
+	s, targets, duration, isActive := i.s, []*node{i.drawNode()}, 500*time.Millisecond+i.drawDuration(), true
+	if region := targets[0].id.Region(); s.random.drawChance(0.5) {
+		members, nodes := drawElement(s.random, s.cluster.PlaceGroups(region)...), s.regions[region].nodes
+		first := s.random.IntN(len(members))
+		targets, duration = []*node{nodes[members[first].Index()], nodes[members[(first+1)%len(members)].Index()]}, duration+time.Second
+	}
+	for _, target := range targets {
+		lostShare := drawLostShare(s.random)
+		s.logger.Info("slow CPU", "node", target.name, "duration", duration, "lost_share", lostShare)
+		target.repeatStalls(s.random, lostShare, func() bool { return isActive })
+	}
 	i.undoAfter(duration, func() { isActive = false })
 }
 

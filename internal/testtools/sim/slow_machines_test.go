@@ -121,6 +121,21 @@ func TestOverloadOfAllLeadersMovesNone(t *testing.T) {
 	require.Equal(t, handoverCount, run.sumCounter("leadership_handovers"))
 }
 
+func TestGroupOfSlowMachinesMovesToTheSpares(t *testing.T) {
+	// SlowShare turns the re-creation of replicas on. No machine of this seed is slow by chance.
+	run := startChargedLoad(t, Options{Rate: 200, NodeCount: 6, ShardCount: 1, RegionCount: 1, SlowShare: 1e-6})
+	original, startTime := run.cluster.PlaceGroups(regionUS)[0], run.now
+	for _, id := range original {
+		run.slowDown(run.nodes[id.Index()], 0.5, time.Minute)
+	}
+	run.runLoad(45 * time.Second)
+	run.finishRun()
+	require.Less(t, run.getLocalShare(startTime, startTime+5*time.Second), 0.8)
+	require.Greater(t, run.getLocalShare(startTime+35*time.Second, run.now), 0.99)
+	require.Empty(t, run.findMissingReplica(run.regions[regionUS]))
+	require.EqualValues(t, 2, run.sumCounter("slow_replica_moves"), "the third slow replica delays no commit")
+}
+
 func TestHandoverDelaysRequestsLittle(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	run := startChargedLoad(t, Options{Rate: 4000, NodeCount: 6, ShardCount: 2})
