@@ -44,13 +44,14 @@ func (n *node) repeatStalls(random source, lostShare float64, isActive func() bo
 func (s *simulation) startSlowMachines() {
 	for _, machine := range s.nodes {
 		random := source{rand.New(rand.NewPCG(s.options.Seed, uint64(1+machine.index)))}
-		machine.startHostPhase(random, random.drawChance(s.options.SlowShare))
+		machine.startHostPhase(random, random.drawChance(s.options.SlowShare), random.Float64())
 	}
 }
 
-// startHostPhase alternates between slow and healthy phases until the load ends.
-func (n *node) startHostPhase(random source, isSlow bool) {
-	s, duration := n.s, minSlowDuration+random.drawUniform(maxSlowDuration-minSlowDuration)
+// startHostPhase alternates between slow and healthy phases until the load ends. remainingShare is the part of this phase that lies ahead.
+func (n *node) startHostPhase(random source, isSlow bool, remainingShare float64) {
+	s := n.s
+	duration := time.Duration(remainingShare * float64(minSlowDuration+random.drawUniform(maxSlowDuration-minSlowDuration)))
 	if isSlow {
 		lostShare, endTime := drawLostShare(random), s.now+duration
 		s.logger.Info("slow machine", "node", n.name, "lost_share", lostShare, "duration", duration)
@@ -59,7 +60,7 @@ func (n *node) startHostPhase(random source, isSlow bool) {
 	} else {
 		duration = time.Duration(float64(duration) * (1 - s.options.SlowShare) / s.options.SlowShare)
 	}
-	s.client.scheduleLoad(duration, func() { n.startHostPhase(random, !isSlow) })
+	s.client.scheduleLoad(duration, func() { n.startHostPhase(random, !isSlow, 1) })
 }
 
 // followLeaders makes Options.RouteToLeaders follow the elections until the load ends. Like the SDK, the clients learn of a new
