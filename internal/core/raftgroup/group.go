@@ -412,7 +412,7 @@ type Status struct {
 func (g *Group) GetStatus() Status {
 	status := Status{Role: "candidate", Term: g.GetTerm(), AppliedIndex: g.applied, VoterCount: len(g.log.members.Voters)}
 	status.SnapshotIndex = g.snapshotIndex
-	status.IsPlaced = g.hasPlacedVoters() && status.VoterCount == len(g.Placement)
+	status.IsPlaced = g.hasPlacedVoters() && status.VoterCount == len(g.Placement) && len(g.log.members.Learners) == 0
 	switch {
 	case !g.machine.CanApply() || g.transfer.snapshot != nil || g.IsTailUncertain():
 		status.Role = "recovering"

@@ -29,7 +29,7 @@ func (a *announcements) recordID(id uint64) { a.ids[getNodeID(id)] = max(a.ids[g
 // getCurrentID returns the newest known Raft ID of this group on node.
 func (g *Group) getCurrentID(node config.NodeID) uint64 {
 	joinVersion := uint64(0)
-	if index := slices.Index(slices.Concat(g.Placement, g.listStandbys()), node); index >= 0 && index < len(g.JoinVersions) {
+	if index := slices.Index(g.Placement, node); index >= 0 {
 		joinVersion = g.JoinVersions[index]
 	}
 	announcedID := g.announcements.ids[node]
@@ -52,12 +52,4 @@ func (g *Group) announceID() {
 			}
 		}
 	})
-}
-
-// listStandbys returns the departing nodes, which this experiment keeps as learners.
-func (g *Group) listStandbys() []config.NodeID {
-	if g.ListMemberNodes == nil {
-		return nil
-	}
-	return g.ListMemberNodes()[len(g.Placement):]
 }

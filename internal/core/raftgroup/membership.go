@@ -95,25 +95,24 @@ func (g *Group) planMembershipChange(caughtUp []uint64) *raftpb.ConfChange {
 		return nil
 	}
 	isDeparting := func(id uint64) bool { return !slices.Contains(g.Placement, getNodeID(id)) }
-	isUnlisted := func(id uint64) bool { return isDeparting(id) && !slices.Contains(g.listStandbys(), getNodeID(id)) }
-	if index := slices.IndexFunc(g.log.members.Learners, isUnlisted); index >= 0 {
+	if index := slices.IndexFunc(g.log.members.Learners, isDeparting); index >= 0 {
 		return newChange(raftpb.ConfChangeRemoveNode, g.log.members.Learners[index])
 	}
-	for _, node := range slices.Concat(g.Placement, g.listStandbys()) {
+	for _, node := range g.Placement {
 		isMember := slices.ContainsFunc(members, func(id uint64) bool { return getNodeID(id) == node })
 		if !isMember && g.Node.GetIncarnation(node) != 0 {
 			return newChange(raftpb.ConfChangeAddLearnerNode, g.getCurrentID(node))
 		}
 	}
 	for _, id := range g.log.members.Learners {
-		if slices.Contains(caughtUp, id) && !isDeparting(id) {
+		if slices.Contains(caughtUp, id) {
 			return newChange(raftpb.ConfChangeAddNode, id)
 		}
 	}
 	isLagging := func(node config.NodeID) bool { return !slices.Contains(caughtUp, g.getCurrentID(node)) }
 	index := slices.IndexFunc(g.log.members.Voters, isDeparting)
 	if index >= 0 && !isDeparting(g.id) && g.hasPlacedVoters() && !slices.ContainsFunc(g.Placement, isLagging) {
-		return newChange(raftpb.ConfChangeAddLearnerNode, g.log.members.Voters[index])
+		return newChange(raftpb.ConfChangeRemoveNode, g.log.members.Voters[index])
 	}
 	return nil
 }

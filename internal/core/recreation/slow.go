@@ -16,6 +16,9 @@ const (
 	minSlowRoundCount = 2
 	// A move stops counting as recent after recentRoundCount rounds.
 	recentRoundCount = 5 * roundsPerDelay
+	// bytesPerSlowRound of the shard add a round, which is about a fifth of the time to copy them. So a large shard is not copied for a
+	// slowdown that ends sooner.
+	bytesPerSlowRound = 256 << 20
 )
 
 // groupState is what the Monitor remembers of a group between rounds.
@@ -47,40 +50,48 @@ func (p *planner) listSlowReplicas(group int) []config.Replica {
 	return slow
 }
 
-// planSlowGroups is an experiment: each shard gets one spare as a permanent learner, which it exchanges with the slow voter of that
-// zone. The learner is listed as departing, so a dead node's re-creation or an operator's move deletes it.
+// planSlowGroups starts at most one move per group. The shards get the spares first.
 func (p *planner) planSlowGroups(groups []groupState) {
-	for group := range p.cluster.ShardCount {
-		slow, state, placement := p.listSlowReplicas(group), &groups[group], p.region.Groups[group]
+	for group := range groups {
+		slow, state := p.listSlowReplicas(group), &groups[group]
 		state.finishRound(len(slow) > config.ReplicaCount/2)
-		if len(placement.Departing) == 0 {
-			p.addStandby(group)
-			continue
-		}
-		standby := placement.Departing[0]
-		if report := p.getState(standby).report; report == nil || report.Lateness.GetIsSlow() || state.slowRoundCount < minSlowRoundCount || !p.isPlaced(group) {
-			continue
-		}
-		for _, moved := range slow {
-			if p.region.CanMove(placement, moved, p.nodeIndexes[standby.Node], p.nodeIndexes) &&
-				lateness.IsClearlyWorse(p.getState(moved).getLateShare(), p.getState(standby).getLateShare()) {
-				p.editGroup(group, fmt.Sprintf("promotes %s in place of %s", standby.Node, moved.Node)).StartMove(moved.Node, standby.Node, 0)
-				p.plan.SlowMoveCount++
-				break
-			}
+		if state.slowRoundCount >= minSlowRoundCount<<state.recentMoveCount && p.canMoveForSpeed(group) && p.moveSlowReplica(group, slow, state) {
+			state.slowRoundCount, state.recentMoveCount = 0, state.recentMoveCount+1
+			p.plan.SlowMoveCount++
 		}
 	}
 }
 
-func (p *planner) addStandby(group int) {
-	for index, node := range p.region.Nodes {
-		if p.nodes[index].report != nil && !slices.ContainsFunc(p.region.Groups[:p.cluster.ShardCount], func(other config.Group) bool {
-			_, isMember := other.FindMember(node.Name)
-			return isMember
-		}) {
-			edited := p.editGroup(group, "gets a learner on "+node.Name)
-			edited.Departing = append(edited.Departing, config.Replica{Node: node.Name, JoinVersion: p.region.Version})
-			return
+// canMoveForSpeed requires that the group is complete, and that most nodes of the other shards are not slow too, as in an overload.
+// It leaves one of the region's copies to dead nodes.
+func (p *planner) canMoveForSpeed(group int) bool {
+	placement, nodeCount, slowCount := p.region.Groups[group], 0, 0
+	for index, load := range p.computeLoads() {
+		if _, isMember := placement.FindMember(p.region.Nodes[index].Name); load.shardCount > 0 && !isMember {
+			if nodeCount++; lateness.IsHarmful(p.nodes[index].report.GetLateness()) {
+				slowCount++
+			}
 		}
 	}
+	return 3*slowCount <= 2*nodeCount && len(placement.Departing) == 0 && p.isPlaced(group) &&
+		CountRecreatingGroups(p.region.Groups[:p.cluster.ShardCount]) < maxCopyCount-1
+}
+
+func (p *planner) moveSlowReplica(group int, slow []config.Replica, state *groupState) (hasMoved bool) {
+	leaderIndex, source := p.findLeader(group)
+	if source == nil || uint64(state.slowRoundCount) < minSlowRoundCount+source.DiskSize/bytesPerSlowRound {
+		return false
+	}
+	loads := p.computeLoads()
+	for _, moved := range slow {
+		for index, node := range p.region.Nodes {
+			spare := &p.nodes[index]
+			if loads[index].shardCount == 0 && spare.report != nil && p.region.CanMove(p.region.Groups[group], moved, index, p.nodeIndexes) &&
+				!spare.report.Lateness.GetIsSlow() && lateness.IsClearlyWorse(p.getState(moved).getLateShare(), spare.getLateShare()) && spare.hasRoom(source) {
+				p.startRecreation(group, moved, node.Name, leaderIndex, fmt.Sprintf("moves from the slow node %s to %s", moved.Node, node.Name))
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -72,7 +72,7 @@ func (h *Host) getTargetPlacement(group int) (nodes []config.NodeID, joinVersion
 }
 
 func listJoinVersions(group config.Group) (joinVersions []uint64) {
-	for _, replica := range group.ListMembers() {
+	for _, replica := range group.Replicas {
 		joinVersions = append(joinVersions, replica.JoinVersion)
 	}
 	return joinVersions
