@@ -68,7 +68,7 @@ func (x MirrorChunk_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MirrorChunk_Action.Descriptor instead.
 func (MirrorChunk_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Envelope holds everything that one node sends to another in one turn of its event loop, up to a size limit.
@@ -557,79 +557,6 @@ func (x *BatchSchedule) GetInterval() uint32 {
 	return 0
 }
 
-// Lateness describes the sender's machine over the last seconds.
-type Lateness struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The share of the time in which its timers or syncs were overdue.
-	LateShare float32 `protobuf:"fixed32,1,opt,name=late_share,json=lateShare,proto3" json:"late_share,omitempty"`
-	// It stalls repeatedly, and not through the work of its process.
-	IsSlow bool `protobuf:"varint,2,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	// If it has recently given up leadership because it was late, its late share at that time.
-	LeaderShare float32 `protobuf:"fixed32,3,opt,name=leader_share,json=leaderShare,proto3" json:"leader_share,omitempty"`
-	// It leads a group whose preferred leader is slow, or has a leader_share.
-	IsSubstitute  bool `protobuf:"varint,4,opt,name=is_substitute,json=isSubstitute,proto3" json:"is_substitute,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Lateness) Reset() {
-	*x = Lateness{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Lateness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Lateness) ProtoMessage() {}
-
-func (x *Lateness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Lateness.ProtoReflect.Descriptor instead.
-func (*Lateness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Lateness) GetLateShare() float32 {
-	if x != nil {
-		return x.LateShare
-	}
-	return 0
-}
-
-func (x *Lateness) GetIsSlow() bool {
-	if x != nil {
-		return x.IsSlow
-	}
-	return false
-}
-
-func (x *Lateness) GetLeaderShare() float32 {
-	if x != nil {
-		return x.LeaderShare
-	}
-	return 0
-}
-
-func (x *Lateness) GetIsSubstitute() bool {
-	if x != nil {
-		return x.IsSubstitute
-	}
-	return false
-}
-
 // RelayFrame carries an envelope around a failed link between two nodes, or tests a path between them.
 type RelayFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -647,7 +574,7 @@ type RelayFrame struct {
 
 func (x *RelayFrame) Reset() {
 	*x = RelayFrame{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +586,7 @@ func (x *RelayFrame) String() string {
 func (*RelayFrame) ProtoMessage() {}
 
 func (x *RelayFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +599,7 @@ func (x *RelayFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayFrame.ProtoReflect.Descriptor instead.
 func (*RelayFrame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RelayFrame) GetPath() []uint32 {
@@ -729,7 +656,7 @@ type ProxiedEnvelope struct {
 
 func (x *ProxiedEnvelope) Reset() {
 	*x = ProxiedEnvelope{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +668,7 @@ func (x *ProxiedEnvelope) String() string {
 func (*ProxiedEnvelope) ProtoMessage() {}
 
 func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +681,7 @@ func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxiedEnvelope.ProtoReflect.Descriptor instead.
 func (*ProxiedEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProxiedEnvelope) GetSource() uint32 {
@@ -824,7 +751,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +763,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +776,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RouteStatus) GetSequence() uint64 {
@@ -909,7 +836,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +848,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +861,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClockExchange) GetSendTime() uint64 {
@@ -971,7 +898,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +910,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +923,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fragment) GetFieldHash() uint64 {
@@ -1043,7 +970,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +982,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +995,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -1141,7 +1068,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1080,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1093,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -1320,7 +1247,7 @@ type LogEndReport struct {
 
 func (x *LogEndReport) Reset() {
 	*x = LogEndReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1259,7 @@ func (x *LogEndReport) String() string {
 func (*LogEndReport) ProtoMessage() {}
 
 func (x *LogEndReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1272,7 @@ func (x *LogEndReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEndReport.ProtoReflect.Descriptor instead.
 func (*LogEndReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogEndReport) GetNonce() uint64 {
@@ -1373,7 +1300,7 @@ type FollowerReport struct {
 
 func (x *FollowerReport) Reset() {
 	*x = FollowerReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1312,7 @@ func (x *FollowerReport) String() string {
 func (*FollowerReport) ProtoMessage() {}
 
 func (x *FollowerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1325,7 @@ func (x *FollowerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerReport.ProtoReflect.Descriptor instead.
 func (*FollowerReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FollowerReport) GetIsWarmingUp() bool {
@@ -1429,7 +1356,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1368,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1381,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -1535,7 +1462,7 @@ type SegmentUpload struct {
 
 func (x *SegmentUpload) Reset() {
 	*x = SegmentUpload{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1474,7 @@ func (x *SegmentUpload) String() string {
 func (*SegmentUpload) ProtoMessage() {}
 
 func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1487,7 @@ func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentUpload.ProtoReflect.Descriptor instead.
 func (*SegmentUpload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SegmentUpload) GetShard() uint32 {
@@ -1641,7 +1568,7 @@ type MirrorChunk struct {
 
 func (x *MirrorChunk) Reset() {
 	*x = MirrorChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1580,7 @@ func (x *MirrorChunk) String() string {
 func (*MirrorChunk) ProtoMessage() {}
 
 func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1593,7 @@ func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorChunk.ProtoReflect.Descriptor instead.
 func (*MirrorChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MirrorChunk) GetAction() MirrorChunk_Action {
@@ -1756,7 +1683,7 @@ type FilterChunk struct {
 
 func (x *FilterChunk) Reset() {
 	*x = FilterChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1695,7 @@ func (x *FilterChunk) String() string {
 func (*FilterChunk) ProtoMessage() {}
 
 func (x *FilterChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1708,7 @@ func (x *FilterChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterChunk.ProtoReflect.Descriptor instead.
 func (*FilterChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FilterChunk) GetIsReply() bool {
@@ -1839,7 +1766,7 @@ type StreamChunk struct {
 
 func (x *StreamChunk) Reset() {
 	*x = StreamChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1778,7 @@ func (x *StreamChunk) String() string {
 func (*StreamChunk) ProtoMessage() {}
 
 func (x *StreamChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1791,7 @@ func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
 func (*StreamChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamChunk) GetOrigin() uint32 {
@@ -1909,7 +1836,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1848,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1861,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1987,7 +1914,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +1926,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +1939,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Call) GetId() uint64 {
@@ -2067,7 +1994,7 @@ type CallTimes struct {
 
 func (x *CallTimes) Reset() {
 	*x = CallTimes{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2006,7 @@ func (x *CallTimes) String() string {
 func (*CallTimes) ProtoMessage() {}
 
 func (x *CallTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2019,7 @@ func (x *CallTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTimes.ProtoReflect.Descriptor instead.
 func (*CallTimes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CallTimes) GetCallSent() int64 {
@@ -2149,7 +2076,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2088,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2101,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2211,7 +2138,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2150,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2163,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -2275,7 +2202,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2214,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2227,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -2359,7 +2286,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2298,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2311,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -2433,7 +2360,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2372,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2385,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -2517,7 +2444,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2456,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2469,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -2606,7 +2533,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2545,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2558,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2723,7 +2650,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2662,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2675,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -2782,7 +2709,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2721,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2734,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -2854,7 +2781,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2793,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2806,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2999,7 +2926,7 @@ type BalanceQuery struct {
 
 func (x *BalanceQuery) Reset() {
 	*x = BalanceQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +2938,7 @@ func (x *BalanceQuery) String() string {
 func (*BalanceQuery) ProtoMessage() {}
 
 func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +2951,7 @@ func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
 func (*BalanceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BalanceQuery) GetId() uint64 {
@@ -3061,7 +2988,7 @@ type BalanceAnswer struct {
 
 func (x *BalanceAnswer) Reset() {
 	*x = BalanceAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3000,7 @@ func (x *BalanceAnswer) String() string {
 func (*BalanceAnswer) ProtoMessage() {}
 
 func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3013,7 @@ func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
 func (*BalanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BalanceAnswer) GetId() uint64 {
@@ -3150,7 +3077,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3089,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3102,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -3298,7 +3225,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3237,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3250,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -3408,7 +3335,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3347,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3360,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3495,7 +3422,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3434,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3447,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -3583,7 +3510,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3522,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3535,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -3639,7 +3566,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3578,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3591,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -3707,7 +3634,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3646,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3659,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -3764,7 +3691,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3703,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3716,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -3836,7 +3763,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +3775,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +3788,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -3955,13 +3882,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rBatchSchedule\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x14\n" +
 	"\x05delay\x18\x02 \x01(\rR\x05delay\x12\x1a\n" +
-	"\binterval\x18\x03 \x01(\rR\binterval\"\x8a\x01\n" +
-	"\bLateness\x12\x1d\n" +
-	"\n" +
-	"late_share\x18\x01 \x01(\x02R\tlateShare\x12\x17\n" +
-	"\ais_slow\x18\x02 \x01(\bR\x06isSlow\x12!\n" +
-	"\fleader_share\x18\x03 \x01(\x02R\vleaderShare\x12#\n" +
-	"\ris_substitute\x18\x04 \x01(\bR\fisSubstitute\"\x8f\x01\n" +
+	"\binterval\x18\x03 \x01(\rR\binterval\"\x8f\x01\n" +
 	"\n" +
 	"RelayFrame\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\rR\x04path\x12\x18\n" +
@@ -4271,51 +4192,51 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
 	(*BatchSchedule)(nil),         // 2: escrowdb.wire.BatchSchedule
-	(*Lateness)(nil),              // 3: escrowdb.wire.Lateness
-	(*RelayFrame)(nil),            // 4: escrowdb.wire.RelayFrame
-	(*ProxiedEnvelope)(nil),       // 5: escrowdb.wire.ProxiedEnvelope
-	(*RouteStatus)(nil),           // 6: escrowdb.wire.RouteStatus
-	(*ClockExchange)(nil),         // 7: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),              // 8: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),           // 9: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),           // 10: escrowdb.wire.RaftMessage
-	(*LogEndReport)(nil),          // 11: escrowdb.wire.LogEndReport
-	(*FollowerReport)(nil),        // 12: escrowdb.wire.FollowerReport
-	(*LogChunk)(nil),              // 13: escrowdb.wire.LogChunk
-	(*SegmentUpload)(nil),         // 14: escrowdb.wire.SegmentUpload
-	(*MirrorChunk)(nil),           // 15: escrowdb.wire.MirrorChunk
-	(*FilterChunk)(nil),           // 16: escrowdb.wire.FilterChunk
-	(*StreamChunk)(nil),           // 17: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),            // 18: escrowdb.wire.BlockRange
-	(*Call)(nil),                  // 19: escrowdb.wire.Call
-	(*CallTimes)(nil),             // 20: escrowdb.wire.CallTimes
-	(*Reply)(nil),                 // 21: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 22: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 23: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 24: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 25: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 26: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 27: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 28: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 29: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 30: escrowdb.wire.RegionMessage
-	(*BalanceQuery)(nil),          // 31: escrowdb.wire.BalanceQuery
-	(*BalanceAnswer)(nil),         // 32: escrowdb.wire.BalanceAnswer
-	(*LinkStatus)(nil),            // 33: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 34: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 35: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 36: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 37: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 38: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 39: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 40: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 41: escrowdb.wire.RollbackNotice
-	(*DiskPosition)(nil),          // 42: escrowdb.wire.DiskPosition
+	(*RelayFrame)(nil),            // 3: escrowdb.wire.RelayFrame
+	(*ProxiedEnvelope)(nil),       // 4: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),           // 5: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),         // 6: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),              // 7: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),           // 8: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),           // 9: escrowdb.wire.RaftMessage
+	(*LogEndReport)(nil),          // 10: escrowdb.wire.LogEndReport
+	(*FollowerReport)(nil),        // 11: escrowdb.wire.FollowerReport
+	(*LogChunk)(nil),              // 12: escrowdb.wire.LogChunk
+	(*SegmentUpload)(nil),         // 13: escrowdb.wire.SegmentUpload
+	(*MirrorChunk)(nil),           // 14: escrowdb.wire.MirrorChunk
+	(*FilterChunk)(nil),           // 15: escrowdb.wire.FilterChunk
+	(*StreamChunk)(nil),           // 16: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 17: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 18: escrowdb.wire.Call
+	(*CallTimes)(nil),             // 19: escrowdb.wire.CallTimes
+	(*Reply)(nil),                 // 20: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 21: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 22: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 23: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 24: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 25: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 26: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 27: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 28: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 29: escrowdb.wire.RegionMessage
+	(*BalanceQuery)(nil),          // 30: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 31: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 32: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 33: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 34: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 35: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 36: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 37: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 38: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 39: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 40: escrowdb.wire.RollbackNotice
+	(*DiskPosition)(nil),          // 41: escrowdb.wire.DiskPosition
+	(*Lateness)(nil),              // 42: escrowdb.wire.Lateness
 	(*PlacementSummary)(nil),      // 43: escrowdb.wire.PlacementSummary
 	(*Membership)(nil),            // 44: escrowdb.wire.Membership
 	(*NodeReport)(nil),            // 45: escrowdb.wire.NodeReport
@@ -4331,79 +4252,79 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*WitnessRecord)(nil),         // 55: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	42, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	7,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	3,  // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
-	10, // 3: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	19, // 4: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	21, // 5: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	22, // 6: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	23, // 7: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	24, // 8: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	25, // 9: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	26, // 10: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	27, // 11: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	29, // 12: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	30, // 13: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	13, // 14: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	13, // 15: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	39, // 16: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	40, // 17: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	41, // 18: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	9,  // 19: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	41, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	6,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	42, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	9,  // 3: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	18, // 4: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	20, // 5: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	21, // 6: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	22, // 7: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	23, // 8: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	24, // 9: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	25, // 10: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	26, // 11: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	28, // 12: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	29, // 13: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	12, // 14: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	12, // 15: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	38, // 16: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	39, // 17: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	40, // 18: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	8,  // 19: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
 	43, // 20: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
 	43, // 21: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
 	44, // 22: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
 	45, // 23: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	8,  // 24: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	18, // 25: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	18, // 26: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	14, // 27: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	35, // 28: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	7,  // 24: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	17, // 25: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	17, // 26: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	13, // 27: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	34, // 28: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
 	46, // 29: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
 	47, // 30: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	6,  // 31: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	5,  // 32: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	4,  // 33: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	5,  // 31: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	4,  // 32: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	3,  // 33: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
 	2,  // 34: escrowdb.wire.Envelope.batch_schedule:type_name -> escrowdb.wire.BatchSchedule
 	48, // 35: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
 	49, // 36: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	12, // 37: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
-	11, // 38: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	11, // 37: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
+	10, // 38: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
 	50, // 39: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	17, // 40: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	16, // 40: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
 	50, // 41: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	16, // 42: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	15, // 43: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	15, // 42: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	14, // 43: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
 	0,  // 44: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
 	51, // 45: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	20, // 46: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	19, // 46: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
 	52, // 47: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	20, // 48: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	19, // 48: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
 	53, // 49: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
 	53, // 50: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
 	54, // 51: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	28, // 52: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	27, // 52: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
 	54, // 53: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
 	54, // 54: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	33, // 55: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	36, // 56: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	37, // 57: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	38, // 58: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	19, // 59: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	21, // 60: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	31, // 61: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	32, // 62: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	36, // 63: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	32, // 55: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	35, // 56: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	36, // 57: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	37, // 58: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	18, // 59: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	20, // 60: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	30, // 61: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	31, // 62: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	35, // 63: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
 	53, // 64: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	34, // 65: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	33, // 65: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
 	53, // 66: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
 	53, // 67: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
 	53, // 68: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
 	53, // 69: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	34, // 70: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	33, // 70: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
 	53, // 71: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	42, // 72: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	41, // 72: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
 	55, // 73: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
 	55, // 74: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
 	75, // [75:75] is the sub-list for method output_type
@@ -4422,14 +4343,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
