@@ -17,6 +17,10 @@ const (
 	// expiryCost is the CPU time that one expiry takes on one replica, with its replication. expiriesPerStep are charged at a time.
 	expiryCost      = 2500 * time.Nanosecond
 	expiriesPerStep = 16
+	// A late commit doubles the charge, up to maxExpirySurcharge times more, and each timely one takes surchargeDecay off. The idle time that the
+	// budget measures may belong to other processes.
+	maxExpirySurcharge = 7
+	surchargeDecay     = 1.0 / 256
 	// unpacedExpiryDelay is the time without a write, from any region, after which the expiry bypasses its budget.
 	unpacedExpiryDelay = 2 * time.Second
 )
@@ -36,6 +40,8 @@ type holdExpiry struct {
 	unpaidCount int
 	// remainingCount is the number of open holds that the last batch would have left by itself.
 	remainingCount int
+	// surcharge is the multiple of expiryCost that is charged in addition.
+	surcharge float64
 	// isBlocked means that a due hold waits for the archive, as it can below version.V6. The leader's next sweep clears it.
 	isBlocked bool
 }
@@ -71,11 +77,17 @@ func (e *holdExpiry) proposeBatch(horizon int) {
 // chargeStep is a background.Step. It charges the work of all replicas, since a node does that much if all leaders expire holds at once.
 func (e *holdExpiry) chargeStep() (hasMore bool) {
 	e.turn.Backfill.ChargeDeferredWork(expiriesPerStep * expiryCost * time.Duration(config.ReplicaCount*e.turn.RegionCount))
-	e.unpaidCount -= expiriesPerStep
+	e.unpaidCount -= int(expiriesPerStep / (1 + e.surcharge))
 	return e.unpaidCount >= expiriesPerStep
 }
 
-func (e *holdExpiry) observeApplied() { e.pendingEntries = max(0, e.pendingEntries-1) }
+func (e *holdExpiry) observeApplied(isLate bool) {
+	if e.pendingEntries = max(0, e.pendingEntries-1); isLate {
+		e.surcharge = min(2*e.surcharge+1, maxExpirySurcharge)
+	} else {
+		e.surcharge = max(e.surcharge-surchargeDecay, 0)
+	}
+}
 
 // awaitsHoldStates reports whether the replica lacks states of holds that the next entry may need.
 func (s *Replica) awaitsHoldStates() bool {

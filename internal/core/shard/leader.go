@@ -121,7 +121,8 @@ func (l *Leader) observeApplied() {
 	commitLatency := l.proposer.FinishEntry()
 	l.turn.Counters["stage_commit_microseconds"] += uint64(commitLatency.Microseconds())
 	l.turn.Counters["stage_commit_count"]++
-	if commitLatency > l.turn.GetRoundInterval()+lateCommitMargin {
+	isLate := commitLatency > l.turn.GetRoundInterval()+lateCommitMargin
+	if isLate {
 		l.turn.Counters["late_commits"]++
 	}
 	writeResults, grantResults := l.ledger.GetResults()
@@ -135,7 +136,7 @@ func (l *Leader) observeApplied() {
 	l.proposed = slices.Delete(l.proposed, 0, len(writeResults))
 	l.lender.FinishGrants(grantResults)
 	l.resumeHintWaiters()
-	l.expiry.observeApplied()
+	l.expiry.observeApplied(isLate)
 	l.credits.ObserveApplied()
 	l.creditBarrier.ObserveApplied()
 	l.replication.ObserveApplied()
