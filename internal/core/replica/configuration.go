@@ -70,7 +70,7 @@ func (h *Host) switchCluster(merged *config.Cluster) {
 		h.options.OnCluster(merged)
 	}
 	h.RecordFailure(h.adoptCluster())
-	h.startup.check.SetWitnesses(h.startup.witnesses, h.listHostedPlacements())
+	h.verifier.check.SetWitnesses(h.verifier.witnesses, h.listHostedPlacements())
 	for group := range h.membership.groups {
 		if running := h.findGroup(group); running != nil {
 			running.Placement, running.JoinVersions = h.getTargetPlacement(group)

@@ -21,7 +21,8 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 		return
 	}
 	h.dispatchRaft(from, envelope)
-	h.receiveBlockMessages(from, envelope)
+	h.directory.ReceiveMessages(from, envelope)
+	h.repairer.receiveBlockMessages(from, envelope)
 	h.exchangeNodeReports(from, envelope)
 	h.receiveFingerprints(from, envelope.Fingerprints)
 	for _, notice := range envelope.LeaderNotices {
@@ -104,9 +105,7 @@ func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 	if group >= len(h.Leaders) || notice.Term < h.Leaders[group].Term {
 		return
 	}
-	if notice.QuorumNonce == h.startup.nonce {
-		h.startup.confirmedGroups[group] = true
-	}
+	h.verifier.observeLeaderNotice(group, notice)
 	previous := h.Leaders[group]
 	if h.Leaders[group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); notice.Term > previous.Term {
 		if h.IsShardGroup(group) {

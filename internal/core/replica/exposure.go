@@ -55,90 +55,90 @@ type receivedNotice struct {
 }
 
 // rejectStaleDisk stops the host, since a record of exposingWitness has proved its disk stale.
-func (h *Host) rejectStaleDisk(cause error, exposingWitness config.NodeID, regionRecords []*wire.WitnessRecord) {
-	h.Counters["stale_disks_detected"]++
-	h.RecordFailure(errors.Join(fmt.Errorf("%w: %w", ErrDiskUnusable, cause), h.storeExposure(h.startup.check.GetDiskEnd(), exposingWitness, regionRecords)))
+func (v *diskVerifier) rejectStaleDisk(cause error, exposingWitness config.NodeID, regionRecords []*wire.WitnessRecord) {
+	v.Counters["stale_disks_detected"]++
+	v.RecordFailure(errors.Join(fmt.Errorf("%w: %w", ErrDiskUnusable, cause), v.storeExposure(v.check.GetDiskEnd(), exposingWitness, regionRecords)))
 }
 
-func (h *Host) storeExposure(diskEnd *wire.DiskPosition, exposingWitness config.NodeID, regionRecords []*wire.WitnessRecord) error {
-	state, name := &h.startup.exposure, localExposureFile
-	if state.evidence = (&wire.Exposure{DiskEnd: diskEnd}); exposingWitness.Region() != h.Region {
+func (v *diskVerifier) storeExposure(diskEnd *wire.DiskPosition, exposingWitness config.NodeID, regionRecords []*wire.WitnessRecord) error {
+	state, name := &v.exposure, localExposureFile
+	if state.evidence = (&wire.Exposure{DiskEnd: diskEnd}); exposingWitness.Region() != v.Region {
 		name, state.evidence.Witness, state.evidence.RegionRecords = remoteExposureFile, proto.Uint32(uint32(exposingWitness)), regionRecords
 	}
 	state.fileNames = append(state.fileNames, name)
-	return storage.WriteFile(h.options.FS, name, wire.Marshal(state.evidence))
+	return storage.WriteFile(v.fs, name, wire.Marshal(state.evidence))
 }
 
 // isExposingPreviousDisk reports whether answer is the first from another region to expose the disk that a local witness has exposed.
-func (h *Host) isExposingPreviousDisk(from config.NodeID, answer *wire.WitnessAnswer) bool {
-	evidence := h.startup.exposure.evidence
-	return evidence.GetDiskEnd() != nil && evidence.Witness == nil && from.Region() != h.Region && !h.startup.check.HasIncarnation() &&
+func (v *diskVerifier) isExposingPreviousDisk(from config.NodeID, answer *wire.WitnessAnswer) bool {
+	evidence := v.exposure.evidence
+	return evidence.GetDiskEnd() != nil && evidence.Witness == nil && from.Region() != v.Region && !v.check.HasIncarnation() &&
 		witness.IsLaterPosition(answer.Record, evidence.DiskEnd)
 }
 
-func (h *Host) loadExposure() error {
-	names, err := h.options.FS.List()
-	h.startup.exposure.received = map[config.NodeID]receivedNotice{}
+func (v *diskVerifier) loadExposure() error {
+	names, err := v.fs.List()
+	v.exposure.received = map[config.NodeID]receivedNotice{}
 	if names = slices.DeleteFunc(names, func(name string) bool { return !IsExposureFile(name) }); len(names) > 0 {
-		h.startup.exposure.fileNames = names
+		v.exposure.fileNames = names
 	}
 	slices.Sort(names) // remoteExposureFile is last.
 	for _, name := range names {
 		evidence := new(wire.Exposure)
-		if content, err := storage.ReadFile(h.options.FS, name); err == nil && evidence.UnmarshalVT(content) == nil {
-			h.startup.exposure.evidence = evidence
+		if content, err := storage.ReadFile(v.fs, name); err == nil && evidence.UnmarshalVT(content) == nil {
+			v.exposure.evidence = evidence
 		}
 	}
 	return err
 }
 
-func (h *Host) clearExposure() (err error) {
-	for _, name := range h.startup.exposure.fileNames {
-		if removeErr := h.options.FS.Remove(name); !errors.Is(removeErr, os.ErrNotExist) {
-			err = errors.Join(err, removeErr, h.options.FS.SyncDirectory())
+func (v *diskVerifier) clearExposure() (err error) {
+	for _, name := range v.exposure.fileNames {
+		if removeErr := v.fs.Remove(name); !errors.Is(removeErr, os.ErrNotExist) {
+			err = errors.Join(err, removeErr, v.fs.SyncDirectory())
 		}
 	}
-	h.startup.exposure.fileNames, h.startup.exposure.evidence = nil, nil
+	v.exposure.fileNames, v.exposure.evidence = nil, nil
 	return err
 }
 
 // isReportingRollback reports whether this node sends notices. After a local exposure it does so only if another region is in reach,
 // since a cut-off region must survive the rollback of one disk, and could not refute them.
-func (h *Host) isReportingRollback() bool {
-	names, check := h.startup.exposure.fileNames, h.startup.check
-	return len(names) > 0 && !check.HasIncarnation() && !h.options.SkipWitnessCheck &&
+func (v *diskVerifier) isReportingRollback() bool {
+	names, check := v.exposure.fileNames, v.check
+	return len(names) > 0 && !check.HasIncarnation() && !v.skipsCheck &&
 		(slices.Contains(names, remoteExposureFile) || check.HasRemoteAnswer())
 }
 
-func (h *Host) isDiskSuspect() bool {
-	return len(h.disk.record.RollbackNotices) > 0 && !h.options.SkipWitnessCheck
+func (v *diskVerifier) isDiskSuspect() bool {
+	return len(v.disk.record.RollbackNotices) > 0 && !v.skipsCheck
 }
 
-func (h *Host) tickRollbackNotices() {
-	state, isReporting := &h.startup.exposure, h.isReportingRollback()
-	if !isReporting && !h.isDiskSuspect() || !state.sendTimer.TryFire(h.Now, timing.LocalResendInterval) {
+func (v *diskVerifier) tickRollbackNotices() {
+	state, isReporting := &v.exposure, v.isReportingRollback()
+	if !isReporting && !v.isDiskSuspect() || !state.sendTimer.TryFire(v.Now, timing.LocalResendInterval) {
 		return
 	}
-	if h.isDiskSuspect() && h.startup.check.HasRemoteAnswer() {
-		h.RaiseAlarm("another disk of the region was rolled back, and the peers of its node have not shown that the other disks are current")
-	} else if h.isDiskSuspect() {
-		h.RaiseAlarm("another disk of the region was rolled back, and no other region has checked this one")
+	if v.isDiskSuspect() && v.check.HasRemoteAnswer() {
+		v.RaiseAlarm("another disk of the region was rolled back, and the peers of its node have not shown that the other disks are current")
+	} else if v.isDiskSuspect() {
+		v.RaiseAlarm("another disk of the region was rolled back, and no other region has checked this one")
 	}
-	for _, notice := range h.disk.record.RollbackNotices {
-		if sender := config.NodeID(notice.Node); h.Cluster.GetNode(sender) != nil {
-			h.outbox.GetEnvelope(sender, false).WitnessQuery = new(wire.WitnessQuery) // The answer's envelope has the sender's position.
+	for _, notice := range v.disk.record.RollbackNotices {
+		if sender := config.NodeID(notice.Node); v.Cluster.GetNode(sender) != nil {
+			v.outbox.GetEnvelope(sender, false).WitnessQuery = new(wire.WitnessQuery) // The answer's envelope has the sender's position.
 		}
 	}
-	for index, node := range h.Cluster.Regions[h.Region].Nodes {
-		if id := config.NewNodeID(h.Region, index); isReporting && id != h.Node && node.State != config.NodeRemoved && !node.Gateway {
-			h.outbox.GetEnvelope(id, false).RollbackNotice = h.newRollbackNotice(id)
+	for index, node := range v.Cluster.Regions[v.Region].Nodes {
+		if id := config.NewNodeID(v.Region, index); isReporting && id != v.Node && node.State != config.NodeRemoved && !node.Gateway {
+			v.outbox.GetEnvelope(id, false).RollbackNotice = v.newRollbackNotice(id)
 		}
 	}
 }
 
-func (h *Host) newRollbackNotice(receiver config.NodeID) *wire.RollbackNotice {
-	notice := &wire.RollbackNotice{Nonce: h.startup.nonce, Incarnation: h.startup.check.GetHighestIncarnation()}
-	if evidence := h.startup.exposure.evidence; evidence != nil {
+func (v *diskVerifier) newRollbackNotice(receiver config.NodeID) *wire.RollbackNotice {
+	notice := &wire.RollbackNotice{Nonce: v.nonce, Incarnation: v.check.GetHighestIncarnation()}
+	if evidence := v.exposure.evidence; evidence != nil {
 		if notice.Witness = evidence.Witness; findPosition(evidence.RegionRecords, receiver) != nil {
 			notice.RegionRecords = evidence.RegionRecords
 		}
@@ -157,8 +157,8 @@ func findPosition(records []*wire.WitnessRecord, node config.NodeID) *wire.DiskP
 }
 
 // findExposedMajority returns the nodes that isExposed selects in the first group where they are a majority, or nil.
-func (h *Host) findExposedMajority(isExposed func(node config.NodeID) bool) []config.NodeID {
-	for _, placement := range h.Placement[h.Region] {
+func (v *diskVerifier) findExposedMajority(isExposed func(node config.NodeID) bool) []config.NodeID {
+	for _, placement := range v.Placement[v.Region] {
 		exposed := slices.DeleteFunc(slices.Clone(placement[:config.ReplicaCount]), func(node config.NodeID) bool { return !isExposed(node) })
 		if len(exposed) > config.ReplicaCount/2 {
 			return exposed
@@ -170,29 +170,29 @@ func (h *Host) findExposedMajority(isExposed func(node config.NodeID) bool) []co
 // canOverruleNotice reports whether this node may run despite a notice from sender. A node that the exposing witness of any notice follows
 // needs only another region's answer, since it has passed that witness's record, and since no such group could elect a leader otherwise.
 // The sender's peers take that role for a notice without such a witness.
-func (h *Host) canOverruleNotice(sender config.NodeID) bool {
-	if !h.startup.check.HasRemoteAnswer() {
+func (v *diskVerifier) canOverruleNotice(sender config.NodeID) bool {
+	if !v.check.HasRemoteAnswer() {
 		return false
 	}
-	witnesses := h.listExposingWitnesses()
+	witnesses := v.listExposingWitnesses()
 	for _, exposingWitness := range witnesses {
-		if slices.Contains(h.startup.witnesses, exposingWitness) {
+		if slices.Contains(v.witnesses, exposingWitness) {
 			return true
 		}
 	}
 	if exposingWitness, found := witnesses[sender]; found {
-		if groups := h.listWitnessedGroups(exposingWitness); len(groups) > 0 {
-			return slices.ContainsFunc(groups, func(group int) bool { return h.Leaders[group].Term != 0 })
+		if groups := v.listWitnessedGroups(exposingWitness); len(groups) > 0 {
+			return slices.ContainsFunc(groups, func(group int) bool { return v.Leaders[group].Term != 0 })
 		}
 	}
 	isExposed := func(node config.NodeID) bool {
-		_, found := h.startup.exposure.received[node]
-		return found || h.hasStoredNotice(node)
+		_, found := v.exposure.received[node]
+		return found || v.hasStoredNotice(node)
 	}
 	hasGroup := false
-	for group, placement := range h.Placement[h.Region] {
+	for group, placement := range v.Placement[v.Region] {
 		isMember := slices.Contains(placement, sender)
-		if isMember && h.Leaders[group].Term != 0 || slices.Contains(placement, h.Node) && slices.ContainsFunc(placement, isExposed) {
+		if isMember && v.Leaders[group].Term != 0 || slices.Contains(placement, v.Node) && slices.ContainsFunc(placement, isExposed) {
 			return true
 		}
 		hasGroup = hasGroup || isMember
@@ -201,14 +201,14 @@ func (h *Host) canOverruleNotice(sender config.NodeID) bool {
 }
 
 // listExposingWitnesses returns, by sender, the witness of each stored or received notice that names one.
-func (h *Host) listExposingWitnesses() map[config.NodeID]config.NodeID {
+func (v *diskVerifier) listExposingWitnesses() map[config.NodeID]config.NodeID {
 	witnesses := map[config.NodeID]config.NodeID{}
-	for _, stored := range h.disk.record.RollbackNotices {
+	for _, stored := range v.disk.record.RollbackNotices {
 		if stored.Witness != nil {
 			witnesses[config.NodeID(stored.Node)] = config.NodeID(*stored.Witness)
 		}
 	}
-	for sender, received := range h.startup.exposure.received {
+	for sender, received := range v.exposure.received {
 		if received.witness != nil {
 			witnesses[sender] = config.NodeID(*received.witness)
 		}
@@ -216,16 +216,16 @@ func (h *Host) listExposingWitnesses() map[config.NodeID]config.NodeID {
 	return witnesses
 }
 
-func (h *Host) listWitnessedGroups(exposingWitness config.NodeID) []int {
-	state := &h.startup.exposure
+func (v *diskVerifier) listWitnessedGroups(exposingWitness config.NodeID) []int {
+	state := &v.exposure
 	if _, found := state.witnessedGroups[exposingWitness]; !found {
-		state.witnessedGroups[exposingWitness] = state.assignment.ListWitnessedGroups(exposingWitness, h.Placement[h.Region])
+		state.witnessedGroups[exposingWitness] = state.assignment.ListWitnessedGroups(exposingWitness, v.Placement[v.Region])
 	}
 	return state.witnessedGroups[exposingWitness]
 }
 
-func (h *Host) findStoredNotice(node config.NodeID) *wire.StoredRollbackNotice {
-	for _, stored := range h.disk.record.RollbackNotices {
+func (v *diskVerifier) findStoredNotice(node config.NodeID) *wire.StoredRollbackNotice {
+	for _, stored := range v.disk.record.RollbackNotices {
 		if config.NodeID(stored.Node) == node {
 			return stored
 		}
@@ -233,62 +233,64 @@ func (h *Host) findStoredNotice(node config.NodeID) *wire.StoredRollbackNotice {
 	return nil
 }
 
-func (h *Host) hasStoredNotice(node config.NodeID) bool { return h.findStoredNotice(node) != nil }
+func (v *diskVerifier) hasStoredNotice(node config.NodeID) bool {
+	return v.findStoredNotice(node) != nil
+}
 
 // checkForwardedRecord treats this node's record in notice like an answer of its witness, except that it never vouches.
-func (h *Host) checkForwardedRecord(notice *wire.RollbackNotice) {
-	if from := config.NodeID(notice.GetWitness()); notice.Witness != nil && h.startup.check.IsAwaitingAnswer(from) {
-		if _, err := h.startup.check.CompareRecord(findPosition(notice.RegionRecords, h.Node)); err != nil {
-			h.rejectStaleDisk(err, from, notice.RegionRecords)
+func (v *diskVerifier) checkForwardedRecord(notice *wire.RollbackNotice) {
+	if from := config.NodeID(notice.GetWitness()); notice.Witness != nil && v.check.IsAwaitingAnswer(from) {
+		if _, err := v.check.CompareRecord(findPosition(notice.RegionRecords, v.Node)); err != nil {
+			v.rejectStaleDisk(err, from, notice.RegionRecords)
 		}
 	}
 }
 
-func (h *Host) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelope) {
-	state := &h.startup.exposure
-	state.isRefuted = state.isRefuted || envelope.RefutedRollbackNonce == h.startup.nonce
-	if len(h.disk.record.RollbackNotices)+len(state.received) > 0 {
-		h.dropRollbackNotices(from, envelope.Disk.GetIncarnation())
+func (v *diskVerifier) receiveRollbackMessages(from config.NodeID, envelope *wire.Envelope) {
+	state := &v.exposure
+	state.isRefuted = state.isRefuted || envelope.RefutedRollbackNonce == v.nonce
+	if len(v.disk.record.RollbackNotices)+len(state.received) > 0 {
+		v.dropRollbackNotices(from, envelope.Disk.GetIncarnation())
 	}
 	notice := envelope.RollbackNotice
-	if notice == nil || from.Region() != h.Region {
+	if notice == nil || from.Region() != v.Region {
 		return
 	}
-	if h.checkForwardedRecord(notice); h.Err != nil {
+	if v.checkForwardedRecord(notice); v.Err != nil {
 		return
 	}
-	state.received[from] = receivedNotice{notice.Incarnation, h.Now, notice.Witness}
-	if stored := h.findStoredNotice(from); stored != nil && stored.Witness == nil && notice.Witness != nil {
+	state.received[from] = receivedNotice{notice.Incarnation, v.Now, notice.Witness}
+	if stored := v.findStoredNotice(from); stored != nil && stored.Witness == nil && notice.Witness != nil {
 		stored.Witness = notice.Witness
-		h.disk.storeNodeRecord()
+		v.disk.storeNodeRecord()
 	}
-	senders := h.findExposedMajority(func(node config.NodeID) bool {
+	senders := v.findExposedMajority(func(node config.NodeID) bool {
 		received, found := state.received[node]
-		return found && h.Now-received.receiveTime < timing.AlarmLifetime
+		return found && v.Now-received.receiveTime < timing.AlarmLifetime
 	})
-	if !h.canOverruleNotice(from) {
+	if !v.canOverruleNotice(from) {
 		senders = append(senders, from)
 	}
 	for _, sender := range senders {
-		if !h.hasStoredNotice(sender) {
-			h.disk.record.RollbackNotices = append(h.disk.record.RollbackNotices, &wire.StoredRollbackNotice{
+		if !v.hasStoredNotice(sender) {
+			v.disk.record.RollbackNotices = append(v.disk.record.RollbackNotices, &wire.StoredRollbackNotice{
 				Node: uint32(sender), Position: &wire.DiskPosition{Incarnation: state.received[sender].incarnation}, Witness: state.received[sender].witness,
 			})
-			h.disk.storeNodeRecord()
-			h.Counters["rollback_notices"]++
+			v.disk.storeNodeRecord()
+			v.Counters["rollback_notices"]++
 		}
 	}
-	if h.startup.running && h.startup.check.HasRemoteAnswer() && !h.isDiskSuspect() {
-		h.outbox.GetEnvelope(from, false).RefutedRollbackNonce = notice.Nonce
+	if v.isRunning && v.check.HasRemoteAnswer() && !v.isDiskSuspect() {
+		v.outbox.GetEnvelope(from, false).RefutedRollbackNonce = notice.Nonce
 	}
 }
 
 // dropRollbackNotices forgets the stored notices that a remote answer overrules, and that of from if it runs with a higher incarnation.
 // With another region in reach any incarnation suffices, since from has then passed that region's check, on the disk that the copy had replaced.
-func (h *Host) dropRollbackNotices(from config.NodeID, incarnation uint64) {
-	record, received := h.disk.record, h.startup.exposure.received
+func (v *diskVerifier) dropRollbackNotices(from config.NodeID, incarnation uint64) {
+	record, received := v.disk.record, v.exposure.received
 	isReplaced := func(exposedIncarnation uint64) bool {
-		return incarnation > exposedIncarnation || incarnation != 0 && h.startup.check.HasRemoteAnswer()
+		return incarnation > exposedIncarnation || incarnation != 0 && v.check.HasRemoteAnswer()
 	}
 	if isReplaced(received[from].incarnation) {
 		delete(received, from)
@@ -297,11 +299,11 @@ func (h *Host) dropRollbackNotices(from config.NodeID, incarnation uint64) {
 	record.RollbackNotices = slices.DeleteFunc(record.RollbackNotices, func(stored *wire.StoredRollbackNotice) bool {
 		return config.NodeID(stored.Node) == from && isReplaced(stored.Position.GetIncarnation())
 	})
-	isStanding := func(stored *wire.StoredRollbackNotice) bool { return !h.canOverruleNotice(config.NodeID(stored.Node)) }
-	if len(record.RollbackNotices) > 0 && !slices.ContainsFunc(record.RollbackNotices, isStanding) && h.findExposedMajority(h.hasStoredNotice) == nil {
+	isStanding := func(stored *wire.StoredRollbackNotice) bool { return !v.canOverruleNotice(config.NodeID(stored.Node)) }
+	if len(record.RollbackNotices) > 0 && !slices.ContainsFunc(record.RollbackNotices, isStanding) && v.findExposedMajority(v.hasStoredNotice) == nil {
 		record.RollbackNotices = nil
 	}
 	if len(record.RollbackNotices) != previousCount {
-		h.disk.storeNodeRecord()
+		v.disk.storeNodeRecord()
 	}
 }

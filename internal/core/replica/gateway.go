@@ -19,10 +19,8 @@ func newGatewayDisk(options *Options) *disk {
 // beginGateway is beginStartup for a gateway.
 func (h *Host) beginGateway() error {
 	h.directory.StartExchange(h.outbox)
-	h.startup = startup{
-		check: witness.NewCheck(h.Node, nil, nil, nil, 0, h.Random, h.Now), confirmedGroups: map[int]bool{},
-		beginTime: h.Now, running: true, isLoaded: true,
-	}
+	h.startup = startup{beginTime: h.Now, running: true, isLoaded: true}
+	h.verifier.beginWithoutDisk()
 	return h.adoptCluster()
 }
 
@@ -34,7 +32,7 @@ func (h *Host) tickGateway() {
 		if h.HasLeader(group) {
 			hasLeader = true
 		} else if isRequestDue {
-			h.requestLeaderNotice(group)
+			h.verifier.requestLeaderNotice(group)
 		}
 	}
 	if h.updatePace(); h.options.Pacer != nil {

@@ -18,7 +18,6 @@ import (
 	"woodhaven.example/escrowdb/internal/core/shard"
 	"woodhaven.example/escrowdb/internal/core/shard/payeetable"
 	"woodhaven.example/escrowdb/internal/core/turn"
-	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -41,7 +40,8 @@ type Host struct {
 	disk       *disk
 	startup    startup
 	membership membership
-	repair     repairState
+	verifier   *diskVerifier
+	repairer   *repairer
 	idleShare  background.IdleShare
 	activity   postingActivity
 	header     turnHeader
@@ -87,7 +87,7 @@ func NewHost(options Options) (*Host, error) {
 	h := &Host{
 		Context: turn.NewContext(options.Cluster, options.Node, options.Tuning, options.Random, options.Logger),
 		options: options, shards: make([]*shard.Replica, options.Cluster.ShardCount), fragments: outbox.Assembler{},
-		membership: membership{sendTimes: map[config.NodeID]time.Duration{}, scopes: map[int]*storage.Scope{}},
+		membership: membership{sendTimes: map[config.NodeID]time.Duration{}},
 	}
 	h.network = relay.New(relay.NewEnvironment(h.Context), options.Network)
 	h.Now, h.outbox = options.Clock.Elapsed(), outbox.New(outbox.NewEnvironment(h.Context), h.network)
@@ -97,7 +97,7 @@ func NewHost(options Options) (*Host, error) {
 	h.Background.ReadClock, h.options.Scheduler = options.Clock.Elapsed, h.Background.WrapScheduler(h.Backfill.WrapScheduler(options.Scheduler))
 	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}
 	h.supportedVersions, h.archive = version.GetSupported(), newArchiveCache(h.Context, options.Archive)
-	h.router, h.repair = router.New(router.NewEnvironment(h.Context), h.outbox), h.newRepairState()
+	h.router = router.New(router.NewEnvironment(h.Context), h.outbox)
 	var records map[uint32][][]byte
 	var err error
 	if h.isGateway = h.IsGateway(h.Node); h.isGateway {
@@ -106,6 +106,10 @@ func NewHost(options Options) (*Host, error) {
 		return nil, err
 	}
 	h.ClusterVersion = h.disk.record.FormatVersion
+	h.verifier = &diskVerifier{
+		Context: h.Context, fs: options.FS, disk: h.disk, outbox: h.outbox, skipsCheck: options.SkipWitnessCheck, confirmedGroups: map[int]bool{},
+	}
+	h.repairer = newRepairer(h.Context, &h.options, h.disk, h.outbox, h.shards, h)
 	h.groupNode = &groupNode{
 		clock: &h.Clock, topology: &h.Topology, diagnostics: &h.Diagnostics, counters: h.Counters,
 		outbox: h.outbox, disk: h.disk, load: &h.load, membership: &h.membership, findGroup: h.findGroup,
@@ -193,7 +197,7 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 			h.outbox.GetEnvelope(from, false)
 		}
 		h.disk.witnessTable.Observe(from, envelope.Disk)
-		h.receiveWitnessMessages(from, envelope)
+		h.verifier.receiveWitnessMessages(from, envelope)
 	}
 	if from.Region() == h.Region {
 		h.groupNode.observeEligibility(from, envelope.CanLead)
@@ -251,9 +255,9 @@ func (h *Host) Tick() {
 		h.archive.Tick(h.Now)
 	}
 	h.updatePace()
-	h.offerScrubStep()
+	h.repairer.offerScrubStep()
 	h.runBackgroundSlice()
-	h.tickRepair()
+	h.repairer.handleTick()
 	h.tickUncertainTail()
 	h.tickRecreation()
 	for _, key := range h.disk.wal.GetStaleKeys() {
@@ -270,7 +274,7 @@ func (h *Host) Tick() {
 func (h *Host) Flush() error {
 	h.updateWallTime()
 	h.FlushTime = 0
-	for worked := h.startup.running; h.recoverFromDamage(); worked = false {
+	for worked := h.startup.running; h.repairer.recoverFromDamage(); worked = false {
 		if local := h.outbox.TakeLocal(); local != nil {
 			h.dispatchEnvelope(h.Node, local)
 			h.outbox.ReleaseLocal(local)
@@ -355,7 +359,7 @@ func (h *Host) updateHeader() {
 	h.header.canLead = h.canLead()
 	// The other fields of the position are fixed once the node runs.
 	if position := h.header.diskPosition; position == nil || position.Sequence != h.disk.wal.GetSequence() {
-		h.header.diskPosition = h.getDiskPosition()
+		h.header.diskPosition = h.verifier.getDiskPosition()
 	}
 }
 
@@ -373,7 +377,7 @@ func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) 
 		envelope.Lateness = h.groupNode.takeReport(to)
 	}
 	envelope.CanLead = h.header.canLead
-	if !h.startup.check.IsAwaitingAnswer(to) {
+	if !h.verifier.check.IsAwaitingAnswer(to) {
 		envelope.Disk = h.header.diskPosition
 	}
 }

@@ -27,9 +27,7 @@ type membership struct {
 	// newestVersion is the highest membership version that the disk or a node of this region has shown.
 	newestVersion uint64
 	sendTimes     map[config.NodeID]time.Duration
-	// scopes holds the storage of each open shard.
-	scopes       map[int]*storage.Scope
-	isReconciled bool
+	isReconciled  bool
 	// deletionCount is the number of deletions in progress, during which no replica is created.
 	deletionCount int
 	recreation    recreationState
@@ -55,9 +53,7 @@ func (h *Host) adoptCluster() error {
 func (h *Host) assignWitnesses() {
 	cluster := h.Cluster
 	assignment := witness.NewAssignment(cluster, h.Placement)
-	h.startup.witnesses, h.startup.sendTime = assignment.ListWitnesses(h.Node), 0
-	h.startup.counterparts = assignment.ListCounterparts(h.Node)
-	h.startup.exposure.assignment, h.startup.exposure.witnessedGroups = assignment, map[config.NodeID][]int{}
+	h.verifier.setAssignment(assignment)
 	for node := range cluster.IterateNodes() {
 		if slices.Contains(assignment.ListWitnesses(node), h.Node) {
 			h.disk.witnessTable.Register(node)
@@ -155,15 +151,13 @@ func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
 		return
 	}
 	h.closeShard(group)
-	h.cancelRepair(group)
 	state.deletionCount++
-	state.scopes[group].Stop(nil, func() {
+	h.repairer.closeDeletedShard(group, func() {
 		h.disk.wal.AfterSync(func() {
 			h.removeShardFiles(func(shard int) bool { return shard == group })
 			state.deletionCount--
 		})
 	})
-	delete(state.scopes, group)
 }
 
 // closeShard forgets the replica of a shard, which may be suspended.

@@ -17,7 +17,7 @@ import (
 func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
 
 func (h *Host) getStatus() *pb.NodeStatus {
-	isOperational := h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.isDiskSuspect() && !h.isDraining()
+	isOperational := h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.verifier.isDiskSuspect() && !h.isDraining()
 	status := &pb.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
 		Ready:    isOperational,
@@ -38,7 +38,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 	if status.Gateway = h.isGateway; h.isGateway {
 		status.Counters["gateway_requests"] = h.requestCount
 	} else {
-		status.Counters["pending_repairs"] = uint64(h.countPendingRepairs())
+		status.Counters["pending_repairs"] = uint64(h.repairer.countPendingRepairs())
 		status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
 	}
 	for group, placement := range h.Placement[h.Region] {
@@ -131,7 +131,7 @@ func (h *Host) countSilentPeers() int {
 	for _, placement := range h.Placement[h.Region] {
 		targets := placement[:config.ReplicaCount]
 		for _, peer := range targets {
-			isSilent := h.startup.check.IsAwaitingAnswer(peer) || h.Now-h.groupNode.lastReceiveTimes[peer.Index()] > timing.ReplyTimeout
+			isSilent := h.verifier.check.IsAwaitingAnswer(peer) || h.Now-h.groupNode.lastReceiveTimes[peer.Index()] > timing.ReplyTimeout
 			if isSilent && peer != h.Node && slices.Contains(targets, h.Node) {
 				silentPeers[peer] = true
 			}

@@ -139,7 +139,7 @@ var plantedBugs = []plantedBug{
 		{"storage/index.go", "state = indexState{nextRunID: state.nextRunID}", "state.runs = nil"},
 	}},
 	{"answer_after_failed_read", "bit_flips", []substitution{
-		{"core/replica/repair.go", "	h.outbox.DiscardAll()\n", ""},
+		{"core/replica/repair.go", "	r.outbox.DiscardAll()\n", ""},
 		{"core/shard/query/failure.go", "IgnoreMiss(err))\n	return true", "IgnoreMiss(err))\n	return archive.FindMiss(err) != nil"},
 	}},
 	{"merge_revives_token", "split_configuration", []substitution{
