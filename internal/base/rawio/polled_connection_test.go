@@ -4,7 +4,10 @@ package rawio
 
 import (
 	"io"
+	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -44,4 +47,34 @@ func TestRequestInTwoSegmentsGetsNoBareAcknowledgement(t *testing.T) {
 	require.NoError(t, server.Close())
 	_, err = client.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF, "retained input must not cause a reset")
+}
+
+func TestLoadedPollerSleepsAndPollClientsTakesItsTurn(t *testing.T) {
+	const connectionCount = 32
+	var clients []net.Conn
+	var readCount atomic.Int64
+	for range connectionCount {
+		client, server := connectPairWith(t, adoptConnection)
+		clients = append(clients, client)
+		go func() {
+			for buffer := make([]byte, 8); ; readCount.Add(1) {
+				if _, err := server.Read(buffer); err != nil {
+					return
+				}
+			}
+		}()
+	}
+	// A round counts if the poller's own turn has not delivered the input first.
+	for deadline, roundCount := time.Now().Add(time.Minute), 0; roundCount < 10; time.Sleep(time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "PollClients has delivered the input of only %d rounds", roundCount)
+		expected := readCount.Load() + connectionCount
+		for _, client := range clients {
+			_, err := client.Write([]byte{1})
+			require.NoError(t, err)
+		}
+		isUnread := readCount.Load() == expected-connectionCount
+		if PollClients(); isUnread && readCount.Load() == expected {
+			roundCount++
+		}
+	}
 }

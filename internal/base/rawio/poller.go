@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -17,16 +18,16 @@ import (
 const (
 	// maxEventsPerTurn bounds the goroutines that one turn puts in front of the node's other work.
 	maxEventsPerTurn = 128
-	// turnInterval is the least time between two polls under load.
-	turnInterval = time.Millisecond
-	// Turns are spaced while the previous loadPeriod had more than one event per turnInterval.
+	// turnInterval is the longest time between two polls under load.
+	turnInterval = 2 * time.Millisecond
+	// Turns are spaced while the previous loadPeriod had more than one event per millisecond.
 	loadPeriod = 50 * time.Millisecond
 )
 
 // turnPoller watches the sockets of clients, which the runtime's network poller does not know.
 //
-// Waking the process costs more than serving a request. So under load, a packet wakes nothing: the poller sleeps for
-// turnInterval, and then wakes the readers of all sockets that have input (journal/cheap-requests.md).
+// Waking the process costs more than serving a request. So under load, a packet wakes nothing: the poller sleeps until
+// PollClients or for turnInterval, and then wakes the readers of all sockets that have input (journal/cheap-requests.md).
 type turnPoller struct {
 	// sockets is an edge-triggered epoll set.
 	sockets int
@@ -36,6 +37,11 @@ type turnPoller struct {
 	mutex       sync.Mutex
 	connections map[int32]*polledConnection
 	lastID      int32
+	events      [maxEventsPerTurn]unix.EpollEvent
+	// eventCount counts the events since the start of the current loadPeriod.
+	eventCount int
+	// nextTurn ends the poller's sleep.
+	nextTurn *time.Timer
 }
 
 var getTurnPoller = sync.OnceValues(func() (*turnPoller, error) {
@@ -49,7 +55,7 @@ var getTurnPoller = sync.OnceValues(func() (*turnPoller, error) {
 	if err != nil {
 		return nil, err
 	}
-	poller := &turnPoller{sockets: sockets, trigger: triggerReader, connections: map[int32]*polledConnection{}}
+	poller := &turnPoller{sockets: sockets, trigger: triggerReader, connections: map[int32]*polledConnection{}, nextTurn: time.NewTimer(0)}
 	go poller.runTurns()
 	return poller, nil
 })
@@ -76,21 +82,37 @@ func (p *turnPoller) unregister(c *polledConnection) {
 	delete(p.connections, c.id)
 }
 
-func (p *turnPoller) runTurns() {
-	var events [maxEventsPerTurn]unix.EpollEvent
-	periodStart, eventCount, isLoaded := time.Now(), 0, false
-	for {
-		turnStart := time.Now()
-		ready := events[:pollEvents(p.sockets, events[:])]
-		p.deliverEvents(ready)
-		eventCount += len(ready)
-		if elapsed := turnStart.Sub(periodStart); elapsed >= loadPeriod {
-			periodStart, eventCount, isLoaded = turnStart, 0, eventCount > int(elapsed/turnInterval)
+// sleepingPoller is the turnPoller while it waits for its next turn, and otherwise nil.
+var sleepingPoller atomic.Pointer[turnPoller]
+
+// PollClients takes the next turn now, and lets the readers of the sockets that have input run. An event loop calls it before it sends a
+// batch, so that no request misses the batch for its wait in the socket, and the turn needs no wake-up of its own.
+func PollClients() {
+	if p := sleepingPoller.Load(); p != nil {
+		eventCount := p.deliverEvents()
+		if eventCount < maxEventsPerTurn {
+			p.nextTurn.Reset(turnInterval)
 		}
-		if isLoaded && len(ready) < len(events) {
+		if eventCount > 0 {
+			runtime.Gosched()
+		}
+	}
+}
+
+func (p *turnPoller) runTurns() {
+	periodStart, isLoaded := time.Now(), false
+	for {
+		turnStart, eventCount := time.Now(), p.deliverEvents()
+		if elapsed := turnStart.Sub(periodStart); elapsed >= loadPeriod {
+			periodStart, isLoaded = turnStart, p.takeEventCount() > int(elapsed/time.Millisecond)
+		}
+		if isLoaded && eventCount < maxEventsPerTurn {
 			runtime.Gosched()
 			if remaining := turnInterval - time.Since(turnStart); remaining > 0 {
-				time.Sleep(remaining)
+				p.nextTurn.Reset(remaining)
+				sleepingPoller.Store(p)
+				<-p.nextTurn.C
+				sleepingPoller.Store(nil)
 				continue
 			}
 		}
@@ -98,14 +120,25 @@ func (p *turnPoller) runTurns() {
 	}
 }
 
-func (p *turnPoller) deliverEvents(events []unix.EpollEvent) {
+func (p *turnPoller) takeEventCount() (count int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, event := range events {
+	count, p.eventCount = p.eventCount, 0
+	return count
+}
+
+// deliverEvents returns their number.
+func (p *turnPoller) deliverEvents() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := pollEvents(p.sockets, p.events[:])
+	for _, event := range p.events[:count] {
 		if connection := p.connections[event.Fd]; connection != nil {
 			connection.handleEvent(event.Events)
 		}
 	}
+	p.eventCount += count
+	return count
 }
 
 // waitForEvent always passes through the network poller, which runs only when no goroutine is runnable. So a saturated node

@@ -19,6 +19,9 @@ func moveToTurnPoller(tcp *net.TCPConn, raw syscall.RawConn) (net.Conn, ControlF
 	return tcp, raw.Control, nil
 }
 
+// PollClients does nothing, since no connection is polled in turns.
+func PollClients() {}
+
 // WriteNonblocking is syscall.Write.
 func WriteNonblocking(descriptor int, data []byte) (int, error) {
 	return syscall.Write(descriptor, data)
