@@ -219,3 +219,5 @@ toward 2,000 per second. Freezes bypass the limit and the queue.
 
 A request has one deadline: its arrival plus its timeout. With 1,024 HTTP connections open, requests also queue for parsing, and on Linux the
 arrival is then that at the socket.
+
+[Fair admission](fair-admission.md) later removed the target of 120 ms, and made the limit reject only the clients with the most calls.

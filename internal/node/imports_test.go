@@ -39,7 +39,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"node/httpio",
 		"replica",
 		"shard coordinator",
-		"shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
+		"shard/admission shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
 		"link relay router shard/call proposal",
 		"outbox turn",
 		"storage/diskrepair raftgroup recreation restorepoint rights witness",
@@ -52,7 +52,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"ledger/netchange",
 		"ledger/postings",
 		"cut pace stream storage lateness walltime",
-		"annotation api api/escrowdb/v1 codec config flatjson ids jsonerror money protoscan servertiming slab rawio timing token version wire",
+		"annotation api api/escrowdb/v1 codec config fairqueue flatjson ids jsonerror money protoscan servertiming slab rawio timing token version wire",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			layers[name] = layer

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/fairqueue"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// maxRequestsPerIteration keeps a backlog of client requests from delaying Raft messages and ticks. On a
 	// saturated node, iterations grow until they reach it, so it must keep them well below the election timeout.
 	maxRequestsPerIteration = 1 << 9
+	// maxPartSize is the number of requests that one client gets in its turn, while more wait than an iteration takes.
+	maxPartSize = 1 << 6
 )
 
 type frame struct {
@@ -30,12 +33,18 @@ type completion struct {
 	err  error
 }
 
+// submissionPart is the requests of a submission from start to below end.
+type submissionPart struct {
+	*submission
+	start, end int
+}
+
 // inputs is what one iteration of the event loop processes.
 type inputs struct {
 	completions []completion
 	frames      []frame
-	submissions []*submission
-	// backlogDelay is the age of the oldest submission that was left in the queue, or 0.
+	submissions []submissionPart
+	// backlogDelay is the age of the oldest of the submissions, or 0 if they have emptied the queue.
 	backlogDelay time.Duration
 }
 
@@ -51,8 +60,10 @@ func (i *inputs) reset() {
 type inbox struct {
 	ready chan struct{}
 
-	mutex             sync.Mutex
-	queued            inputs
+	mutex  sync.Mutex
+	queued inputs
+	// backlog has the requests that an iteration has left, by client. requestCount includes them.
+	backlog           fairqueue.Queue[uint32, submissionPart]
 	signaled          bool
 	frameSize         int
 	requestCount      int
@@ -97,7 +108,7 @@ func (i *inbox) addSubmission(submission *submission) bool {
 		return false
 	}
 	i.requestCount += len(submission.requests)
-	i.queued.submissions = append(i.queued.submissions, submission)
+	i.queued.submissions = append(i.queued.submissions, submissionPart{submission, 0, len(submission.requests)})
 	i.signalLocked()
 	return true
 }
@@ -121,18 +132,33 @@ func (i *inbox) takeInputs(batch *inputs) {
 	case <-i.ready:
 	default:
 	}
-	takenCount := 0
-	for index, submission := range batch.submissions {
-		if takenCount >= maxRequestsPerIteration {
-			i.queued.submissions = append(i.queued.submissions, batch.submissions[index:]...)
-			clear(batch.submissions[index:])
-			batch.submissions, batch.backlogDelay = batch.submissions[:index], time.Since(submission.startTime)
-			i.signalLocked()
-			break
-		}
-		takenCount += len(submission.requests)
+	if i.backlog.CountItems() == 0 && i.requestCount <= maxRequestsPerIteration {
+		i.requestCount = 0
+	} else {
+		i.takeInTurnLocked(batch)
 	}
-	i.requestCount -= takenCount
+}
+
+// takeInTurnLocked moves the submissions of batch to the backlog, and replaces them with parts from each client in turn.
+func (i *inbox) takeInTurnLocked(batch *inputs) {
+	for _, whole := range batch.submissions {
+		for start := 0; start < whole.end; start += maxPartSize {
+			i.backlog.AddItem(whole.requests[0].Client, submissionPart{whole.submission, start, min(start+maxPartSize, whole.end)})
+		}
+	}
+	clear(batch.submissions)
+	batch.submissions = batch.submissions[:0]
+	takenCount, now := 0, time.Now()
+	for takenCount < maxRequestsPerIteration && i.backlog.CountItems() > 0 {
+		part := i.backlog.TakeItem()
+		batch.submissions, batch.backlogDelay = append(batch.submissions, part), max(batch.backlogDelay, now.Sub(part.startTime))
+		takenCount += part.end - part.start
+	}
+	if i.requestCount -= takenCount; i.requestCount > 0 {
+		i.signalLocked()
+	} else {
+		batch.backlogDelay = 0
+	}
 }
 
 // discardCompletions removes the completions of a closed host, whose scheduler has stopped.

@@ -2069,7 +2069,9 @@ type Reply struct {
 	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Response *Response              `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
 	// Those of the call, completed. Cluster version 6.
-	Times         *CallTimes `protobuf:"bytes,11,opt,name=times,proto3" json:"times,omitempty"`
+	Times *CallTimes `protobuf:"bytes,11,opt,name=times,proto3" json:"times,omitempty"`
+	// The time for which a write waited behind its client's backlog at the leader. Sent from cluster version 6.
+	BacklogMs     uint32 `protobuf:"varint,9,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2123,6 +2125,13 @@ func (x *Reply) GetTimes() *CallTimes {
 		return x.Times
 	}
 	return nil
+}
+
+func (x *Reply) GetBacklogMs() uint32 {
+	if x != nil {
+		return x.BacklogMs
+	}
+	return 0
 }
 
 // LeaderNotice says that the sender leads a group.
@@ -4021,11 +4030,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\x03R\aapplied\x12\x1a\n" +
 	"\banswered\x18\x05 \x01(\x03R\banswered\x12\x1d\n" +
 	"\n" +
-	"reply_sent\x18\x06 \x01(\x03R\treplySent\"|\n" +
+	"reply_sent\x18\x06 \x01(\x03R\treplySent\"\x9b\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\bresponse\x18\x02 \x01(\v2\x17.escrowdb.wire.ResponseR\bresponse\x12.\n" +
-	"\x05times\x18\v \x01(\v2\x18.escrowdb.wire.CallTimesR\x05times\"[\n" +
+	"\x05times\x18\v \x01(\v2\x18.escrowdb.wire.CallTimesR\x05times\x12\x1d\n" +
+	"\n" +
+	"backlog_ms\x18\t \x01(\rR\tbacklogMs\"[\n" +
 	"\fLeaderNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

@@ -290,8 +290,10 @@ type Request struct {
 	// Makes a GET_ACCOUNT a session read, which any replica serves. It waits for all of token, and returns position. Cluster version 6.
 	Session   *SessionRead `protobuf:"bytes,18,opt,name=session,proto3" json:"session,omitempty"`
 	TimeoutMs uint32       `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	Accounts  []string     `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	PageSize  uint32       `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Identifies the client's connection among those of its node, for fair admission. Sent from cluster version 6.
+	Client   uint32   `protobuf:"varint,19,opt,name=client,proto3" json:"client,omitempty"`
+	Accounts []string `protobuf:"bytes,10,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	PageSize uint32   `protobuf:"varint,11,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The ordinal of the account's first posting to consider; 0 on the first page.
 	PageStart   uint64          `protobuf:"varint,12,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
 	Position    *Position       `protobuf:"bytes,13,opt,name=position,proto3" json:"position,omitempty"`
@@ -425,6 +427,13 @@ func (x *Request) GetSession() *SessionRead {
 func (x *Request) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Request) GetClient() uint32 {
+	if x != nil {
+		return x.Client
 	}
 	return 0
 }
@@ -2281,7 +2290,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\b\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\t\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -2297,7 +2306,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x10omits_sent_token\x18\x11 \x01(\bR\x0eomitsSentToken\x124\n" +
 	"\asession\x18\x12 \x01(\v2\x1a.escrowdb.wire.SessionReadR\asession\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12\x1a\n" +
+	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12\x16\n" +
+	"\x06client\x18\x13 \x01(\rR\x06client\x12\x1a\n" +
 	"\baccounts\x18\n" +
 	" \x03(\tR\baccounts\x12\x1b\n" +
 	"\tpage_size\x18\v \x01(\rR\bpageSize\x12\x1d\n" +

@@ -18,10 +18,6 @@ const (
 	maxEntrySize = 128 << 10
 	// maxEntriesInFlight applies to full entries. A partial one has the limit of roundSchedule, and grows while it waits.
 	maxEntriesInFlight = 4
-	// maxQueuedWrites bounds the writes that a leader has accepted and not yet applied.
-	maxQueuedWrites = 1 << 15
-	// freezeAllowance is added to that for freezes and unfreezes, which must take effect during an overload too.
-	freezeAllowance = 1 << 10
 	// maxRoundInterval limits how far the spacing of messages slows the Raft rounds.
 	maxRoundInterval = 5 * time.Millisecond
 	// remoteBatchDelay is the least time between entries that only other regions' postings call for.
@@ -68,7 +64,6 @@ type Proposer struct {
 	// remoteBatches are other regions' postings. They join the next entry, or get their own at remoteTime.
 	remoteBatches []remoteBatch
 	remoteTime    time.Duration
-	writeCount    int
 	// lastEntrySize predicts the size of the next entry.
 	lastEntrySize int
 	rounds        roundSchedule
@@ -91,9 +86,6 @@ func (p *Proposer) ReadClock(hasWrites bool) walltime.Reading {
 
 // CountEntries returns the number of entries that are not applied yet.
 func (p *Proposer) CountEntries() int { return len(p.queued) + len(p.inFlight) }
-
-// CountWrites returns the number of writes in those entries.
-func (p *Proposer) CountWrites() int { return p.writeCount }
 
 // HasLongQueue reports whether more entries wait than can be in flight.
 func (p *Proposer) HasLongQueue() bool { return len(p.queued) > maxEntriesInFlight }
@@ -130,7 +122,6 @@ func (p *Proposer) AddWrite(write *ledger.Write) error {
 	open := p.OpenCommand()
 	open.Entry = ledger.AppendWrite(open.Entry, write)
 	open.writeCount++
-	p.writeCount++
 	return nil
 }
 
@@ -150,12 +141,6 @@ func (p *Proposer) getGrid() turn.Grid {
 	}
 	return p.turn.RoundGrid
 }
-
-// IsOverloaded reports whether the queue of writes is full.
-func (p *Proposer) IsOverloaded() bool { return p.writeCount >= maxQueuedWrites }
-
-// HasRoomForFreeze reports whether the queue takes a freeze or unfreeze, even if it IsOverloaded.
-func (p *Proposer) HasRoomForFreeze() bool { return p.writeCount < maxQueuedWrites+freezeAllowance }
 
 // Flush proposes the entries that are due. spacing is that of the node's other messages.
 func (p *Proposer) Flush(spacing time.Duration) {
@@ -229,7 +214,6 @@ func (p *Proposer) GetProposeTime() time.Duration { return p.inFlight[0].propose
 func (p *Proposer) FinishEntry() time.Duration {
 	applied := p.inFlight[0]
 	p.inFlight[0], p.inFlight = Proposal{}, p.inFlight[1:]
-	p.writeCount -= applied.writeCount
 	return p.turn.Now - applied.openTime
 }
 

@@ -18,7 +18,7 @@ func TestClusterVersionGatesNewKindsAndCommands(t *testing.T) {
 	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: postings.Posting{Kind: math.MaxUint8}}), "escrowdb cluster upgrade")
 	newRole := postings.Posting{Kind: postings.KindDeposit, Role: postings.RoleUnreserved + 1}
 	require.ErrorContains(t, f.Proposer.AddWrite(&ledger.Write{Posting: newRole}), "escrowdb cluster upgrade")
-	require.Zero(t, f.Proposer.CountWrites())
+	require.Zero(t, f.Proposer.CountEntries())
 
 	open := f.Proposer.OpenCommand()
 	open.Entry = append(open.Entry, math.MaxUint8)

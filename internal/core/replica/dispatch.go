@@ -3,6 +3,7 @@ package replica
 import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/shard"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -68,7 +69,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	}
 	for index, received := range envelope.Calls {
 		if index%accounts.PrefetchBatchSize == 0 {
-			h.directory.PrefetchPayees(envelope.Calls[index:])
+			shard.PrefetchPayees(h.directory, envelope.Calls[index:])
 		}
 		if int(received.Shard) < h.ShardCount && h.shards[received.Shard] != nil {
 			h.shards[received.Shard].ServeCall(call.Caller{Node: from}, received)

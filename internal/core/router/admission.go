@@ -23,18 +23,15 @@ const (
 	admissionPeriod  = 200 * time.Millisecond
 	targetLatency    = 200 * time.Millisecond
 	fastShareDivisor = 5
-	// overloadLatency is the target for overloadPeriod after a rejection, if the node's usual latency is below it. A cut
-	// takes a dozen commits, so at targetLatency an overload leaves seconds of replication to do after it.
-	overloadLatency = 120 * time.Millisecond
-	overloadPeriod  = time.Second
-	// usualLatencyPeriods is the length of the moving average that gives the usual latency.
-	usualLatencyPeriods = 32
 	// A call older than blockedCallAge most likely waits for another region or for an election, which takes no CPU. It
 	// does not count toward the limit, or such calls would fill it.
 	blockedCallAge = 3 * targetLatency
+	// Clients whose numbers are equal modulo clientSlotCount count as one.
+	clientSlotCount = 1 << 12
 )
 
-// admission limits a node's calls in flight, so that an overload waits at the clients and not in the cluster.
+// admission limits a node's calls in flight, so that an overload waits at the clients and not in the cluster. It covers the overloads that no
+// leader's admission.Queue can see, such as those of this node's own CPU, so it leaves out the time that a write spent in that queue.
 //
 // An overloaded node queues in its sockets, its run queue, its event loop and its followers, so no one queue shows it.
 // Latency sums them all. A burst, a partition or a shard without a leader delays some writes, but only a standing queue
@@ -52,9 +49,9 @@ type admission struct {
 	priorityCount int
 	// Of the calls in flight that are not blocked, activeFreezeCount are freezes or unfreezes, and activeWriteCount other writes.
 	activeFreezeCount, activeWriteCount int
-	// usualLatency is the mean latency of the periods outside an overload.
-	usualLatency, overloadEnd time.Duration
-	usesOverloadLatency       bool
+	// activeCounts has the calls in flight that are not blocked, by client. activeClientCount of its elements are positive.
+	activeCounts      [clientSlotCount]int32
+	activeClientCount int
 	// queueDelay is the current wait of requests for the event loop. It counts toward the latency of each write.
 	queueDelay time.Duration
 	// meanLatency is that of the last period, or 0 if it had no writes.
@@ -68,15 +65,19 @@ func (r *Router) UpdateAdmission(queueDelay time.Duration) (limit int, writeLate
 	return r.admission.limit + r.admission.blockedCount, r.admission.meanLatency
 }
 
-// admitRequest reports whether a request may join pendingCount calls in flight.
-func (a *admission) admitRequest(pendingCount int) bool {
+// admitRequest reports whether a request of client may join pendingCount calls in flight. At the limit, only the clients that have
+// an equal part of it are rejected. The others can at most double the calls in flight.
+func (a *admission) admitRequest(client uint32, pendingCount int) bool {
 	activeCount := pendingCount - a.blockedCount - a.priorityCount
 	a.peakCount = max(a.peakCount, activeCount)
-	isAdmitted := activeCount < a.limit && pendingCount < maxPendingCalls
-	if !isAdmitted {
-		a.overloadEnd = a.periodEnd + overloadPeriod
+	if activeCount < a.limit {
+		return pendingCount < maxPendingCalls
 	}
-	return isAdmitted
+	ownCount, clientCount := int(a.activeCounts[client%clientSlotCount]), a.activeClientCount
+	if ownCount == 0 {
+		clientCount++
+	}
+	return ownCount < a.limit/clientCount && activeCount < 2*a.limit && pendingCount < maxPendingCalls
 }
 
 // isWriteLoadLight reports whether request is a write that needs no admission. Reads that wait for a token fill any limit before
@@ -85,9 +86,13 @@ func (a *admission) isWriteLoadLight(request *wire.Request, pendingCount int) bo
 	return request.IsWrite() && !request.IsFreezeChange() && a.activeWriteCount < minPendingCalls && pendingCount < maxPendingCalls
 }
 
-// countActiveCall adds change to the count that request belongs to, if any.
-func (a *admission) countActiveCall(request *wire.Request, change int) {
-	if request.IsFreezeChange() {
+// countActiveCall adds change, which is 1 or -1, to the counts that call belongs to.
+func (a *admission) countActiveCall(call *pendingCall, change int) {
+	count := &a.activeCounts[call.client%clientSlotCount]
+	if *count += int32(change); *count == int32(max(change, 0)) {
+		a.activeClientCount += change
+	}
+	if request := call.request; request.IsFreezeChange() {
 		a.activeFreezeCount += change
 	} else if request.IsWrite() {
 		a.activeWriteCount += change
@@ -108,20 +113,13 @@ func (a *admission) trackPriorityCall(done responseHandler) responseHandler {
 	}
 }
 
-func (a *admission) getTarget() time.Duration {
-	if a.usesOverloadLatency {
-		return overloadLatency
-	}
-	return targetLatency
-}
-
 func (a *admission) observeWrite(latency time.Duration) {
 	latency += a.queueDelay
 	if a.writeCount == 0 || latency < a.leastLatency {
 		a.leastLatency = latency
 	}
 	a.latencySum += latency
-	if a.writeCount++; latency < a.getTarget() {
+	if a.writeCount++; latency < targetLatency {
 		a.fastCount++
 	}
 }
@@ -131,20 +129,16 @@ func (a *admission) updateLimit(now time.Duration) {
 		return
 	}
 	// The limit doubles while it is far from causing a queue, so that it recovers quickly from a stall.
-	switch target := a.getTarget(); {
+	switch {
 	case a.fastCount*fastShareDivisor < a.writeCount:
-		factor := min(max(float64(target)/float64(a.leastLatency), 0.5), 0.875)
+		factor := min(max(float64(targetLatency)/float64(a.leastLatency), 0.5), 0.875)
 		a.limit = max(minPendingCalls, int(factor*float64(min(a.limit, a.peakCount))))
-	case a.writeCount == a.fastCount && (a.peakCount < a.limit/2 || a.writeCount > 0 && a.leastLatency < target/8):
+	case a.writeCount == a.fastCount && (a.peakCount < a.limit/2 || a.writeCount > 0 && a.leastLatency < targetLatency/8):
 		a.limit = min(maxPendingCalls, 2*a.limit)
 	case 2*a.fastCount > a.writeCount:
-		factor := min(max(float64(target)*float64(a.writeCount)/float64(a.latencySum+1), 1.1), 2)
+		factor := min(max(float64(targetLatency)*float64(a.writeCount)/float64(a.latencySum+1), 1.1), 2)
 		a.limit = min(maxPendingCalls, int(factor*float64(a.limit)))
 	}
 	a.meanLatency = a.latencySum / time.Duration(max(1, a.writeCount))
-	if now >= a.overloadEnd && a.writeCount > 0 {
-		a.usualLatency += (a.meanLatency - a.usualLatency) / usualLatencyPeriods
-	}
-	a.usesOverloadLatency = now < a.overloadEnd && a.usualLatency < overloadLatency
 	a.periodEnd, a.writeCount, a.fastCount, a.peakCount, a.latencySum = now+admissionPeriod, 0, 0, 0, 0
 }

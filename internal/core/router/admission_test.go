@@ -6,8 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
+
+// admitCalls is admitRequest for the client that has all pendingCount calls.
+func (a *admission) admitCalls(pendingCount int) bool {
+	a.activeCounts[0], a.activeClientCount = int32(pendingCount-a.blockedCount), 1
+	return a.admitRequest(0, pendingCount)
+}
 
 // runPeriod ends a period of 100 writes, slowCount of them slow.
 func (a *admission) runPeriod(pendingCount, slowCount int) {
@@ -18,7 +25,7 @@ func (a *admission) runPeriod(pendingCount, slowCount int) {
 			a.observeWrite(time.Millisecond)
 		}
 	}
-	a.admitRequest(pendingCount)
+	a.admitCalls(pendingCount)
 	a.updateLimit(a.periodEnd)
 }
 
@@ -33,7 +40,7 @@ func TestAdmissionIgnoresPartitions(t *testing.T) {
 func TestAdmissionLeavesRoomAfterAnElection(t *testing.T) {
 	a := admission{limit: maxPendingCalls}
 	a.runPeriod(5000, 100)
-	require.True(t, a.admitRequest(2000))
+	require.True(t, a.admitCalls(2000))
 }
 
 func TestAdmissionFollowsCapacity(t *testing.T) {
@@ -43,10 +50,10 @@ func TestAdmissionFollowsCapacity(t *testing.T) {
 		pendingCount := min(a.limit, 40_000)
 		latency := time.Duration(pendingCount) * time.Second / capacityPerSecond
 		if period > 20 {
-			require.InEpsilon(t, overloadLatency, latency, 0.25)
+			require.InEpsilon(t, targetLatency, latency, 0.25)
 		}
 		a.observeWrite(latency)
-		a.admitRequest(pendingCount)
+		a.admitCalls(pendingCount)
 		a.updateLimit(a.periodEnd)
 	}
 	for range 10 {
@@ -55,27 +62,37 @@ func TestAdmissionFollowsCapacity(t *testing.T) {
 	require.Equal(t, maxPendingCalls, a.limit)
 }
 
-func TestOverloadLowersTargetUnlessUsualLatencyIsHigh(t *testing.T) {
-	for slowCount, expectedTarget := range map[int]time.Duration{0: overloadLatency, 20: targetLatency} {
-		a := admission{limit: maxPendingCalls}
-		for range 100 {
-			a.runPeriod(100, slowCount)
+func TestOnlyTheClientWithMostCallsIsRejectedAtTheLimit(t *testing.T) {
+	r := newLeaderlessRouter()
+	r.admission.limit = 1000
+	countAdmitted := func(client uint32) (count int) {
+		for submitAndAnswer(r, &wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.a", PaymentId: "us.k", Client: client}, nil) == nil {
+			count++
 		}
-		a.runPeriod(maxPendingCalls, 100)
-		require.Equal(t, expectedTarget, a.getTarget())
-		for range overloadPeriod / admissionPeriod {
-			a.runPeriod(100, slowCount)
-		}
-		require.Equal(t, targetLatency, a.getTarget())
+		return count
+	}
+	for range 2 {
+		require.Equal(t, []int{1000, 500, 333, 167, 0}, []int{countAdmitted(1), countAdmitted(2), countAdmitted(3), countAdmitted(4), countAdmitted(5)})
+		r.FailAll("the test ends the calls")
+	}
+}
+
+func TestClientIsSentOnlyFromVersion6(t *testing.T) {
+	for number, expectedClient := range map[version.Number]uint32{version.V5: 0, version.V6: 7} {
+		request := &wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.a", PaymentId: "us.k", Client: 7}
+		r := newLeaderlessRouter()
+		r.turn.ClusterVersion = number
+		require.Nil(t, submitAndAnswer(r, request, nil))
+		require.Equal(t, expectedClient, request.Client)
 	}
 }
 
 func TestAdmissionIgnoresBlockedCalls(t *testing.T) {
 	a := admission{limit: minPendingCalls, blockedCount: 1000}
-	require.True(t, a.admitRequest(1000+minPendingCalls-1))
-	require.False(t, a.admitRequest(1000+minPendingCalls))
+	require.True(t, a.admitCalls(1000+minPendingCalls-1))
+	require.False(t, a.admitCalls(1000+minPendingCalls))
 	a.blockedCount = maxPendingCalls
-	require.False(t, a.admitRequest(maxPendingCalls))
+	require.False(t, a.admitCalls(maxPendingCalls))
 }
 
 func TestAdmissionLetsLightLoadThroughSlowDisk(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -43,8 +44,10 @@ type pendingCall struct {
 	nextReplica uint8
 	// restoreCount is that of the configuration under which the request's token, if any, was valid.
 	restoreCount uint32
-	index        int
-	done         responseHandler
+	// client is that of the request, which carries it only from cluster version 6.
+	client uint32
+	index  int
+	done   responseHandler
 }
 
 // Router sends calls to the leaders of this region's shards, and repeats them until they are answered or expire.
@@ -91,9 +94,12 @@ func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duratio
 	r.sequence++
 	r.slots[slot] = pendingCall{
 		id: 1<<63 | r.sequence<<slotBits | uint64(slot), request: request, shard: shard, index: index, done: done,
-		startTime: r.turn.Now, deadline: deadline,
+		startTime: r.turn.Now, deadline: deadline, client: request.Client,
 	}
-	r.admission.countActiveCall(request, 1)
+	r.admission.countActiveCall(&r.slots[slot], 1)
+	if r.turn.ClusterVersion < version.V6 {
+		request.Client = 0
+	}
 	if len(request.Token) > 0 {
 		r.slots[slot].restoreCount = r.turn.Cluster.CountRestores()
 	}
@@ -166,7 +172,7 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 	default:
 		reply.Response.RestoreCount = 0 // A leader may pass the response on as that of another call.
 		if call, response := &r.slots[slot], reply.Response; call.request.IsWrite() && response.Code == wire.Code_OK && !response.CrossRegion {
-			r.admission.observeWrite(r.turn.Now - call.startTime)
+			r.admission.observeWrite(max(0, r.turn.Now-call.startTime-time.Duration(reply.BacklogMs)*time.Millisecond))
 		}
 		if reply.Times != nil && reply.Response.Code == wire.Code_OK {
 			reply.Response.Timing = reply.Times.ComputeTiming(r.slots[slot].startTime, r.turn.Now)
@@ -180,7 +186,7 @@ func (r *Router) finishCall(slot int, response *wire.Response) {
 	if r.slots[slot].isBlocked {
 		r.admission.blockedCount--
 	} else {
-		r.admission.countActiveCall(r.slots[slot].request, -1)
+		r.admission.countActiveCall(&r.slots[slot], -1)
 	}
 	r.slots[slot], r.freeSlots = pendingCall{}, append(r.freeSlots, slot)
 	done(index, response)
@@ -221,7 +227,7 @@ func (r *Router) markCallBlocked(call *pendingCall) {
 	if !call.isBlocked {
 		call.isBlocked = true
 		r.admission.blockedCount++
-		r.admission.countActiveCall(call.request, -1)
+		r.admission.countActiveCall(call, -1)
 	}
 }
 

@@ -19,7 +19,7 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 		done(index, tokenFailure)
 	case !request.IsWrite() && r.countPending() >= maxPendingCallsForReads,
 		!isPriority && request.IsFreezeChange() && (r.admission.activeFreezeCount >= maxActiveFreezes || r.countPending() >= maxPendingCallsForReads),
-		!isPriority && !r.admission.admitRequest(r.countPending()) && !r.admission.isWriteLoadLight(request, r.countPending()):
+		!isPriority && !r.admission.admitRequest(request.Client, r.countPending()) && !r.admission.isWriteLoadLight(request, r.countPending()):
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:

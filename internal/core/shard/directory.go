@@ -94,14 +94,14 @@ func (d *Directory) findPayee(accountID string) (ledger.Payee, bool) {
 }
 
 // PrefetchPayees loads the payees of the first accounts.PrefetchBatchSize calls, so that their cache misses overlap.
-func (d *Directory) PrefetchPayees(calls []*wire.Call) {
+func PrefetchPayees[Call interface{ GetRequest() *wire.Request }](d *Directory, calls []Call) {
 	if len(calls) == 1 {
 		return
 	}
 	var prefetcher accounts.Prefetcher
 	copiedIDs := make([]string, 0, accounts.PrefetchBatchSize)
 	for _, call := range calls[:min(len(calls), accounts.PrefetchBatchSize)] {
-		for _, payee := range call.Request.GetPayees() {
+		for _, payee := range call.GetRequest().GetPayees() {
 			if replica := d.replicas[d.turn.GetShard(payee.GetTo())]; replica != nil {
 				prefetcher.Add(&replica.Accounts, []byte(payee.GetTo()))
 			} else if len(copiedIDs) < cap(copiedIDs) {

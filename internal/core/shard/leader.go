@@ -12,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/proposal"
 	"woodhaven.example/escrowdb/internal/core/replication"
 	"woodhaven.example/escrowdb/internal/core/router"
+	"woodhaven.example/escrowdb/internal/core/shard/admission"
 	"woodhaven.example/escrowdb/internal/core/shard/archiving"
 	"woodhaven.example/escrowdb/internal/core/shard/barrier"
 	"woodhaven.example/escrowdb/internal/core/shard/borrow"
@@ -49,6 +50,7 @@ type Leader struct {
 	deferred  *deferredWrites
 	reply     call.ReplyFunc
 
+	admission     *admission.Queue
 	proposer      *proposal.Proposer
 	credits       *credit.Exchange
 	creditBarrier *credit.Barrier
@@ -92,6 +94,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 		shard: state.GetShard(), ledger: state, group: group, deferred: deferred,
 	}
 	l.reply, l.hintFences = l.replyToCaller, newHintFences(state.GetClock())
+	l.admission = admission.NewQueue(&context.Clock)
 	l.proposer = proposal.New(proposal.NewEnvironment(context), state, group, clock)
 	l.credits = credit.NewExchange(credit.NewEnvironment(context), l.outbox, state, l.proposer, group, l.reply)
 	l.creditBarrier = credit.NewBarrier(credit.NewEnvironment(context), l.outbox, state, group)
@@ -133,6 +136,7 @@ func (l *Leader) observeApplied() {
 		l.proposed[index].Times.StampCommit(proposeTime, l.turn.Now)
 		l.finishWrite(l.proposed[index], &writeResults[index])
 	}
+	l.admission.ObserveApplied(l.proposed[:len(writeResults)], commitLatency)
 	l.proposed = slices.Delete(l.proposed, 0, len(writeResults))
 	l.lender.FinishGrants(grantResults)
 	l.resumeHintWaiters()
@@ -189,6 +193,7 @@ func (l *Leader) sweepWaiters() {
 func (l *Leader) flush() {
 	l.outbox.AnnounceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
 	l.borrower.Flush()
+	l.serveQueuedWrites()
 	l.barrier.Flush()
 	l.creditBarrier.Flush()
 	l.links.Flush()

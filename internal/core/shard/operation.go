@@ -1,8 +1,12 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/shard/admission"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -17,10 +21,32 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 	} else if !from.IsRegion && received.Request.IsWrite() {
 		l.proposer.ObserveGatewayWrite()
 	}
-	l.serveOperation(&call.Operation{
+	operation := &call.Operation{
 		Request: received.Request, Caller: from, CallID: received.Id, Times: received.Times.StampArrival(l.turn.Now),
 		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond,
-	})
+	}
+	if !operation.IsWrite() {
+		l.serveOperation(operation)
+		return
+	}
+	switch l.admission.AdmitWrite(operation) {
+	case admission.Serve:
+		l.serveOperation(operation)
+	case admission.Queued:
+		l.turn.Counters["writes_queued"]++
+	case admission.Reject:
+		l.turn.Counters["overload_rejections"]++
+		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued, and this client has its share of them", l.shard, l.admission.CountWaiting())
+	}
+}
+
+func (l *Leader) serveQueuedWrites() {
+	for operations := range slices.Chunk(l.admission.ReleaseWrites(), accounts.PrefetchBatchSize) {
+		PrefetchPayees(l.directory, operations)
+		for _, operation := range operations {
+			l.serveOperation(operation)
+		}
+	}
 }
 
 // handleReadError reports whether err has ended this attempt of operation. After a miss in the archive's cache, it starts over.
@@ -105,6 +131,9 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 	case operation.IsWrite() && !response.CrossRegion:
 		envelope := l.outbox.GetWriteEnvelope(operation.Caller.Node)
 		reply := l.outbox.NewReply(operation.CallID, response)
+		if l.turn.ClusterVersion >= version.V6 {
+			reply.BacklogMs = uint32(operation.BacklogTime.Milliseconds())
+		}
 		reply.Times, envelope.Replies = operation.Times.StampAnswer(l.turn.Now), append(envelope.Replies, reply)
 	default:
 		l.outbox.SendReply(operation.Caller.Node, operation.CallID, response).Times = operation.Times.StampAnswer(l.turn.Now)

@@ -24,9 +24,6 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 	case l.turn.Cluster.IsClosed(l.turn.Region) && operation.Replay == nil:
 		l.turn.Counters["closed_rejections"]++
 		l.reply(operation, call.NewClosedFailure(l.turn.Cluster.Regions[l.turn.Region].Name))
-	case l.proposer.IsOverloaded() && (!operation.IsFreezeChange() || !l.proposer.HasRoomForFreeze()):
-		l.turn.Counters["overload_rejections"]++
-		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued", l.shard, l.proposer.CountWrites())
 	case l.isHistoryFull:
 		l.rejectForFullHistory(operation)
 	case operation.Operation == wire.Operation_SET_HINT:
@@ -128,6 +125,7 @@ func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, rese
 		return
 	}
 	l.proposed = append(l.proposed, operation)
+	l.admission.ObserveProposed(operation)
 }
 
 // proposeFirstAttempt proposes a write optimistically. Most are decided by this one commit.

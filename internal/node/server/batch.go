@@ -98,7 +98,7 @@ func (s *service) convertBatch(
 	requests, tags = make([]*wire.Request, 0, len(slab)), make([]uint64, 0, len(slab))
 	for index, operation := range batch.Operations {
 		slot := &slab[index]
-		slot.request.TimeoutMs = timeoutMs
+		slot.request.TimeoutMs, slot.request.Client = timeoutMs, options.client
 		scope := config.ScopePayments
 		switch operation.Request.(type) {
 		case *pb.Operation_GetAccount, *pb.Operation_GetPayment:

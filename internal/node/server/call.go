@@ -60,7 +60,7 @@ type call struct {
 // open authenticates the call and parses its header, before the body is read.
 func (c *call) open(s *service, request *httpio.Request, method *method, protocol protocol) error {
 	c.Context, c.service, c.request, c.method, c.protocol = context.Background(), s, request, method, protocol
-	c.options.call = c
+	c.options.call, c.options.client = c, uint32(request.GetConnectionID()%maxConnections)
 	if method != nil && method.isPublic {
 		return nil
 	}

@@ -54,6 +54,8 @@ type callOptions struct {
 	isVersionCheck bool
 	// call is nil outside the methods that a client has called.
 	call *call
+	// client is the wire.Request.client of the connection. It wraps around, so that it takes two bytes on the wire.
+	client uint32
 }
 
 type callOptionsKey struct{}

@@ -77,6 +77,7 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 		require.Equal(t, http.StatusOK, httpStatus, "%s: %s", test.route, body)
 		require.JSONEq(t, test.expectedResponse, body)
 		test.expectedRequest.TimeoutMs = 2000
+		test.expectedRequest.Client = backend.getLastRequest().Client
 		requireProtoEqual(t, test.expectedRequest, backend.getLastRequest())
 	}
 	require.Empty(t, backend.response.Payment.ConsistencyToken, "the backend's response must not be modified")

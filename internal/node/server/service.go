@@ -111,7 +111,7 @@ func executeUnary[Message, Result any](
 	if err := s.authorizeCall(ctx, scope); err != nil {
 		return nil, s.metrics.countRejection(err)
 	}
-	request := &wire.Request{ConsistencyToken: options.token}
+	request := &wire.Request{ConsistencyToken: options.token, Client: options.client}
 	if err := convert(message, request); err != nil {
 		return nil, s.metrics.countRejection(err)
 	}

@@ -17,6 +17,9 @@ var ignoreStaleDisk = substitution{
 
 // scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
 var scenarioBugs = []plantedBug{
+	{"backlog_delays_other_clients", "", []substitution{
+		{"core/shard/admission/queue.go", "client{operation.Caller, operation.Client, ", "client{call.Caller{}, 0, "},
+	}},
 	{"review_every_waiting_debit", "", []substitution{
 		{"core/shard/borrow/review.go", "shortQueueLength = 64", "shortQueueLength = 1 << 30"},
 	}},

@@ -60,6 +60,7 @@ func startScriptedRun(t *testing.T, options Options, adjust func(*scenario)) *sc
 	s.scenario = drawScenario(s.random, options)
 	adjust(&s.scenario)
 	s.selectRecreationDelay()
+	s.drawGateways()
 	s.startCluster()
 	r := &scriptedRun{simulation: s, t: t, traffic: s.newTraffic().(*fileTraffic)}
 	s.checker = checker.New(checker.Options{

@@ -65,7 +65,12 @@ func (p *process) sendOnStream(request *wire.Request, done responseHandler) {
 	if p.isGateway() {
 		clientCount = max(1, clientCount/len(s.regions[p.id.Region()].gateways))
 	}
-	stream := p.getStream(s.random.IntN(clientCount))
+	p.sendAsClient(s.random.IntN(clientCount), request, done)
+}
+
+func (p *process) sendAsClient(clientIndex int, request *wire.Request, done responseHandler) {
+	s, stream := p.s, p.getStream(clientIndex)
+	request.Client = uint32(clientIndex)
 	stream.unsent = append(stream.unsent, streamOperation{request, done})
 	sendTime, sendCount := stream.nextSendTime, stream.sendCount
 	if !request.IsWrite() {

@@ -47,11 +47,16 @@ type Operation struct {
 	ArrivalPosition uint64
 	// UncoveredAmount is the ledger.Write.UncoveredAmount for a refusal with insufficient_funds.
 	UncoveredAmount int64
+	// BacklogTime is how long a write waited in the admission.Queue.
+	BacklogTime time.Duration
 	// IsQueued means that the operation is a debit in an account's queue for rights.
 	IsQueued bool
 	// ReleaseWatch is set while the refusal of a local_only debit is proposed.
 	ReleaseWatch func()
 }
+
+// GetRequest is the same as that of a wire.Call.
+func (o *Operation) GetRequest() *wire.Request { return o.Request }
 
 // GetWriteID returns the ID whose owner decides the operation: the payment's, or for an opening the account's.
 func (o *Operation) GetWriteID() string { return cmp.Or(o.PaymentId, o.Account) }

@@ -1,0 +1,116 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// testLeader commits all its proposed writes in one entry.
+type testLeader struct {
+	*Queue
+	proposed []*call.Operation
+}
+
+func newTestLeader() *testLeader { return &testLeader{Queue: NewQueue(new(turn.Clock))} }
+
+func (l *testLeader) proposeWrite(operation *call.Operation) {
+	l.proposed = append(l.proposed, operation)
+	l.ObserveProposed(operation)
+}
+
+func (l *testLeader) sendWrites(client uint32, kind wire.Operation, count int) (countsByDecision [3]int) {
+	request := &wire.Request{Operation: kind, Client: client}
+	for range count {
+		operation := &call.Operation{Request: request, Deadline: l.clock.Now + time.Minute}
+		decision := l.AdmitWrite(operation)
+		if countsByDecision[decision]++; decision == Serve {
+			l.proposeWrite(operation)
+		}
+	}
+	return countsByDecision
+}
+
+func (l *testLeader) commitEntry(latency time.Duration) (countsByClient map[uint32]int) {
+	countsByClient = map[uint32]int{}
+	for _, operation := range l.proposed {
+		countsByClient[operation.Client]++
+	}
+	l.clock.Now += latency
+	l.ObserveApplied(l.proposed, latency)
+	l.proposed = nil
+	for _, operation := range l.ReleaseWrites() {
+		l.proposeWrite(operation)
+	}
+	return countsByClient
+}
+
+// runBatch keeps a backlog of client 1 for 5 s, and returns the latency of the last commit.
+func (l *testLeader) runBatch(baseLatency, writeCost time.Duration, lightWriteCount int) (latency time.Duration) {
+	for endTime := l.clock.Now + 5*time.Second; l.clock.Now < endTime; l.commitEntry(latency) {
+		l.sendWrites(1, wire.Operation_DEPOSIT, 2*l.window.size-l.CountWaiting())
+		l.sendWrites(2, wire.Operation_DEPOSIT, lightWriteCount)
+		latency = baseLatency + time.Duration(len(l.proposed))*writeCost
+	}
+	return latency
+}
+
+func TestBacklogsShareTheWindowEquallyAndDelayNoOtherClient(t *testing.T) {
+	l := newTestLeader()
+	require.Equal(t, [3]int{Serve: initialWindowSize, Queued: 20_000 - initialWindowSize}, l.sendWrites(1, wire.Operation_DEPOSIT, 20_000))
+	require.Equal(t, [3]int{Serve: initialWindowSize / 2, Queued: 2000 - initialWindowSize/2}, l.sendWrites(2, wire.Operation_DEPOSIT, 2000))
+	require.Equal(t, [3]int{Serve: 50}, l.sendWrites(3, wire.Operation_DEPOSIT, 50))
+	l.commitEntry(time.Millisecond)
+	countsByClient := l.commitEntry(time.Millisecond)
+	require.InDelta(t, countsByClient[1], countsByClient[2], 1)
+	require.Greater(t, countsByClient[1], minWindowSize)
+}
+
+func TestOnlyTheClientWithALongOrOldBacklogIsRejected(t *testing.T) {
+	l := newTestLeader()
+	require.Equal(t, 5, l.sendWrites(1, wire.Operation_DEPOSIT, initialWindowSize+maxQueuedWrites+5)[Reject])
+	require.Zero(t, l.sendWrites(2, wire.Operation_DEPOSIT, 2000)[Reject])
+	require.Zero(t, l.sendWrites(1, wire.Operation_FREEZE, 1)[Reject])
+	l.clock.Now += maxQueueDelay
+	require.Equal(t, [3]int{Reject: 1}, l.sendWrites(2, wire.Operation_DEPOSIT, 1))
+	require.Equal(t, [3]int{Serve: 1}, l.sendWrites(3, wire.Operation_DEPOSIT, 1))
+}
+
+func TestManyClientsCannotExceedTheBounds(t *testing.T) {
+	l := newTestLeader()
+	for client := range uint32(100) {
+		l.sendWrites(client, wire.Operation_DEPOSIT, 10_000)
+	}
+	for client := range uint32(3 * maxQueuedWrites) {
+		l.sendWrites(client, wire.Operation_DEPOSIT, 1)
+	}
+	require.Len(t, l.proposed, maxWindowFactor*initialWindowSize)
+	require.Equal(t, 2*maxQueuedWrites, l.CountWaiting())
+}
+
+func TestExpiredWritesAreNotReleased(t *testing.T) {
+	l := newTestLeader()
+	l.sendWrites(1, wire.Operation_DEPOSIT, 5000)
+	l.commitEntry(time.Hour)
+	require.Empty(t, l.proposed)
+	require.Zero(t, l.CountWaiting())
+}
+
+func TestWindowAddsAFixedDelayToTheBaseLatency(t *testing.T) {
+	const writeCost = 5 * time.Microsecond
+	for _, baseLatency := range []time.Duration{2 * time.Millisecond, 40 * time.Millisecond} {
+		l := newTestLeader()
+		for range time.Second / baseLatency {
+			l.sendWrites(2, wire.Operation_DEPOSIT, 10)
+			l.commitEntry(baseLatency)
+		}
+		require.InEpsilon(t, baseLatency+max(sharedQueueDelay, baseLatency/2), l.runBatch(baseLatency, writeCost, 10), 0.35, "beside a light client")
+		require.InEpsilon(t, baseLatency+exclusiveQueueDelay, l.runBatch(baseLatency, writeCost, 0), 0.35, "alone")
+		require.Greater(t, l.window.size, initialWindowSize)
+	}
+}

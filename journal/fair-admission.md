@@ -1,0 +1,58 @@
+# Fair admission
+
+## Problem
+
+A payroll with 40,000 transfers outstanding took the other payments of its region from 1.000 to 0.22 on time, and an import to 0.80. Every queue between a client and its
+commit was first in, first out, and [admission](overload.md) let them grow to 200 ms before it rejected whoever came next. The goal: the others lose at most 0.01, and the batch
+keeps 80% of its speed. **The first is met in the simulator and nearly on real cores. The second is not met reliably.**
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A window per client at the node that it calls | That node cannot tell a write that uses the leader from one that waits for another region, and each gateway would grant a window of its own. |
+| A fixed window at the leader | A write costs 10 µs on one machine, and 200 µs in the overload test. |
+| A fixed latency target | A slow disk would keep the window at its minimum for no gain. |
+| **Queues per client at the leader, and a window that adds a fixed delay to the base latency** | |
+
+The event loop's inbox takes its clients in turn too, 64 requests at a time. The node's limit on calls in flight stays, since no leader sees an overload of a gateway's CPU or of reads, and unary calls
+wait for it. It now rejects only the clients that have an equal part of it, and its second target of 120 ms is gone, as is the proposer's own limit.
+
+## The delay that the window adds
+
+`TestPayrollDelaysOnlyItself`: two regions of one-core machines with the simulator's costs, two shards, 8,000 transfers outstanding. Each cell is the others' share on time in both regions, and the batch's thousands of transfers/s.
+
+| Delay | At the leaders | Through followers | Through gateways |
+| --- | --- | --- | --- |
+| **3 ms** | 1.000, 29 | 1.000, 27 | 1.000, 34 |
+| 5 ms | 0.997, 33 | 1.000, 29 | 1.000, 37 |
+| 8 ms | 0.913, 44 | 0.981, 48 | 0.961, 59 |
+| Unlimited | 0.454, 60 | 0.440, 72 | 0.439, 72 |
+
+Real processes: one region of three one-core nodes, 5,000 transfers/s beside the payroll. The other cores of the machine were saturated, and the speed of a core varied by a third between runs.
+
+| Code | Others on time | Batch, thousands/s |
+| --- | --- | --- |
+| Before | 0.141, 0.261 | 318, 271 |
+| 1 ms | 0.976 | 158 |
+| 2 ms | 0.982, 0.966 | 205, 184 |
+| **3 ms** | 0.984, 0.966 | 285, 163 (with a gateway in the cluster) |
+| 4 ms | 0.963, 0.965, 0.929, 0.969 | 204, 226, 236, 244 |
+| 8 ms | 0.786 | 247 |
+| Before, with a second region | 0.604 | 281 |
+| **3 ms**, with a second region | 0.985 | 289 |
+
+An import of 2,000,000 accounts took 7.6 s before and 7.2 s after, alone. Beside the transfers it took 9.3 and 11.2 s, and they had 0.595 and 0.969.
+
+## What failed
+
+- **The node's limit counted the wait in the leader's queue.** It then rejected a batch that delayed nobody. In the simulator, a client that retried at once filled the core with rejections, and the
+  others had 0.82 to 0.87. Replies now state that wait, and the limit leaves it out.
+- **Half a window per round**, so that two entries overlap. The batch fell to 23,000 to 25,000/s at 3 ms, also when a released write could start its round early.
+
+## What stands in the way
+
+- A shard is busy for about the added delay in each commit, so its utilization is near delay / (base latency + delay). Where packets make the base latency 6 ms or more, 80% needs a delay that makes payments late.
+- About 2% of the payments were late even at 1 ms. In a trace of 5 s, eight of the ten gaps of over 9 ms between two reads from the network were in a garbage collection, of which the batch causes three per second.
+- Nothing slows a batch for another region. With a second region whose three nodes shared one core, its payments had 0.73, against 0.17 before.
+- Reads are taken in turn by the event loop, but have no window at the leader. JSON and unary calls wait for the node's limit in order of arrival.
