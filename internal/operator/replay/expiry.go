@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sort"
@@ -42,23 +41,23 @@ func (h unclosedHolds) listDue(debit *Write) []*holdHistory {
 
 // sendWithExpiries is sendBatches, but ends a batch with each debit that follows the deadline of a hold. If that debit is
 // unfunded, it expires those holds and sends it again, before a later write can take its money.
-func (h unclosedHolds) sendWithExpiries(ctx context.Context, region int, writes []*Write, send SendFunc) (results []*pb.ReplayResult, _ error) {
+func (r *replayer) sendWithExpiries(writes []*Write) (results []*pb.ReplayResult, _ error) {
 	for index, write := range writes {
-		if index < len(writes)-1 && len(h.listDue(write)) == 0 {
+		if index < len(writes)-1 && len(r.holds.listDue(write)) == 0 {
 			continue
 		}
-		sent, err := sendBatches(ctx, region, writes[len(results):index+1], send)
+		sent, err := r.sendBatches(writes[len(results) : index+1]...)
 		if err != nil {
 			return nil, err
 		}
 		results = append(results, sent...)
-		if results[index].GetOutcome() != pb.ReplayOutcome_unfunded || len(h.listDue(write)) == 0 {
+		if results[index].GetOutcome() != pb.ReplayOutcome_unfunded || len(r.holds.listDue(write)) == 0 {
 			continue
 		}
-		if err := h.expireDue(ctx, write, send); err != nil {
+		if err := r.expireDue(write); err != nil {
 			return nil, err
 		}
-		if sent, err = sendBatches(ctx, region, []*Write{write}, send); err != nil {
+		if sent, err = r.sendBatches(write); err != nil {
 			return nil, err
 		}
 		results[index] = sent[0]
@@ -67,11 +66,11 @@ func (h unclosedHolds) sendWithExpiries(ctx context.Context, region int, writes 
 }
 
 // expireDue expires and removes the holds of listDue, except those that have yet to be replayed.
-func (h unclosedHolds) expireDue(ctx context.Context, debit *Write, send SendFunc) error {
-	due := h.listDue(debit)
+func (r *replayer) expireDue(debit *Write) error {
+	due := r.holds.listDue(debit)
 	var remaining []*holdHistory
 	for _, hold := range due {
-		results, err := sendBatches(ctx, hold.hold.region, []*Write{newExpiry(hold)}, send)
+		results, err := r.sendBatches(newExpiry(hold))
 		if err != nil {
 			return err
 		}
@@ -79,7 +78,7 @@ func (h unclosedHolds) expireDue(ctx context.Context, debit *Write, send SendFun
 			remaining = append(remaining, hold)
 		}
 	}
-	h[debit.Account] = slices.Replace(h[debit.Account], 0, len(due), remaining...)
+	r.holds[debit.Account] = slices.Replace(r.holds[debit.Account], 0, len(due), remaining...)
 	return nil
 }
 
@@ -89,7 +88,7 @@ func newExpiry(history *holdHistory) *Write {
 	hold, start := history.hold, history.deadlineWrite.timestamp
 	owner, _ := ids.Split(hold.ID)
 	void := &pb.VoidHoldRequest{AccountId: hold.Account, HoldId: hold.ID, Id: fmt.Sprintf("%s.%s%x-%x", owner, postings.InferredExpiryPrefix, xxhash.Sum64String(hold.ID), start)}
-	return &Write{message: &pb.AnsweredWrite{
+	return &Write{region: hold.region, message: &pb.AnsweredWrite{
 		Request: &pb.Operation{Request: &pb.Operation_VoidHold{VoidHold: void}},
 		Answer:  &pb.WriteResponse{Status: pb.Status_refused, Reason: pb.Reason_hold_expired, Timestamp: start},
 	}}

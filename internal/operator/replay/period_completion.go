@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -17,20 +16,17 @@ import (
 //
 // A replay removes its write from the period's digest. What remains after the last payment are the writes that have no line, and those
 // whose lines do not place them in the period, above all the unanswered ones. Only the command can tell the two apart.
-func completePeriods(ctx context.Context, cluster *config.Cluster, answered, unanswered []*Write, send SendFunc) error {
-	histories := map[writeKey]*holdHistory{}
-	for _, history := range listHoldHistories(answered) {
-		histories[history.hold.getKey()] = history
-	}
-	for _, writes := range groupUnplacedWrites(cluster, answered, unanswered) {
-		periods, err := fetchPeriods(ctx, cluster, writes[0], send)
+func (r *replayer) completePeriods() error {
+	cluster, histories := r.cluster, indexHoldHistories(r.answered)
+	for _, writes := range groupUnplacedWrites(cluster, r.answered, r.unanswered) {
+		periods, err := r.fetchPeriods(writes[0])
 		if err != nil {
 			return err
 		}
 		if len(periods) == 0 {
 			continue
 		}
-		keys, err := fetchAccountKeys(ctx, cluster, writes, send)
+		keys, err := r.fetchAccountKeys(writes)
 		if err != nil {
 			return err
 		}
@@ -43,8 +39,8 @@ func completePeriods(ctx context.Context, cluster *config.Cluster, answered, una
 				!period.digest.IsSubsetOf(listCandidateNames(cluster, writes, histories, keys, period))) {
 				continue
 			}
-			if _, err = sendBatches(ctx, writes[0].region, []*Write{newPeriodCompletion(cluster, writes[0], period)}, send); err != nil {
-				return newRegionError(cluster, writes[0].region, err)
+			if _, err = r.sendBatches(newPeriodCompletion(cluster, writes[0], period)); err != nil {
+				return err
 			}
 		}
 	}
@@ -58,17 +54,15 @@ type summarizedPeriod struct {
 }
 
 // fetchPeriods returns the periods of the shard of write that have unreplayed writes, and a digest of them.
-func fetchPeriods(ctx context.Context, cluster *config.Cluster, write *Write, send SendFunc) (periods []summarizedPeriod, _ error) {
-	lookup := write.newLookup()
-	lookup.message.ListsPeriodDigests = new(true)
-	results, err := sendBatches(ctx, write.region, []*Write{lookup}, send)
+func (r *replayer) fetchPeriods(write *Write) (periods []summarizedPeriod, _ error) {
+	results, err := r.sendBatches(&Write{region: write.region, message: &pb.AnsweredWrite{Request: write.message.Request, ListsPeriodDigests: new(true)}})
 	if err != nil {
-		return nil, newRegionError(cluster, write.region, err)
+		return nil, err
 	}
 	for _, period := range results[0].GetPeriodDigests().GetDigests() {
 		reader := codec.NewReader(period.Names)
 		if periods = append(periods, summarizedPeriod{period, postings.ReadNameDigest(&reader)}); reader.Err() != nil {
-			return nil, newRegionError(cluster, write.region, fmt.Errorf("decode the digest of a summarized period: %w", reader.Err()))
+			return nil, fmt.Errorf("decode the digest of a summarized period: %w", reader.Err())
 		}
 	}
 	return periods, nil
@@ -81,25 +75,21 @@ func (w *Write) hasKeyScopedName() bool {
 }
 
 // fetchAccountKeys returns, by ID, the keys of the existing accounts of those writes of one shard that satisfy hasKeyScopedName.
-func fetchAccountKeys(ctx context.Context, cluster *config.Cluster, writes []*Write, send SendFunc) (map[string]postings.AccountKey, error) {
-	var lookups []*Write
-	isListed := map[string]bool{}
+func (r *replayer) fetchAccountKeys(writes []*Write) (map[string]postings.AccountKey, error) {
+	var firstWrites []*Write
+	isListed, keys := map[string]bool{}, map[string]postings.AccountKey{}
 	for _, write := range writes {
 		if write.hasKeyScopedName() && !isListed[write.Account] {
-			lookups, isListed[write.Account] = append(lookups, write.newLookup()), true
+			firstWrites, isListed[write.Account] = append(firstWrites, write), true
 		}
 	}
-	results, err := sendBatches(ctx, writes[0].region, lookups, send)
-	if err != nil {
-		return nil, newRegionError(cluster, writes[0].region, err)
-	}
-	keys := map[string]postings.AccountKey{}
-	for index, result := range results {
+	results, err := r.lookUpWrites(firstWrites)
+	for write, result := range results {
 		if result.AccountKey != nil {
-			keys[lookups[index].Account] = postings.AccountKey(*result.AccountKey)
+			keys[write.Account] = postings.AccountKey(*result.AccountKey)
 		}
 	}
-	return keys, nil
+	return keys, err
 }
 
 func convertToName(id string) *postings.Name {
@@ -184,7 +174,7 @@ func (h *holdHistory) dependsOn(write *Write) bool {
 func newPeriodCompletion(cluster *config.Cluster, write *Write, period summarizedPeriod) *Write {
 	region := &cluster.Regions[write.region]
 	id := fmt.Sprintf("%s.%s%x-%x", region.Name, postings.PeriodCompletionPrefix, period.Until, region.Restore.GetID())
-	return &Write{message: &pb.AnsweredWrite{
+	return &Write{region: write.region, message: &pb.AnsweredWrite{
 		Request: &pb.Operation{Request: &pb.Operation_Withdraw{Withdraw: &pb.WithdrawRequest{AccountId: write.Account, Id: id, Amount: 1}}},
 		Answer:  &pb.WriteResponse{Status: pb.Status_refused, Reason: pb.Reason_insufficient_funds, Timestamp: period.Until},
 	}}

@@ -68,6 +68,15 @@ func listHoldHistories(writes []*Write) (histories []*holdHistory) {
 	return histories
 }
 
+// indexHoldHistories returns the result of listHoldHistories by the key of the hold.
+func indexHoldHistories(writes []*Write) map[writeKey]*holdHistory {
+	histories := map[writeKey]*holdHistory{}
+	for _, history := range listHoldHistories(writes) {
+		histories[history.hold.getKey()] = history
+	}
+	return histories
+}
+
 // getDeadline returns the time before which the hold cannot have expired.
 func (h *holdHistory) getDeadline() uint64 { return h.deadlineWrite.holdDeadline }
 

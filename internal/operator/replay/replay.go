@@ -55,11 +55,24 @@ func (r *Report) HasAllAnsweredWrites() bool {
 	return !slices.ContainsFunc(r.Problems, func(problem Problem) bool { return problem.Outcome != Unanswered && problem.attempt == nil })
 }
 
+// replayer is the state of one Run.
+type replayer struct {
+	ctx     context.Context
+	cluster *config.Cluster
+	regions []int
+	send    SendFunc
+	// answered has the writes with an answer, from the record or the ledger, in the order of their timestamps.
+	answered, unanswered []*Write
+	holds                unclosedHolds
+	// counts is Report.Counts.
+	counts map[string]int
+}
+
 // Run replays the writes whose IDs the given regions own, in the order of their timestamps. A write may depend on one
 // that comes later, with an inexact timestamp, so it repeats the undecided ones while any succeeds. It then reconciles the holds.
 func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*Write, send SendFunc) (*Report, error) {
 	report, isListed := &Report{Counts: map[string]int{}, Problems: []Problem{}}, map[writeKey]bool{}
-	var answered, unanswered []*Write
+	r := &replayer{ctx: ctx, cluster: cluster, regions: regions, send: send, counts: report.Counts}
 	writes = dropRejectedAttempts(writes)
 	for _, write := range writes {
 		isListed[write.getKey()] = isListed[write.getKey()] || write.message.GetAnswer() != nil
@@ -71,44 +84,20 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 		case !slices.Contains(regions, write.region):
 			report.Counts[OtherRegion]++
 		case write.message.Answer != nil:
-			answered = append(answered, write)
+			r.answered = append(r.answered, write)
 		case !isListed[write.getKey()]:
-			unanswered = append(unanswered, write)
+			r.unanswered = append(r.unanswered, write)
 		}
 	}
-	survivors, err := findSurvivors(ctx, cluster, unanswered, send)
+	problems, err := r.replayWrites()
 	if err != nil {
 		return nil, err
 	}
-	answered = append(answered, survivors...)
-	slices.SortStableFunc(answered, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
-	holds := listUnclosedHolds(listHoldHistories(answered))
-	problems, err := holds.sendWrites(ctx, cluster, answered, report.Counts, send)
-	if err == nil {
-		problems, err = holds.recordSummarizedReplays(ctx, cluster, problems, unanswered, report.Counts, send)
-	}
-	if err == nil {
-		problems, err = holds.fundTemporaryDebits(ctx, cluster, regions, answered, problems, report.Counts, send)
-	}
+	advances, err := r.listUnpaidAdvances()
 	if err != nil {
 		return nil, err
 	}
-	if err := completePeriods(ctx, cluster, answered, unanswered, send); err != nil {
-		return nil, err
-	}
-	holdProblems, err := holds.sendReconciliations(ctx, cluster, listReconciliations(cluster, answered, unanswered, problems), send)
-	if err != nil {
-		return nil, err
-	}
-	advances, err := listUnpaidAdvances(ctx, cluster, regions, send)
-	if err != nil {
-		return nil, err
-	}
-	missingHolds, err := listMissingHolds(ctx, cluster, answered, unanswered, send)
-	if err != nil {
-		return nil, err
-	}
-	report.Problems = append(report.Problems, slices.Concat(problems, holdProblems, missingHolds, listUnanswered(unanswered, survivors))...)
+	report.Problems = append(report.Problems, problems...)
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line)) })
 	report.Problems = append(report.Problems, advances...)
 	for _, problem := range report.Problems {
@@ -117,30 +106,75 @@ func Run(ctx context.Context, cluster *config.Cluster, regions []int, writes []*
 	return report, nil
 }
 
+// replayWrites returns the problems of all lines.
+func (r *replayer) replayWrites() ([]Problem, error) {
+	survivors, err := r.findSurvivors(r.unanswered)
+	if err != nil {
+		return nil, err
+	}
+	r.answered = append(r.answered, survivors...)
+	slices.SortStableFunc(r.answered, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	r.holds = listUnclosedHolds(listHoldHistories(r.answered))
+	problems, err := r.sendWrites(r.answered, r.counts)
+	if err == nil {
+		problems, err = r.recordSummarizedReplays(problems)
+	}
+	if err == nil {
+		problems, err = r.fundTemporaryDebits(problems)
+	}
+	if err == nil {
+		err = r.completePeriods()
+	}
+	if err != nil {
+		return nil, err
+	}
+	holdProblems, err := r.sendReconciliations(listReconciliations(r.cluster, r.answered, r.unanswered, problems))
+	if err != nil {
+		return nil, err
+	}
+	missingHolds, err := r.listMissingHolds()
+	return slices.Concat(problems, holdProblems, missingHolds, listUnanswered(r.unanswered, survivors)), err
+}
+
 // findSurvivors looks up the unanswered holds and follow-ups, on which the state of a hold depends. It returns those that the ledger
 // has, with the ledger's answer.
-func findSurvivors(ctx context.Context, cluster *config.Cluster, unanswered []*Write, send SendFunc) (survivors []*Write, _ error) {
-	lookups := slices.DeleteFunc(slices.Clone(unanswered), func(write *Write) bool {
+func (r *replayer) findSurvivors(writes []*Write) (survivors []*Write, _ error) {
+	writes = slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool {
 		return write.operation != wire.Operation_HOLD && write.getFollowedHold().id == ""
 	})
-	for _, queue := range splitByRegion(lookups) {
-		results, err := sendBatches(ctx, queue[0].region, queue, send)
-		if err != nil {
-			return nil, newRegionError(cluster, queue[0].region, err)
-		}
-		for index, result := range results {
-			if result.GetAnswer() == nil {
-				continue
-			}
-			survivor, err := newWrite(cluster, &pb.AnsweredWrite{Request: queue[index].message.Request, Answer: result.Answer})
+	results, err := r.lookUpWrites(writes)
+	for _, write := range writes {
+		if answer := results[write].GetAnswer(); answer != nil {
+			survivor, err := newWrite(r.cluster, &pb.AnsweredWrite{Request: write.message.Request, Answer: answer})
 			if err != nil {
-				return nil, newRegionError(cluster, queue[0].region, err)
+				return nil, err
 			}
-			survivor.File, survivor.Line, survivor.isLookedUp = queue[index].File, queue[index].Line, true
+			survivor.File, survivor.Line, survivor.isLookedUp = write.File, write.Line, true
 			survivors = append(survivors, survivor)
 		}
 	}
-	return survivors, nil
+	return survivors, err
+}
+
+// lookUpWrites sends writes without their answers.
+func (r *replayer) lookUpWrites(writes []*Write) (map[*Write]*pb.ReplayResult, error) {
+	results := map[*Write]*pb.ReplayResult{}
+	for _, region := range r.regions {
+		var own, lookups []*Write
+		for _, write := range writes {
+			if write.region == region {
+				own, lookups = append(own, write), append(lookups, &Write{region: region, message: &pb.AnsweredWrite{Request: write.message.Request}})
+			}
+		}
+		regionResults, err := r.sendBatches(lookups...)
+		if err != nil {
+			return nil, err
+		}
+		for index, write := range own {
+			results[write] = regionResults[index]
+		}
+	}
+	return results, nil
 }
 
 // listUnanswered returns a problem for the first line of each of unanswered.
@@ -158,23 +192,16 @@ func listUnanswered(unanswered, survivors []*Write) (problems []Problem) {
 	return problems
 }
 
-func newRegionError(cluster *config.Cluster, region int, err error) error {
-	return fmt.Errorf("replay in region %s: %w; it is safe to run the command again", cluster.Regions[region].Name, err)
-}
-
 // sendWrites adds the writes that are in effect to counts, and returns the others.
-func (h unclosedHolds) sendWrites(
-	ctx context.Context, cluster *config.Cluster, writes []*Write, counts map[string]int, send SendFunc,
-) (problems []Problem, _ error) {
+func (r *replayer) sendWrites(writes []*Write, counts map[string]int) (problems []Problem, _ error) {
 	var undecided []Problem
 	for hasProgress := true; hasProgress; {
 		queues := splitByRegion(writes)
 		hasProgress, writes, undecided = false, nil, nil
 		for _, queue := range queues {
-			region := queue[0].region
-			results, err := h.sendWithExpiries(ctx, region, queue, send)
+			results, err := r.sendWithExpiries(queue)
 			if err != nil {
-				return nil, newRegionError(cluster, region, err)
+				return nil, err
 			}
 			for index, result := range results {
 				queue[index].survivingTimestamp = result.GetSurvivingTimestamp()
@@ -204,8 +231,8 @@ func (w *Write) countIfInEffect(outcome pb.ReplayOutcome, counts map[string]int)
 	return true
 }
 
-// sendBatches sends one batch at a time. The node replays a batch's writes concurrently, unless one depends on another.
-func sendBatches(ctx context.Context, region int, writes []*Write, send SendFunc) (results []*pb.ReplayResult, _ error) {
+// sendBatches sends writes of one region, one batch at a time. The node replays a batch's writes concurrently, unless one depends on another.
+func (r *replayer) sendBatches(writes ...*Write) (results []*pb.ReplayResult, _ error) {
 	for len(results) < len(writes) {
 		var batch []*pb.AnsweredWrite
 		maxCount := countUpToDebitChain(writes[len(results):min(len(writes), len(results)+server.MaxReplayWrites)])
@@ -213,12 +240,12 @@ func sendBatches(ctx context.Context, region int, writes []*Write, send SendFunc
 			message := writes[len(results)+len(batch)].message
 			batch, size = append(batch, message), size+proto.Size(message)
 		}
-		batchResults, err := send(ctx, region, batch)
-		if err != nil {
-			return nil, err
+		batchResults, err := r.send(r.ctx, writes[0].region, batch)
+		if err == nil && len(batchResults) != len(batch) {
+			err = fmt.Errorf("the response has %d results, expected %d", len(batchResults), len(batch))
 		}
-		if len(batchResults) != len(batch) {
-			return nil, fmt.Errorf("the response has %d results, expected %d", len(batchResults), len(batch))
+		if err != nil {
+			return nil, fmt.Errorf("replay in region %s: %w; it is safe to run the command again", r.cluster.Regions[writes[0].region].Name, err)
 		}
 		results = append(results, batchResults...)
 	}

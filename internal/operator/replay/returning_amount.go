@@ -2,12 +2,10 @@ package replay
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -94,7 +92,7 @@ func (h *holdHistory) computeReserved(isUnfunded map[writeKey]bool) int64 {
 
 // setReturningAmounts sets that of each debit to what it releases, plus the later credits of its account. It omits the credits from an account
 // that cannot pay all its debits, as when the record lacks its funding, since an advance for them might never be repaid.
-func setReturningAmounts(ctx context.Context, cluster *config.Cluster, regions []int, debits []unfundedDebit, send SendFunc) error {
+func (r *replayer) setReturningAmounts(debits []unfundedDebit) error {
 	byPayer := map[string][]unfundedDebit{}
 	for _, debit := range debits {
 		byPayer[debit.Account] = append(byPayer[debit.Account], debit)
@@ -102,7 +100,7 @@ func setReturningAmounts(ctx context.Context, cluster *config.Cluster, regions [
 	if len(byPayer) == 0 {
 		return nil
 	}
-	funds, err := fetchFunds(ctx, cluster, regions, slices.Sorted(maps.Keys(byPayer)), send)
+	funds, err := r.fetchFunds(slices.Sorted(maps.Keys(byPayer)))
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func TestReturningAmountOfAHoldIsOnlyWhatItHasReleased(t *testing.T) {
 		hold, histories := writes[0], listHoldHistories(writes)
 		require.Len(t, histories, 1, name)
 		debits := listUnfundedDebits(writes[:2], map[writeKey]*holdHistory{hold.getKey(): histories[0]}, map[string]*Write{"us.a": writes[2]}, nil)
-		require.NoError(t, setReturningAmounts(t.Context(), testCluster, nil, debits, nil))
+		require.NoError(t, (&replayer{cluster: testCluster}).setReturningAmounts(debits))
 		require.NotNil(t, hold.message.ReturningAmount, name)
 		require.Equal(t, test.expected, hold.message.GetReturningAmount(), name)
 	}

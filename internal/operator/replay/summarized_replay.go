@@ -1,13 +1,11 @@
 package replay
 
 import (
-	"context"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -22,9 +20,7 @@ func (w *Write) isPayment() bool {
 
 // recordSummarizedReplays sends the undecided ones of problems again if a digest proves that a summary has the ambiguous ones, as when
 // a second restore has summarized their first replay. It returns the remaining problems.
-func (h unclosedHolds) recordSummarizedReplays(
-	ctx context.Context, cluster *config.Cluster, problems []Problem, unanswered []*Write, counts map[string]int, send SendFunc,
-) ([]Problem, error) {
+func (r *replayer) recordSummarizedReplays(problems []Problem) ([]Problem, error) {
 	isUndecided := func(problem Problem) bool {
 		return problem.Outcome == pb.ReplayOutcome_ambiguous.String() || problem.Outcome == pb.ReplayOutcome_unfunded.String()
 	}
@@ -42,11 +38,11 @@ func (h unclosedHolds) recordSummarizedReplays(
 		}
 	}
 	periodEnds := map[writeKey]uint64{}
-	for _, writes := range groupByShard(cluster, slices.Concat(ambiguous, unanswered)) {
+	for _, writes := range groupByShard(r.cluster, slices.Concat(ambiguous, r.unanswered)) {
 		if writes[0].message.Answer == nil {
 			continue
 		}
-		if err := findSummarizedWrites(ctx, cluster, writes, periodEnds, send); err != nil {
+		if err := r.findSummarizedWrites(writes, periodEnds); err != nil {
 			return nil, err
 		}
 	}
@@ -64,7 +60,7 @@ func (h unclosedHolds) recordSummarizedReplays(
 			undecided = append(undecided, write)
 		}
 	}
-	remaining, err := h.sendWrites(ctx, cluster, undecided, counts, send)
+	remaining, err := r.sendWrites(undecided, r.counts)
 	return append(slices.DeleteFunc(problems, isUndecided), remaining...), err
 }
 
@@ -73,8 +69,8 @@ func (h unclosedHolds) recordSummarizedReplays(
 //
 // A hold needs no proof, since its reconciliation gives it the same state whether it is recorded or applied. An adjustment or a void is
 // applied again, which keeps the order of their timestamps.
-func findSummarizedWrites(ctx context.Context, cluster *config.Cluster, writes []*Write, periodEnds map[writeKey]uint64, send SendFunc) error {
-	periods, err := fetchPeriods(ctx, cluster, writes[0], send)
+func (r *replayer) findSummarizedWrites(writes []*Write, periodEnds map[writeKey]uint64) error {
+	periods, err := r.fetchPeriods(writes[0])
 	if err != nil {
 		return err
 	}
@@ -83,18 +79,14 @@ func findSummarizedWrites(ctx context.Context, cluster *config.Cluster, writes [
 			isLater := write.message.Answer.GetTimestamp() > period.Until
 			return (!write.isPayment() && write.operation != wire.Operation_HOLD) || isLater || !period.digest.MayContain(convertToName(write.ID))
 		})
-		var lookups []*Write
-		for _, write := range candidates {
-			lookups = append(lookups, write.newLookup())
-		}
-		results, err := sendBatches(ctx, writes[0].region, lookups, send)
+		results, err := r.lookUpWrites(candidates)
 		if err != nil {
-			return newRegionError(cluster, writes[0].region, err)
+			return err
 		}
 		var required, optional []uint64
 		var summarized []*Write
-		for index, write := range candidates {
-			switch checksum := results[index].PaymentChecksum; {
+		for _, write := range candidates {
+			switch checksum := results[write].PaymentChecksum; {
 			case checksum == nil: // A part of the write has survived, or its account is unknown.
 			case write.message.Answer != nil && write.isPayment():
 				required, summarized = append(required, *checksum), append(summarized, write)
@@ -106,7 +98,7 @@ func findSummarizedWrites(ctx context.Context, cluster *config.Cluster, writes [
 		}
 		if period.UnreplayedPaymentCount > 0 && period.digest.HasPayments(required, optional) {
 			for _, write := range summarized {
-				if mayRemainInPeriod(cluster, write, period) {
+				if mayRemainInPeriod(r.cluster, write, period) {
 					periodEnds[write.getKey()] = period.Until
 				}
 			}

@@ -1,29 +1,22 @@
 package replay
 
 import (
-	"context"
 	"maps"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/config"
 )
 
 // fundTemporaryDebits sends the unfunded writes of problems again, and returns the remaining problems. Later debits may be in effect already, after
 // a fence, a second restore or a replay in a partition, and have taken money that an earlier write had needed only temporarily. So each debit
 // names the amount that returns to its account, up to which the ledger advances what it lacks.
-func (h unclosedHolds) fundTemporaryDebits(
-	ctx context.Context, cluster *config.Cluster, regions []int, answered []*Write, problems []Problem, counts map[string]int, send SendFunc,
-) ([]Problem, error) {
+func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 	// The missing money may be in the lost writes of a fenced region. In a restricted one, no write takes money.
-	if !slices.ContainsFunc(regions, cluster.IsClosed) || cluster.HasFencedRegion() {
+	if !slices.ContainsFunc(r.regions, r.cluster.IsClosed) || r.cluster.HasFencedRegion() {
 		return problems, nil
 	}
-	histories, lastDebits, isAnswered := map[writeKey]*holdHistory{}, map[string]*Write{}, map[writeKey]bool{}
-	for _, history := range listHoldHistories(answered) {
-		histories[history.hold.getKey()] = history
-	}
-	for _, write := range answered {
+	histories, lastDebits, isAnswered := indexHoldHistories(r.answered), map[string]*Write{}, map[writeKey]bool{}
+	for _, write := range r.answered {
 		if isAnswered[write.getKey()] = true; write.mayNeedFunds {
 			lastDebits[write.Account] = write
 		}
@@ -33,15 +26,15 @@ func (h unclosedHolds) fundTemporaryDebits(
 		for _, problem := range problems {
 			isUnfunded[problem.Write] = problem.Outcome == pb.ReplayOutcome_unfunded.String()
 		}
-		unfunded := slices.DeleteFunc(slices.Clone(answered), func(write *Write) bool { return !isUnfunded[write] })
-		if err := setReturningAmounts(ctx, cluster, regions, listUnfundedDebits(unfunded, histories, lastDebits, isAnswered), send); err != nil {
+		unfunded := slices.DeleteFunc(slices.Clone(r.answered), func(write *Write) bool { return !isUnfunded[write] })
+		if err := r.setReturningAmounts(listUnfundedDebits(unfunded, histories, lastDebits, isAnswered)); err != nil {
 			return nil, err
 		}
 		// A returning_amount is outdated once one of its credits is applied, so each is sent only once.
-		isInEffect, err := sendOnce(ctx, cluster, unfunded, counts, send)
+		isInEffect, err := r.sendOnce(unfunded)
 		problems = slices.DeleteFunc(problems, func(problem Problem) bool { return isInEffect[problem.Write] })
 		if hasProgress = len(isInEffect) > 0; err == nil && !hasProgress {
-			hasProgress, err = h.expireWhereFundsLack(ctx, cluster, regions, unfunded, lastDebits, send)
+			hasProgress, err = r.expireWhereFundsLack(unfunded, lastDebits)
 		}
 		if err != nil {
 			return nil, err
@@ -51,15 +44,15 @@ func (h unclosedHolds) fundTemporaryDebits(
 }
 
 // sendOnce is one pass of sendWrites without expiries. It returns the writes that are in effect.
-func sendOnce(ctx context.Context, cluster *config.Cluster, writes []*Write, counts map[string]int, send SendFunc) (map[*Write]bool, error) {
+func (r *replayer) sendOnce(writes []*Write) (map[*Write]bool, error) {
 	isInEffect := map[*Write]bool{}
 	for _, queue := range splitByRegion(writes) {
-		results, err := sendBatches(ctx, queue[0].region, queue, send)
+		results, err := r.sendBatches(queue...)
 		if err != nil {
-			return nil, newRegionError(cluster, queue[0].region, err)
+			return nil, err
 		}
 		for index, result := range results {
-			if queue[index].countIfInEffect(result.GetOutcome(), counts) {
+			if queue[index].countIfInEffect(result.GetOutcome(), r.counts) {
 				isInEffect[queue[index]] = true
 			}
 		}
@@ -69,10 +62,8 @@ func sendOnce(ctx context.Context, cluster *config.Cluster, writes []*Write, cou
 
 // expireWhereFundsLack expires the holds that were due at the last debit of each account with an unfunded debit or an unpaid advance. As in
 // sendWithExpiries, the lack of money proves that they had expired.
-func (h unclosedHolds) expireWhereFundsLack(
-	ctx context.Context, cluster *config.Cluster, regions []int, unfunded []*Write, lastDebits map[string]*Write, send SendFunc,
-) (hasExpired bool, _ error) {
-	advances, err := listUnpaidAdvances(ctx, cluster, regions, send)
+func (r *replayer) expireWhereFundsLack(unfunded []*Write, lastDebits map[string]*Write) (hasExpired bool, _ error) {
+	advances, err := r.listUnpaidAdvances()
 	if err != nil {
 		return false, err
 	}
@@ -84,14 +75,14 @@ func (h unclosedHolds) expireWhereFundsLack(
 		lacksFunds[write.Account] = lacksFunds[write.Account] || write.mayNeedFunds
 	}
 	for _, accountID := range slices.Sorted(maps.Keys(lacksFunds)) {
-		debit, holdCount := lastDebits[accountID], len(h[accountID])
+		debit, holdCount := lastDebits[accountID], len(r.holds[accountID])
 		if debit == nil || !lacksFunds[accountID] {
 			continue
 		}
-		if err := h.expireDue(ctx, debit, send); err != nil {
-			return false, newRegionError(cluster, debit.region, err)
+		if err := r.expireDue(debit); err != nil {
+			return false, err
 		}
-		hasExpired = hasExpired || len(h[accountID]) < holdCount
+		hasExpired = hasExpired || len(r.holds[accountID]) < holdCount
 	}
 	return hasExpired, nil
 }

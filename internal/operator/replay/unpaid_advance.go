@@ -1,21 +1,19 @@
 package replay
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/node/server"
 )
 
-// listUnpaidAdvances returns a problem for each account that owes regions more than its shares in them, from which the opening repays them.
-func listUnpaidAdvances(ctx context.Context, cluster *config.Cluster, regions []int, send SendFunc) (problems []Problem, _ error) {
-	funds, err := fetchFunds(ctx, cluster, regions, nil, send)
+// listUnpaidAdvances returns a problem for each account that owes r.regions more than its shares in them, from which the opening repays them.
+func (r *replayer) listUnpaidAdvances() (problems []Problem, _ error) {
+	funds, err := r.fetchFunds(nil)
 	for _, accountID := range slices.Sorted(maps.Keys(funds)) {
 		if funds[accountID] < 0 {
 			problems = append(problems, Problem{&Write{Account: accountID}, UnpaidAdvance, fmt.Sprintf(
@@ -25,18 +23,16 @@ func listUnpaidAdvances(ctx context.Context, cluster *config.Cluster, regions []
 	return problems, err
 }
 
-// fetchFunds returns the shares in regions, less the debts to them, of the known ones of accountIDs. If that is empty, it does so for all debtors.
-func fetchFunds(ctx context.Context, cluster *config.Cluster, regions []int, accountIDs []string, send SendFunc) (map[string]int64, error) {
-	regions = slices.DeleteFunc(slices.Clone(regions), func(region int) bool {
-		return cluster.Regions[region].Restore.Count == 0 || cluster.Regions[region].Restore.IsFenced()
-	})
+// fetchFunds returns the shares in r.regions, less the debts to them, of the known ones of accountIDs. If that is empty, it does so for all debtors.
+func (r *replayer) fetchFunds(accountIDs []string) (map[string]int64, error) {
+	regions := slices.DeleteFunc(slices.Clone(r.regions), func(region int) bool { return r.cluster.Regions[region].Restore.Count == 0 })
 	var regionNames []string
 	for _, region := range regions {
-		regionNames = append(regionNames, cluster.Regions[region].Name)
+		regionNames = append(regionNames, r.cluster.Regions[region].Name)
 	}
-	byShard := make([][]string, cluster.ShardCount)
+	byShard := make([][]string, r.cluster.ShardCount)
 	for _, accountID := range accountIDs {
-		shard := ids.GetShard(accountID, cluster.ShardCount)
+		shard := ids.GetShard(accountID, r.cluster.ShardCount)
 		byShard[shard] = append(byShard[shard], accountID)
 	}
 	debts, funds := map[string]int64{}, map[string]int64{}
@@ -47,9 +43,9 @@ func fetchFunds(ctx context.Context, cluster *config.Cluster, regions []int, acc
 		}
 		for _, chunk := range chunks {
 			for _, region := range regions {
-				advances, err := fetchAdvances(ctx, cluster, region, shard, &pb.ReplayedRegions{Names: regionNames, AccountIds: chunk}, send)
+				advances, err := r.fetchAdvances(region, shard, &pb.ReplayedRegions{Names: regionNames, AccountIds: chunk})
 				if err != nil {
-					return nil, newRegionError(cluster, region, err)
+					return nil, err
 				}
 				for _, advance := range advances {
 					debts[advance.AccountId] = money.AddSaturating(debts[advance.AccountId], advance.Amount)
@@ -65,13 +61,13 @@ func fetchFunds(ctx context.Context, cluster *config.Cluster, regions []int, acc
 }
 
 // fetchAdvances sends a write without an answer to shard. It uses no account of the record, which may have none there.
-func fetchAdvances(ctx context.Context, cluster *config.Cluster, region, shard int, replayed *pb.ReplayedRegions, send SendFunc) ([]*pb.UnpaidAdvance, error) {
+func (r *replayer) fetchAdvances(region, shard int, replayed *pb.ReplayedRegions) ([]*pb.UnpaidAdvance, error) {
 	var id string
-	for number := 0; id == "" || ids.GetShard(id, cluster.ShardCount) != shard; number++ {
-		id = fmt.Sprintf("%s.advances-%d", cluster.Regions[region].Name, number)
+	for number := 0; id == "" || ids.GetShard(id, r.cluster.ShardCount) != shard; number++ {
+		id = fmt.Sprintf("%s.advances-%d", r.cluster.Regions[region].Name, number)
 	}
 	request := &pb.Operation{Request: &pb.Operation_Deposit{Deposit: &pb.DepositRequest{AccountId: id, Id: id, Amount: 1}}}
-	results, err := sendBatches(ctx, region, []*Write{{message: &pb.AnsweredWrite{Request: request, ReplayedRegions: replayed}}}, send)
+	results, err := r.sendBatches(&Write{region: region, message: &pb.AnsweredWrite{Request: request, ReplayedRegions: replayed}})
 	if err != nil {
 		return nil, err
 	}
