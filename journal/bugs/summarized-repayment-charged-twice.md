@@ -1,4 +1,4 @@
-# A second restore charged an advance again (open after `--accept-failed-checks`)
+# A second restore charged an advance again (open for a period from before cluster version 5, after `--accept-failed-checks`)
 
 - **Found by** a model that did not write the code, testing restores.
 - **Symptom.** A restore added an advance of 900, and the replay repaid it. A second restore had that repayment only in a summary, and withdrew 900 again. `open` was refused for good, since no client has a line of a repayment.
@@ -21,5 +21,7 @@
   whose cancellation would create money. It was reverted.
 - **No rebuild can be right.** With a debt of 900, take two deposits of 400 and their repayments, or two of 450 and theirs. Both periods have four payments and a sum of 0, so their summaries without a digest are equal.
   The debts are 100 and 0. The clients' record has the deposits, but without a digest nothing shows which of them the lost replay had applied.
-- **Tests.** `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestDebtsOfManyAdvancesSurviveASummaryWithOpenings` covers the second fix.
+- **Fix for new clusters.** The debts were also dropped if the period included an earlier summary. A net change now [keeps that summary's digest](unreplayed-void-reopens-hold.md), so no debt is inferred. Lack of room remains
+  possible only in theory, and still stops the restore: a repayment's name alone has 37 bytes, and its debt needs fewer.
+- **Tests.** `TestRepaymentInASummaryOfASummaryIsNotRepeated` covers that fix. `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestDebtsOfManyAdvancesSurviveASummaryWithOpenings` covers the second fix.
   `TestRestoreStopsIfASummaryMayHideAnAdvance` covers the third. `TestRepaymentInASummaryWithoutADigestIsNotRepeated` rebuilds despite it, and is expected to fail.

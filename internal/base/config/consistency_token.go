@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -49,6 +50,9 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 		case position.HistoryID > present.HistoryID || position.HistoryID == present.HistoryID && position.RestoreCount > present.RestoreCount:
 			return nil, fmt.Errorf("the consistency token is from after a restore of region %s, of which this node has not learned", region.Name)
 		case position.Timestamp <= region.Restore.getKeptTimestamp(position.Origin):
+			if slices.ContainsFunc(region.Restore.listLaterPeriods(position.Origin), func(period LostPeriod) bool { return period.HasSummaries }) {
+				lostName, rejected.Positions = region.Name, append(rejected.Positions, position)
+			}
 			// A restore rebuilds the shards, so only the timestamp keeps its meaning.
 			position = token.Position{Origin: present, Timestamp: position.Timestamp}
 		default:
@@ -80,10 +84,14 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 // getKeptTimestamp returns the timestamp up to which every later restore has kept the writes of origin.
 func (r *Restore) getKeptTimestamp(origin token.Origin) uint64 {
 	timestamp := uint64(math.MaxUint64)
-	for _, period := range r.LostPeriods[min(int(origin.RestoreCount), len(r.LostPeriods)):] {
+	for _, period := range r.listLaterPeriods(origin) {
 		timestamp = min(timestamp, period.After)
 	}
 	return min(timestamp, r.getSharedTimestamp(origin.HistoryID))
+}
+
+func (r *Restore) listLaterPeriods(origin token.Origin) []LostPeriod {
+	return r.LostPeriods[min(int(origin.RestoreCount), len(r.LostPeriods)):]
 }
 
 // getLastPeriod needs a region that was restored.

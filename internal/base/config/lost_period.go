@@ -33,6 +33,8 @@ type LostPeriod struct {
 	// KeptOffsets has, from version.V5, the length of the region's stream that the restore has kept unchanged, by shard. It is empty
 	// after a return to a backup's cut, and in all but the last maxKeptOffsetPeriods.
 	KeptOffsets []uint64 `json:"kept_offsets,omitempty"`
+	// HasSummaries means, from version.V6, that the restore has summarized writes, and so released holds from before After until their replay.
+	HasSummaries bool `json:"has_summaries,omitempty"`
 }
 
 // AddLostPeriod modifies a result of NewSuccessor: it records the period of the restore of region at restoreTime.

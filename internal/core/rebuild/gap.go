@@ -30,6 +30,8 @@ type Gap struct {
 	totals netchange.Totals
 	// omitsDigest means that the result of BuildReplacement has no NameDigest.
 	omitsDigest bool
+	// DigestPosting is set by BuildReplacement if its result has no room for the names. A Rebuilder appends it to the stream.
+	DigestPosting *postings.Posting
 }
 
 // NewGap returns the gap of the whole range of a complete net change.
@@ -44,7 +46,10 @@ func NewGap(origin, regionCount int, netChange *netchange.NetChange) (*Gap, erro
 func (g *Gap) RemoveRecords(records []byte) error {
 	g.start = g.start.Advance(records)
 	return postings.VisitStreamPostings(records, func(posting *postings.Posting) {
-		if g.removeNames(posting); posting.IsRefused() || !posting.IsSummable() {
+		if g.totals.Names != nil {
+			g.totals.Names.AddPosting(posting, -1)
+		}
+		if posting.IsRefused() || !posting.IsSummable() {
 			return
 		}
 		first := netchange.GetFirstCell(posting.Account, 2*g.regionCount)
@@ -63,30 +68,25 @@ func (g *Gap) RemoveRecords(records []byte) error {
 	})
 }
 
-// removeNames removes the surviving posting from the gap's NameDigest. A summary is of an earlier replacement of the same gap.
-func (g *Gap) removeNames(posting *postings.Posting) {
-	if g.totals.Names == nil {
-		return
-	}
-	if !posting.IsSummary() {
-		g.totals.Names.AddPosting(posting, -1)
-	} else if names := posting.GetSummaryDetail().Names; names != nil {
-		g.totals.Names.AddDigest(names, -1)
-	}
-}
-
 // listNameDigests returns the forms of the gap's NameDigest, the most exact first. The last is nil.
 func (g *Gap) listNameDigests() []*postings.NameDigest {
 	names := g.totals.Names
 	if names == nil || (names.PaymentCount == 0 && !names.HasNames() && !names.HasAdvances()) {
 		return []*postings.NameDigest{nil}
 	}
-	if names.PaymentCount == 0 && !names.HasAdvances() {
-		return []*postings.NameDigest{names, nil} // Only the buckets can prove an unreplayed void.
+	bounds := names.Clone()
+	bounds.OmitsBuckets = true
+	return []*postings.NameDigest{names, bounds, nil}
+}
+
+// newDigestPosting returns the Gap.DigestPosting for postingList, which lacks the buckets.
+func (g *Gap) newDigestPosting(postingList []postings.Posting) *postings.Posting {
+	names, index := g.totals.Names.Clone(), slices.IndexFunc(postingList, func(posting postings.Posting) bool { return posting.IsSummary() })
+	if names == nil || !names.HasNames() || index < 0 {
+		return nil
 	}
-	withoutChecksum, bounds := names.Clone(), names.Clone()
-	withoutChecksum.PaymentChecksum, bounds.OmitsBuckets = 0, true
-	return []*postings.NameDigest{names, withoutChecksum, bounds, nil}
+	names.AdvanceCount, names.DebtChanges = 0, nil
+	return postings.NewDigestPosting(&postingList[index], names)
 }
 
 // OpeningTable describes the openings of one shard, by account.
@@ -147,6 +147,9 @@ func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut)
 			if spread == spreadInflowsAndDebts {
 				postings = spreadDebts(postings)
 			}
+		}
+		if names != g.totals.Names {
+			g.DigestPosting = g.newDigestPosting(postings)
 		}
 		layout := replacementLayout{Backlog: stream.Backlog{Batch: stream.Batch{Start: g.start}}, pending: postings, isDense: isDense}
 		return layout.buildRecords(kept, g.netChange.RangeEnd)

@@ -38,6 +38,8 @@ type Rebuilder struct {
 	Coverage cut.Vector
 	// LostGrants are those between all regions of this restore.
 	LostGrants []LostGrant
+	// DigestPostings has each Gap.DigestPosting of the shard's own stream.
+	DigestPostings []*postings.Posting
 	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
 	RegionName string
@@ -145,6 +147,10 @@ func (r *Rebuilder) replayOwnPosting(encoded []byte) error {
 			return fmt.Errorf("payment %q: %w", record.PaymentName, ErrLostCause)
 		}
 		return err
+	}
+	if _, names := record.SplitDigestPosting(); names != nil {
+		// An earlier restore has replaced the same gap, and its replay may follow.
+		r.DigestPostings = slices.DeleteFunc(r.DigestPostings, func(other *postings.Posting) bool { return bytes.HasPrefix(other.Derived, record.Derived[:1+8]) })
 	}
 	r.lastOpening.observePosting(&record.Posting, payload)
 	return cmp.Or(r.findLostCauses(&record.Posting), r.addTailPosting(payload))

@@ -129,7 +129,7 @@ func (r *Rebuilder) coverSplitPeriods(vector *cut.Vector) error {
 	return nil
 }
 
-// releaseSummarizedHolds voids the holds whose state a replacement hides. What each of them still held is unknown, so its void
+// releaseSummarizedHolds appends r.DigestPostings, and voids the holds whose state a replacement hides. What each of them still held is unknown, so its void
 // releases nothing, and one release per account returns the held amount that no other hold explains.
 func (r *Rebuilder) releaseSummarizedHolds() error {
 	l := r.Ledger
@@ -139,6 +139,14 @@ func (r *Rebuilder) releaseSummarizedHolds() error {
 	}
 	if r.isDeferring() {
 		return fmt.Errorf("%w: no marker follows the last replacement of shard %d", postings.ErrInvariant, l.GetShard())
+	}
+	for _, digest := range r.DigestPostings {
+		posting := *digest
+		posting.Timestamp = l.GetClock() + 1
+		l.RaiseClock(posting.Timestamp)
+		if err := l.AppendPosting(&posting); err != nil {
+			return err
+		}
 	}
 	adjusted, err := listAdjustedStaleHolds(l)
 	if err != nil {

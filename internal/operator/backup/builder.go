@@ -149,6 +149,11 @@ func (b *LocalBuilder) replayShard(shard int) error {
 		RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
 	}
 	opened.Restores.EnableReplay(b.plan.RestoreTime)
+	for _, start := range b.shards[shard].ReplacementStarts {
+		if start.Origin == b.plan.Region && start.DigestPosting != nil {
+			replay.DigestPostings = append(replay.DigestPostings, start.DigestPosting)
+		}
+	}
 	b.prepareExtendedReplay(shard)
 	if err = opened.Files.FinishCatchUp(&replay.scheduler); err == nil && point != nil {
 		err = replay.Resume(point)

@@ -84,6 +84,8 @@ type ReplacementStart struct {
 	Offset uint64
 	// UnknownAdvanceBound is the result of rebuild.Gap.GetUnknownAdvanceBound.
 	UnknownAdvanceBound cut.Timestamp
+	// DigestPosting is that of rebuild.Gap.
+	DigestPosting *postings.Posting
 }
 
 func (s *GatheredShard) addWarning(warning string) {
@@ -289,7 +291,8 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 		return err
 	}
 	gathered := &g.shards[nearest.Shard]
-	gathered.ReplacementStarts = append(gathered.ReplacementStarts, ReplacementStart{nearest.Origin, streams[nearest.Origin].End.Offset, gap.GetUnknownAdvanceBound()})
+	gathered.ReplacementStarts = append(gathered.ReplacementStarts,
+		ReplacementStart{nearest.Origin, streams[nearest.Origin].End.Offset, gap.GetUnknownAdvanceBound(), gap.DigestPosting})
 	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
 		data, replacement = replacement, nil
 		return data, nil

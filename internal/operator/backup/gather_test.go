@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -14,7 +15,10 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/core/stream"
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/memfs"
 )
 
 // ledgerPeers implements Peers with the ledgers of a test cluster.
@@ -100,4 +104,36 @@ func TestEarlierBackupFillsAGapUnlessARestoreHasReplacedIt(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, firstSources == nil, gatherStreams(fence.NewRestoreSuccessor(config.RestoreOpen, ledgertest.US), source).hasReplacement)
 	}
+}
+
+// A deposit with a short name is about as long as its summary.
+func TestRebuiltShardHasTheDigestThatItsReplacementLacks(t *testing.T) {
+	c := ledgertest.NewOpenedCluster(t)
+	var deposits []ledger.Write
+	for index := range 40 {
+		accountID := ledgertest.FindIDOnShard(fmt.Sprint("us.", index, "-"), 0)
+		c.RequireConfirmed(ledgertest.US, ledgertest.NewOpening(accountID, 0))
+		deposits = append(deposits, ledgertest.NewWrite(postings.KindDeposit, accountID, fmt.Sprint(index), 1, nil))
+	}
+	c.Replicate()
+	c.RequireConfirmed(ledgertest.US, deposits...)
+	c.SendAsNetChangesUntil(c.GetStreamLengths())
+	cluster := configtest.NewCluster(ledgertest.ShardCount, 3, 3, "us", "eu")
+	archive, err := Open(t.TempDir(), cluster, true)
+	require.NoError(t, err)
+	defer archive.Close()
+	builder := &LocalBuilder{
+		Gatherer: Gatherer{Archive: archive, Peers: ledgerPeers{c}, PeerRegions: []int{ledgertest.EU}}, Cluster: cluster,
+		OpenScratch: func() (storage.FS, error) { return memfs.New(), nil },
+	}
+	planner := &Planner{Regions: []int{ledgertest.US}, PeerRegions: []int{ledgertest.EU}, Builder: builder}
+	_, err = planner.GatherStreams()
+	require.NoError(t, err)
+	require.NotNil(t, planner.replacementStarts[0][0].DigestPosting)
+	fence, err := planner.NewFence(cluster, time.Now())
+	require.NoError(t, err)
+	require.NoError(t, planner.replayRegion(planner.newRegionPlan(fence, ledgertest.US, time.Now()), rebuild.RoundCount))
+	restores := &builder.replays[0].Ledger.Restores
+	require.True(t, restores.MayHideName(&deposits[0].PaymentName, 0))
+	require.False(t, restores.MayHideName(new(postings.NewName([]byte("new"))), 0))
 }

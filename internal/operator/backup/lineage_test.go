@@ -111,6 +111,8 @@ func TestReportReachesBackToEarlierLostPeriods(t *testing.T) {
 		Gatherer: Gatherer{Archive: newArchive(t, 0, nil)}, Cluster: cluster, OpenScratch: func() (storage.FS, error) { return memfs.New(), nil },
 		OpenDisk: func(config.NodeID) (storage.FS, error) { return memfs.New(), nil },
 	}
+	_, err := builder.GatherStreams(cut.Vector{})
+	require.NoError(t, err)
 	streams := []history.StreamSummary{{Marker: cut.Cut{Vector: cut.Vector{300}}}}
 	planner := &Planner{Builder: builder, Regions: []int{0}, Gathered: Manifest{Shards: []ShardManifest{{Streams: streams}}}}
 	fence, err := planner.NewFence(cluster, time.Now())

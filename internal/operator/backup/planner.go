@@ -148,6 +148,9 @@ func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config
 	for _, region := range p.ListFencedRegions() {
 		period := p.getLostPeriod(region, stopTime)
 		period.HistoryID = historyID
+		for _, starts := range p.replacementStarts {
+			period.HasSummaries = period.HasSummaries || slices.ContainsFunc(starts, func(start ReplacementStart) bool { return start.Origin == region })
+		}
 		next.MarkRestored(region)
 		next.AddLostPeriod(region, period, stopTime)
 	}

@@ -150,9 +150,10 @@ func mayRemainInPeriod(cluster *config.Cluster, write *Write, period summarizedP
 		return timestamp == 0
 	}
 	earlier := lostPeriods[:len(lostPeriods)-1]
-	isOutside := timestamp <= period.After || timestamp > period.Until
+	// A period that includes an earlier one has the name of a refusal twice if it also includes its replay.
+	mayHaveReplay := timestamp <= period.After || timestamp > period.Until || write.message.Answer.GetStatus() == pb.Status_refused
 	// The ledger records no confirmed write of an earlier lost period by its timestamp, since that restore may have lost it.
-	return (isOutside && min(timestamp, period.Until) <= earlier[len(earlier)-1].Until) ||
+	return (mayHaveReplay && min(timestamp, period.Until) <= earlier[len(earlier)-1].Until) ||
 		slices.ContainsFunc(earlier, func(lost config.LostPeriod) bool { return lost.After < timestamp && timestamp <= lost.Until })
 }
 

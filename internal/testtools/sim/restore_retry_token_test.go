@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -39,22 +38,19 @@ func TestRetryOfAReopenedHoldHasATokenThatCoversTheReopening(t *testing.T) {
 	}
 }
 
-func TestFirstTokenOfAReopenedHoldShowsItInARegionThatLacksTheReplay(t *testing.T) {
+// The restore releases the hold in the summarized period, and the one before it. eu lacks their replay.
+func TestFirstTokenOfAReleasedHoldReportsTheRestore(t *testing.T) {
 	t.Parallel()
-	f := startReplayFixture(t)
-	hold := f.confirmWrite(`create_hold {account_id: "us.a" id: "us.h" to: "us.b" amount: 60 timeout {seconds: 900}}`)
+	const earlyHold = `create_hold {account_id: "us.a" id: "us.early" to: "us.b" amount: 5 timeout {seconds: 900}}`
+	f := startReplayFixture(t, earlyHold)
+	holds := []*replayedWrite{f.confirmWrite(earlyHold), f.confirmWrite(`create_hold {account_id: "us.a" id: "us.h" to: "us.b" amount: 60 timeout {seconds: 900}}`)}
 	f.summarizeAndRestore()
 	f.loss.changeIsolation(1)
-	f.requireReplay(pb.ReplayOutcome_recorded, hold)
-	reconciliation := hold.getAnsweredWrite()
-	reconciliation.HoldRemaining, reconciliation.HoldSettlement = new(int64(60)), &pb.HoldSettlement{State: pb.HoldState_open}
-	require.Equal(t, pb.ReplayOutcome_applied, f.loss.replayBatch([]*pb.AnsweredWrite{reconciliation})[0].Outcome)
-	converter := f.regions[regionEU].converter
-	request := &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.a", ConsistencyToken: hold.answer.ConsistencyToken}
-	response := f.callNode(f.drawServer(regionEU), request)
-	knownbugs.ExpectFailure(t, "reopened-hold-retry-token-is-stale", func(t require.TestingT) {
-		if response.Code == wire.Code_OK {
-			require.Equal(t, "60", converter.RenderAccount(request, response).GetHeld())
-		}
-	})
+	require.Empty(t, f.replayLines(holds...))
+	for _, hold := range holds {
+		response := f.loss.readAccount(regionEU, "us.a", hold.answer.ConsistencyToken)
+		require.Equal(t, pb.ErrorCause_token_lost, response.GetDetails().GetCause(), "%v", response)
+		// The replacement needs no cut of the restored region.
+		require.Equal(t, wire.Code_OK, f.loss.readAccount(regionEU, "us.a", response.Details.ReplacementToken).GetCode())
+	}
 }

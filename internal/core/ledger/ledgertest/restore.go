@@ -32,7 +32,7 @@ func (c *Cluster) RequireExactRestore(accountIDs []string, backfilledCount int) 
 		expected[accountID] = new(c.GetAccount(US, accountID)).GetBalance()
 	}
 	netChanges := c.SendAsNetChangesUntil(c.GetStreamLengths())
-	c.rebuildFromNetChanges(netChanges, 0, c.GetStreamLengths())
+	c.RebuildFromNetChanges(netChanges, 0, c.GetStreamLengths())
 	c.RestoreFromNetChanges(netChanges, backfilledCount)
 	require.Empty(c.T, c.RestoreRegion(StreamLengths{WholeStream, WholeStream}), "repairs of a restore without loss")
 	c.DescribeAccounts()
@@ -84,10 +84,11 @@ func (c *Cluster) SendAsNetChangesUntil(ends StreamLengths) (netChanges [ShardCo
 	return netChanges
 }
 
-// rebuildFromNetChanges restores us without the records that netChanges stand for, except for at most backfilledCount at their start,
+// RebuildFromNetChanges restores us without the records that netChanges stand for, except for at most backfilledCount at their start,
 // and without those after lengths.
-func (c *Cluster) rebuildFromNetChanges(netChanges [ShardCount]*netchange.NetChange, backfilledCount int, lengths StreamLengths) []rebuild.Repair {
+func (c *Cluster) RebuildFromNetChanges(netChanges [ShardCount]*netchange.NetChange, backfilledCount int, lengths StreamLengths) []rebuild.Repair {
 	var streams [ShardCount][]byte
+	var digestPostings [ShardCount][]*postings.Posting
 	for shard, netChange := range netChanges {
 		if streams[shard] = c.ReadStream(US, shard)[:lengths[shard]]; netChange == nil {
 			continue
@@ -108,18 +109,21 @@ func (c *Cluster) rebuildFromNetChanges(netChanges [ShardCount]*netchange.NetCha
 		replacement, err := gap.BuildReplacement(openings, &surviving.Marker, &nextCut)
 		require.NoError(c.T, err)
 		streams[shard] = slices.Concat(records[:start], replacement, records[netChange.RangeEnd.Offset:])
+		if gap.DigestPosting != nil {
+			digestPostings[shard] = []*postings.Posting{gap.DigestPosting}
+		}
 	}
-	return c.rebuildRegion(streams)
+	return c.rebuildRegion(streams, digestPostings)
 }
 
-// RestoreFromNetChanges is rebuildFromNetChanges, and then backfills eu.
+// RestoreFromNetChanges is RebuildFromNetChanges, and then backfills eu.
 func (c *Cluster) RestoreFromNetChanges(netChanges [ShardCount]*netchange.NetChange, backfilledCount int) []rebuild.Repair {
 	return c.RestoreFromNetChangesUntil(netChanges, backfilledCount, c.GetStreamLengths())
 }
 
 // RestoreFromNetChangesUntil is RestoreFromNetChanges, but also loses the records after lengths.
 func (c *Cluster) RestoreFromNetChangesUntil(netChanges [ShardCount]*netchange.NetChange, backfilledCount int, lengths StreamLengths) []rebuild.Repair {
-	repairs := c.rebuildFromNetChanges(netChanges, backfilledCount, lengths)
+	repairs := c.RebuildFromNetChanges(netChanges, backfilledCount, lengths)
 	for shard, netChange := range netChanges {
 		if netChange == nil {
 			continue
@@ -177,10 +181,10 @@ func (c *Cluster) RestoreRegion(lengths StreamLengths) []rebuild.Repair {
 		records := c.ReadStream(US, shard)
 		streams[shard] = records[:min(lengths[shard], uint64(len(records)))]
 	}
-	return c.rebuildRegion(streams)
+	return c.rebuildRegion(streams, [ShardCount][]*postings.Posting{})
 }
 
-func (c *Cluster) rebuildRegion(streams [ShardCount][]byte) []rebuild.Repair {
+func (c *Cluster) rebuildRegion(streams [ShardCount][]byte, digestPostings [ShardCount][]*postings.Posting) []rebuild.Repair {
 	floor := cut.Cut{Number: math.MaxUint64}
 	c.Replicas[US] = NewCluster(c.T).Replicas[US]
 	for _, records := range streams {
@@ -194,6 +198,7 @@ func (c *Cluster) rebuildRegion(streams [ShardCount][]byte) []rebuild.Repair {
 	for shard, records := range streams {
 		rebuilder := &rebuild.Rebuilder{
 			Ledger: c.Replicas[US][shard].Ledger, ShardCount: ShardCount, RegionName: "us", NamePrefix: fmt.Sprint("restore-", c.Now), Floor: floor,
+			DigestPostings: digestPostings[shard],
 		}
 		rebuilder.Ledger.Restores.EnableReplay(time.Unix(0, int64(c.Now)))
 		require.NoError(c.T, rebuilder.ReplayRecords(EU, c.ReadStream(EU, shard)))

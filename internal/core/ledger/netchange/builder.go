@@ -206,7 +206,6 @@ func (b *Builder) addPosting(posting *postings.Posting, sign int64) {
 		b.totals.PaymentCount += sign
 	} else if posting.IsSummary() {
 		b.totals.PaymentCount += postings.AddSummaryTotals(b.totals.Inflows, posting, sign)
-		b.totals.Names = nil
 	}
 	if posting.IsExternal() {
 		key := AccountInflow + InflowKey(posting.Account)

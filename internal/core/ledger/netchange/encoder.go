@@ -25,7 +25,9 @@ const maxRecordOverhead = binary.MaxVarintLen32 + stream.HashSize
 func (b *Builder) NewEncoder(id uint64) *Encoder {
 	b.sums.flushBuffer()
 	totals := b.totals
-	if b.source.getVersion() < version.V5 || b.source.OmitsNames {
+	// The counts differ if the range has a summary without a digest.
+	if names := totals.Names; b.source.getVersion() < version.V5 || b.source.OmitsNames ||
+		names != nil && names.PaymentCount+names.AdvanceCount != totals.PaymentCount {
 		totals.Names = nil
 	}
 	e := &Encoder{

@@ -60,7 +60,7 @@ type Totals struct {
 	Floor        cut.Timestamp
 	PaymentCount int64
 	Inflows      map[InflowKey]money.Sum
-	// Names describes the summed writes, for a restore that has lost their records. It is nil if they include a summary, or if a
+	// Names describes the summed writes, for a restore that has lost their records. It is nil if they include a summary without one, or if a
 	// part of them was encoded below version.V5.
 	Names *postings.NameDigest
 }

@@ -24,7 +24,7 @@ const (
 type NameDigest struct {
 	// PaymentCount is the number of payments among the writes.
 	PaymentCount int64
-	// PaymentChecksum adds their results of ComputePaymentChecksum. A summary that lacks the space omits it, and it then matches nothing.
+	// PaymentChecksum adds their results of ComputePaymentChecksum. It matches nothing if a summary has omitted it.
 	PaymentChecksum uint64
 	// AdvanceCount is the number of RoleAdvance postings, which are no client's payments. DebtChanges has their nonzero sums by account.
 	AdvanceCount int64
@@ -65,10 +65,15 @@ func (d *NameDigest) Clone() *NameDigest {
 	return &clone
 }
 
-// AddPosting adds posting if sign is 1, and removes it if sign is -1. It ignores the kinds that no client sends, and those
+// AddPosting adds posting, or the digest of a summary, if sign is 1, and removes it if sign is -1. It ignores the kinds that no client sends, and those
 // that keep their record in a net change.
 func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 	switch {
+	case posting.IsSummary():
+		if names := posting.GetSummaryDetail().Names; names != nil {
+			d.AddDigest(names, sign)
+		}
+		return
 	case posting.IsTombstone() || posting.isReplayCommandRefusal():
 		return
 	case posting.IsRefused() && posting.Kind.HasRefusalsInDigest():

@@ -105,3 +105,17 @@ func (p *Posting) GetFeedCorrection() int64 {
 	amount, _ := binary.Varint(p.Derived)
 	return amount
 }
+
+// NewDigestPosting returns a grant of nothing, without a timestamp, whose Derived has a feed correction of 0 and the names for which
+// summary has no room.
+func NewDigestPosting(summary *Posting, names *NameDigest) *Posting {
+	return &Posting{Kind: KindGrant, Account: summary.Account, Derived: names.AppendTo(binary.LittleEndian.AppendUint64([]byte{0}, summary.Timestamp))}
+}
+
+// SplitDigestPosting returns the timestamp of the summary and the encoded names if p is from NewDigestPosting, and otherwise no names.
+func (p *Posting) SplitDigestPosting() (summaryTimestamp uint64, names []byte) {
+	if p.Kind != KindGrant || len(p.Derived) <= 1+8 || p.Derived[0] != 0 {
+		return 0, nil
+	}
+	return binary.LittleEndian.Uint64(p.Derived[1:]), p.Derived[1+8:]
+}

@@ -41,6 +41,13 @@ func (s *State) ObservePosting(record *postings.Record, number version.Number) {
 	if s.replay != nil && record.Origin == s.region && (record.IsSummary() || record.Kind == postings.KindRecorded) {
 		s.updateSummarizedPeriods(&record.Posting)
 	}
+	if timestamp, names := record.SplitDigestPosting(); names != nil && record.Origin == s.region {
+		// With another count, the period has further replacements, or an earlier restore has had a replay without the names.
+		period, reader := s.FindSummarizedPeriod(timestamp), codec.NewReader(names)
+		if period != nil && postings.ReadNameDigest(&reader).PaymentCount == int64(period.UnreplayedCount) {
+			period.NameDigest = slices.Clone(names)
+		}
+	}
 	isCounted := record.Origin == s.region || number >= version.V5 || s.isRebuilding
 	if s.replay != nil && isCounted && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
 		s.addReconstructedDebit(&record.Posting)
@@ -263,7 +270,8 @@ func (s *State) IsEnabled() bool { return s.replay != nil }
 
 // IsAffectedBy reports whether the confirmed record needs ObservePosting.
 func (s *State) IsAffectedBy(record *postings.Record) bool {
-	return record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || len(s.advances.debts) > 0 || isReconstructedGrant(record)
+	return record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || len(s.advances.debts) > 0 ||
+		record.Kind == postings.KindGrant && len(record.Derived) > 0
 }
 
 // EncodeState stores s in state, which then refers to it.
