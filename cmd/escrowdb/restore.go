@@ -17,6 +17,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/admin"
 	"woodhaven.example/escrowdb/internal/operator/provision"
+	"woodhaven.example/escrowdb/internal/operator/replay"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
@@ -26,6 +27,7 @@ type restoreCommand struct {
 	keys            keyFlags
 	configPath      string
 	sourcePaths     []string
+	recordPaths     []string
 	downNames       []string
 	skippedNames    []string
 	runsOnNodes     bool
@@ -63,6 +65,7 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 	cobra.CheckErr(errors.Join(flags.MarkHidden("json"), flags.MarkHidden("region")))
 	flags.StringVar(&r.configPath, "config", "", "the newest cluster.json `file`; needed if every region is restored, or if no disk of the region survives")
 	flags.StringArrayVar(&r.sourcePaths, "from", nil, "`archive` from backup or salvage; may be repeated")
+	flags.StringArrayVar(&r.recordPaths, "record", nil, "`file` for \"escrowdb replay\", which shows the writes of a salvaged disk that were never committed; may be repeated")
 	flags.StringVar(&r.OutputDirectory, "output", "", "new `directory` for the data directories, cluster.json and report.json")
 	flags.BoolVar(&r.runsOnNodes, "on-nodes", false, "rebuild on the regions' nodes, which run \"escrowdb restore-node\"")
 	flags.StringSliceVar(&r.skippedNames, "skip-node", nil, "with --on-nodes, a `node` whose host is gone; may be repeated")
@@ -70,7 +73,7 @@ On a dev cluster it also stops the nodes, salvages their disks, installs the new
 		"a further `region` that is down: it loses the writes that reached no other, and needs a restore of its own; may be repeated")
 	r.keys.registerDirectoryFlag(command)
 	flags.BoolVar(&r.acceptDataLoss, "accept-data-loss", false, "confirm that writes which survive nowhere are lost")
-	flags.BoolVar(&r.AcceptsFailedChecks, "accept-failed-checks", false,
+	flags.BoolVar(&r.Planner.AcceptsFailedChecks, "accept-failed-checks", false,
 		"continue although the rebuilt balances differ from the net inflow, or held amounts from the open holds, or a summary may hide an advance")
 	flags.BoolVar(&r.replaysAll, "full-history", false,
 		"replay all history, instead of starting from the restore points in the regions' object stores; loses the writes that only any of those has")
@@ -97,6 +100,11 @@ func (r *restoreCommand) restoreRegions(ctx context.Context, regionNames []strin
 	if err := r.connectToPeers(ctx, regionNames); err != nil {
 		return err
 	}
+	writes, err := readRecords(r.Cluster, r.recordPaths)
+	if err != nil {
+		return fmt.Errorf("--record: %w", err)
+	}
+	r.Planner.Answers = replay.IndexAnswers(writes)
 	if r.Sources, err = r.keys.openSources(r.Cluster, r.sourcePaths); err != nil {
 		return err
 	}

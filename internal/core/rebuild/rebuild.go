@@ -43,8 +43,11 @@ type Rebuilder struct {
 	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
 	RegionName string
-	// SummarizedPeriods is set by Resume and ReplayRecords, and Repairs by RunRound.
+	// CommittedTimestamp is that of the last record of the region's stream that is known to be committed.
+	CommittedTimestamp cut.Timestamp
+	// SummarizedPeriods and UncommittedWrites are set by Resume and ReplayRecords, and Repairs by RunRound.
 	SummarizedPeriods []SummarizedPeriod
+	UncommittedWrites []UncommittedWrite
 	Repairs           []Repair
 
 	// cuts holds the cuts after Floor, oldest first.
@@ -175,6 +178,7 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 	}
 	if isAboveFloor && posting.Kind != postings.KindCredit {
 		r.lastDecisionTimestamp = max(r.lastDecisionTimestamp, posting.Timestamp)
+		r.addUncommittedWrite(&posting)
 	}
 	if posting.IsRefused() {
 		return nil

@@ -38,8 +38,8 @@ type Restore struct {
 	OutputDirectory string
 	Logger          *log.Logger
 
-	// AcceptsFailedChecks is that of backup.Planner.
-	AcceptsFailedChecks bool
+	// Planner has the options AcceptsFailedChecks and Answers. Run sets the rest.
+	Planner backup.Planner
 	// Warnings says what the salvages have lost. The report repeats it.
 	Warnings []string
 
@@ -131,7 +131,8 @@ func (r *Restore) formatLostStoreAdvice() string {
 }
 
 func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTime time.Time) (*RestoreReport, error) {
-	planner := &backup.Planner{Builder: builder, Regions: r.Regions, DownRegions: r.DownRegions, PeerRegions: r.listPeers(), AcceptsFailedChecks: r.AcceptsFailedChecks}
+	planner := &r.Planner
+	planner.Builder, planner.Regions, planner.DownRegions, planner.PeerRegions = builder, r.Regions, r.DownRegions, r.listPeers()
 	if r.ReadObject != nil {
 		count, err := planner.LoadRestorePoints()
 		if err != nil {

@@ -40,6 +40,7 @@ type BuiltShard struct {
 	LastCut           cut.Cut
 	Repairs           []rebuild.Repair
 	SummarizedPeriods []rebuild.SummarizedPeriod
+	UncommittedWrites []rebuild.UncommittedWrite
 	Check             rebuild.ShardCheck
 }
 
@@ -147,6 +148,7 @@ func (b *LocalBuilder) replayShard(shard int) error {
 	replay.Rebuilder = rebuild.Rebuilder{
 		Ledger: opened, ShardCount: options.ShardCount, Floor: b.plan.Floor, PeerFloors: b.plan.PeerFloors, HoldFloor: b.plan.HoldFloor,
 		RegionName: settings.Name, NamePrefix: fmt.Sprintf("restore-%d", settings.Restore.Count),
+		CommittedTimestamp: b.describeShard(shard).Committed[b.plan.Region].GetLastTimestamp(b.plan.Region),
 	}
 	opened.Restores.EnableReplay(b.plan.RestoreTime)
 	for _, start := range b.shards[shard].ReplacementStarts {
@@ -217,7 +219,8 @@ func (b *LocalBuilder) FinishShards() ([]BuiltShard, error) {
 
 func (b *LocalBuilder) finishShard(shard int) (BuiltShard, error) {
 	replay := &b.replays[shard]
-	built := BuiltShard{Shard: shard, LastCut: replay.GetLastCut(), Repairs: replay.Repairs, SummarizedPeriods: replay.SummarizedPeriods}
+	built := BuiltShard{Shard: shard, LastCut: replay.GetLastCut(), Repairs: replay.Repairs}
+	built.SummarizedPeriods, built.UncommittedWrites = replay.SummarizedPeriods, replay.UncommittedWrites
 	replay.Ledger.RaiseClock(b.plan.ResumeTimestamp)
 	if err := cmp.Or(replay.scheduler.RunAll(), replay.Ledger.Files.FinishImage(&replay.scheduler)); err != nil {
 		return built, err

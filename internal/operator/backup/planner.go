@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
@@ -43,6 +44,8 @@ type Planner struct {
 	Regions, DownRegions, PeerRegions []int
 	// AcceptsFailedChecks lists the causes of ErrCheckFailed and ErrUnknownAdvances in the report, instead of returning those.
 	AcceptsFailedChecks bool
+	// Answers has the reasons in the clients' answers, by account ID and write ID. It may be nil.
+	Answers map[[2]string][]pb.Reason
 	// Gathered describes the streams after GatherStreams. Warnings names each copy in a backup or salvaged disk that differs from them.
 	Gathered Manifest
 	Warnings []string
@@ -379,6 +382,9 @@ func (p *Planner) buildRegion(plan RegionPlan, unknownAdvances []string) ([]Buil
 		return nil, err
 	}
 	shards, err := p.Builder.FinishShards()
+	if err == nil {
+		err = p.checkUncommittedWrites(plan.Region, shards)
+	}
 	if err != nil {
 		return nil, err
 	}

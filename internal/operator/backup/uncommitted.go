@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -100,6 +101,19 @@ func (p *Planner) resolveConflicts(region int, conflicts []rebuild.ConflictError
 		return fmt.Errorf("%w: %s", ErrInconsistent, conflicts[0].Description)
 	}
 	return errTailsLimited
+}
+
+// checkUncommittedWrites returns errTailsLimited if it has dropped uncommitted records from a write on whose client got another outcome.
+func (p *Planner) checkUncommittedWrites(region int, shards []BuiltShard) error {
+	for _, shard := range shards {
+		for _, write := range shard.UncommittedWrites {
+			if reasons := p.Answers[[2]string{write.AccountID, write.ID}]; len(reasons) > 0 && !slices.Contains(reasons, write.Refusal) {
+				description := fmt.Sprintf("the clients' record has another outcome of %q on account %q", write.ID, write.AccountID)
+				return p.resolveConflicts(region, []rebuild.ConflictError{{DebitShard: shard.Shard, Timestamp: write.Timestamp, Description: description}})
+			}
+		}
+	}
+	return nil
 }
 
 func (p *Planner) getCommitted(shard, origin int) history.StreamSummary {

@@ -118,6 +118,17 @@ func Parse(cluster *config.Cluster, fileName string, input io.Reader) (writes []
 	return writes, nil
 }
 
+// IndexAnswers returns the reason of each answer in writes, by account ID and write ID.
+func IndexAnswers(writes []*Write) map[[2]string][]pb.Reason {
+	reasons := map[[2]string][]pb.Reason{}
+	for _, write := range writes {
+		if key, answer := [2]string{write.Account, write.ID}, write.message.GetAnswer(); answer != nil && write.operation != wire.Operation_OPEN {
+			reasons[key] = append(reasons[key], answer.Reason)
+		}
+	}
+	return reasons
+}
+
 // parseLine accepts a malformed request unless it has a final answer, since a client logs a request before the API has validated it.
 func parseLine(cluster *config.Cluster, line []byte) (*Write, error) {
 	if !utf8.Valid(line) {

@@ -6,7 +6,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/operator/backup"
@@ -66,26 +65,23 @@ func (l *regionLoss) runRoundWithDeposedLeader(archive *backup.Archive) {
 	var disk *memfs.FS
 	s.scheduleAfter(duration, func() { disk = leader.disk.Clone() })
 	s.scheduleAfter(time.Second, func() { changeLinks(-1) })
-	writes := l.drawRound()
-	l.runRound(writes)
+	l.runRound(l.drawRound())
 	s.runFor(max(0, endTime-s.now) + time.Millisecond)
-	// The attempt of a refused write can take effect; see journal/bugs/overwritten-attempt-takes-effect.md.
-	isRefused := func(write *replayedWrite) bool {
-		return write.answer.Status != pb.Status_confirmed && ids.GetShard(write.accountID, s.cluster.ShardCount) == 0
-	}
-	if !slices.ContainsFunc(writes, isRefused) {
-		requireRestoreStep(archive.Salvage(disk, s.cluster, leader.name, s.getObjectReader(), false))
-	}
+	requireRestoreStep(archive.Salvage(disk, s.cluster, leader.name, s.getObjectReader(), false))
 }
 
 // restoreFromSources sets l.report.
 func (l *regionLoss) restoreFromSources(salvaged, deposed *backup.Archive) {
 	s, sources := l.s, []*backup.Archive{salvaged, deposed}
 	var warnings []string
+	answers := map[[2]string][]pb.Reason{}
+	for _, write := range slices.Concat(l.rounds...) {
+		answers[[2]string{write.accountID, write.id}] = []pb.Reason{write.answer.Reason}
+	}
 	if l.variant == lossTwiceWithOldBackup {
 		l.report, warnings = s.restoreRegion(l.region, nil)
 	} else {
-		l.report, warnings = s.restoreRegion(l.region, sources)
+		l.report, warnings = s.restoreWithAnswers(l.region, sources, answers)
 	}
 	if l.variant == lossTwice || l.variant == lossTwiceWithOldBackup {
 		l.waitForEqualAudits()

@@ -109,9 +109,15 @@ func (s *simulation) openArchive() (archive *backup.Archive, remove func()) {
 
 // restoreRegion fences a region whose nodes are stopped, rebuilds it from its peers and sources, and starts it.
 func (s *simulation) restoreRegion(lost int, sources []*backup.Archive) (*backup.RegionReport, []string) {
+	return s.restoreWithAnswers(lost, sources, nil)
+}
+
+// restoreWithAnswers is restoreRegion with the backup.Planner.Answers of --record.
+func (s *simulation) restoreWithAnswers(lost int, sources []*backup.Archive, answers map[[2]string][]pb.Reason) (*backup.RegionReport, []string) {
 	merged, remove := s.openArchive()
 	defer remove()
 	planner := s.newRestorePlanner(merged, sources, []int{lost})
+	planner.Answers = answers
 	s.gatherAndFence(planner)
 	return s.rebuildRegion(planner, lost), planner.Warnings
 }

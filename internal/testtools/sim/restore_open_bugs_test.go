@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -44,22 +43,6 @@ func TestRestoreKeepsTheSumOfAccountsThatOnlyPayEachOther(t *testing.T) {
 	f.requireBalances("0", "1500")
 	balance := f.loss.requireAccount(regionEU, ledgertest.NearPayee).Balance
 	knownbugs.ExpectFailure(t, "k05-advance-is-unfunded", func(t require.TestingT) { require.Equal(t, "0", balance) })
-}
-
-func TestOverwrittenAttemptWhoseRetryWasRefusedHasNoEffect(t *testing.T) {
-	t.Parallel()
-	f := startSourceFixture(t)
-	f.loss.changeIsolation(1)
-	withdrawal := &wire.Request{Operation: wire.Operation_WITHDRAW, Account: ledgertest.Payer, PaymentId: "us.cash", Amount: 300}
-	followers := f.deposeLeader(withdrawal, 100*time.Millisecond)
-	require.Equal(t, wire.Code_OK, f.callNode(followers[0], &wire.Request{Operation: wire.Operation_FREEZE, Account: ledgertest.Payer, PaymentId: "us.review"}).GetCode())
-	require.Equal(t, pb.Reason_account_frozen, f.callNode(followers[0], withdrawal).GetReason())
-	sources := f.loseDisks(followers...)
-	f.loss.changeIsolation(-1)
-	f.restoreRegion(regionUS, sources)
-	f.waitUntilRecovered()
-	balance := f.loss.requireAccount(regionUS, ledgertest.Payer).Balance
-	knownbugs.ExpectFailure(t, "overwritten-attempt-takes-effect", func(t require.TestingT) { require.Equal(t, "1000", balance) })
 }
 
 func TestWriteKeepsTheLostComponentOfItsToken(t *testing.T) {
