@@ -7,10 +7,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/money"
-	"woodhaven.example/escrowdb/internal/core/ledger"
-	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
-	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
 func (r *Rebuilder) sendUnlistedCredits(output outbox) error {
@@ -18,7 +15,7 @@ func (r *Rebuilder) sendUnlistedCredits(output outbox) error {
 	for shard := range output {
 		output[shard].UnlistedCredits = map[string]money.Sum{}
 	}
-	err := addUnlistedCredits(r.Ledger, unlisted)
+	err := r.addUnlistedCredits(unlisted)
 	for accountID, sum := range unlisted {
 		output.getMessage(accountID).UnlistedCredits[accountID] = sum
 	}
@@ -50,18 +47,13 @@ func (r *Rebuilder) postFeedCorrections(inbox []Message, _ outbox) error {
 }
 
 // addUnlistedCredits adds this shard's own credits to unlisted, by account ID, and subtracts what the feed lists for them.
-func addUnlistedCredits(l *ledger.Ledger, unlisted map[string]money.Sum) error {
+func (r *Rebuilder) addUnlistedCredits(unlisted map[string]money.Sum) error {
+	l := r.Ledger
 	addAmount := func(accountID []byte, amount int64) {
 		unlisted[string(accountID)] = unlisted[string(accountID)].AddAmount(amount)
 	}
-	span := l.History.GetSpan(l.GetRegion(), 0)
-	for offset := uint64(0); offset < span.GetEnd().Offset; {
-		records, err := stream.ReadRecords(&span, offset, netchange.ScanChunkSize)
-		if err != nil {
-			return err
-		}
-		offset += uint64(len(records))
-		err = postings.VisitStreamPostings(records, func(posting *postings.Posting) {
+	return r.VisitOwnRecords(0, func(records []byte) error {
+		return postings.VisitStreamPostings(records, func(posting *postings.Posting) {
 			switch {
 			case posting.IsRefused() || posting.Kind == postings.KindHold:
 			case posting.Kind == postings.KindCredit:
@@ -72,9 +64,5 @@ func addUnlistedCredits(l *ledger.Ledger, unlisted map[string]money.Sum) error {
 				posting.VisitPayees(func(payeeID []byte, amount int64) { addAmount(payeeID, -amount) })
 			}
 		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }

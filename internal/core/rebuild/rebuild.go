@@ -210,13 +210,11 @@ func (r *Rebuilder) Resume(point *restorepoint.Point) error {
 	}
 	// Applying a cut raises the clock to its components.
 	offset, err := point.FindOwnOffset(r.HoldFloor)
-	for span := l.History.GetSpan(l.GetRegion(), offset); err == nil && offset < span.GetEnd().Offset; {
-		var records []byte
-		if records, err = stream.ReadRecords(&span, offset, netchange.ScanChunkSize); err != nil {
-			break
-		}
-		offset += uint64(len(records))
-		err = stream.VisitRecords(records, func(payload []byte) error {
+	if err != nil {
+		return err
+	}
+	return r.VisitOwnRecords(offset, func(records []byte) error {
+		return stream.VisitRecords(records, func(payload []byte) error {
 			if postings.IsMarker(payload) {
 				marker, err := postings.DecodeMarker(payload, l.History.CountOrigins())
 				r.addCut(marker)
@@ -227,6 +225,16 @@ func (r *Rebuilder) Resume(point *restorepoint.Point) error {
 			}
 			return r.addTailPosting(payload)
 		})
+	})
+}
+
+// VisitOwnRecords calls visit with consecutive records of the region's stream from offset on.
+func (r *Rebuilder) VisitOwnRecords(offset uint64, visit func(records []byte) error) (err error) {
+	for span := r.Ledger.History.GetSpan(r.Ledger.GetRegion(), offset); err == nil && offset < span.GetEnd().Offset; {
+		var records []byte
+		if records, err = stream.ReadRecords(&span, offset, netchange.ScanChunkSize); err == nil {
+			offset, err = offset+uint64(len(records)), visit(records)
+		}
 	}
 	return err
 }

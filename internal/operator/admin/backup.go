@@ -93,19 +93,11 @@ func (o *Operator) listStreamNodes(region, shard int) (names []string) {
 	return append(names, slices.DeleteFunc(o.listServingNodes(region), func(name string) bool { return slices.Contains(names, name) })...)
 }
 
-// fetchStream extends a stream of archive from a region, and returns the end of that region's copy. The archive
-// stays shorter if the region lacks a part of the history.
-func (o *Operator) fetchStream(ctx context.Context, archive *backup.Archive, region, shard, origin int) (backup.StreamEnd, error) {
-	return o.extendStream(ctx, archive, o.newStreamFetch(backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, false))
-}
-
 func (o *Operator) newStreamFetch(from backup.StreamCopy, rejectsLaterRestore bool) *streamFetch {
-	return &streamFetch{
-		copy: from, endOffset: math.MaxUint64, minimumVersion: o.Cluster.Regions[from.Origin].Restore.Version,
-		rejectsLaterRestore: rejectsLaterRestore,
-	}
+	return &streamFetch{copy: from, endOffset: math.MaxUint64, minimumVersion: o.Cluster.Regions[from.Origin].Restore.Version, rejectsLaterRestore: rejectsLaterRestore}
 }
 
+// extendStream extends a stream of archive, and returns the end of the region's copy. The archive stays shorter if that lacks a part of the history.
 func (o *Operator) extendStream(ctx context.Context, archive *backup.Archive, fetch *streamFetch) (backup.StreamEnd, error) {
 	shard, origin := fetch.copy.Shard, fetch.copy.Origin
 	return o.runFetch(ctx, fetch, &archive.Shards[shard].Streams[origin].End.Offset, func(source backup.Source) error {

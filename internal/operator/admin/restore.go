@@ -152,7 +152,7 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 	}
 	r.Cluster = next
 	report, err := r.rebuildRegions(planner)
-	if planner.RecordKeptOffsets(next); err != nil && r.ReadObject != nil && !errors.Is(err, errNoAnswer) && !errors.Is(err, backup.ErrUnknownAdvances) {
+	if planner.RecordKeptOffsets(next); err != nil && r.ReadObject != nil && !errors.Is(err, errNoAnswer) && !errors.Is(err, backup.ErrCheckFailed) {
 		return nil, fmt.Errorf("%w; --full-history restores without the object stores", err)
 	} else if err != nil || r.Peers == nil {
 		return report, err
@@ -179,11 +179,8 @@ func (r *Restore) rebuildRegions(planner *backup.Planner) (*RestoreReport, error
 	switch {
 	case errors.Is(err, backup.ErrInconsistent):
 		return nil, fmt.Errorf("%w; repeat the restore without the backup or disk that has those records", err)
-	case errors.Is(err, backup.ErrUnknownAdvances) && !errors.Is(err, backup.ErrCheckFailed):
-		return nil, fmt.Errorf("%w; add a backup or disk that has that period, or pass --accept-failed-checks, and after the replay "+
-			"correct the balances of the accounts that got an advance in an earlier restore or replay, if any did", err)
 	case errors.Is(err, backup.ErrCheckFailed):
-		return nil, fmt.Errorf("%w; omit the backups and disks one at a time, or pass --accept-failed-checks if the region had this defect before its loss", err)
+		return nil, fmt.Errorf("%w; try other backups and disks, or pass --accept-failed-checks if none helps", err)
 	case err != nil:
 		return nil, err
 	}

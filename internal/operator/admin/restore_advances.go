@@ -12,46 +12,28 @@ import (
 // repayAdvances returns once no other region can repay an advance from a share of the closed regions. An advance may stand for a lost grant,
 // whose amount an open region could spend a second time.
 func (o *Operator) repayAdvances(ctx context.Context, regions []int) error {
-	var debtors []int
-	for region := range o.Cluster.Regions {
-		restore := o.Cluster.Regions[region].Restore
-		if restore.Count == 0 || restore.IsFenced() || !slices.ContainsFunc(regions, func(other int) bool { return other != region }) {
+	for debtor := range o.Cluster.Regions {
+		// An open region may have advances too, since it collects none from a closed one.
+		restore := o.Cluster.Regions[debtor].Restore
+		if restore.Count == 0 || restore.IsFenced() || !slices.ContainsFunc(regions, func(other int) bool { return other != debtor }) {
 			continue
 		}
-		hasAdvances, err := o.hasUnpaidAdvances(ctx, region)
-		if err != nil {
+		if err := o.AdvanceRestores(ctx, config.RestoreRepaying, regions); err != nil {
 			return err
 		}
-		if hasAdvances {
-			debtors = append(debtors, region)
-		}
-	}
-	if len(debtors) == 0 {
-		return nil
-	}
-	o.logger.Printf("Moving the rights that repay the advances of other regions")
-	next := o.Cluster.NewRestoreSuccessor(config.RestoreRepaying, regions...)
-	err := o.Apply(ctx, next)
-	for index := 0; err == nil && index < len(debtors); index++ {
-		err = o.waitUntil(ctx, func() (string, error) {
-			leaders, unmetCondition := o.fetchShardLeaders(ctx, debtors[index], next.Version)
+		version := o.Cluster.Version
+		err := o.waitUntil(ctx, func() (string, error) {
+			leaders, unmetCondition := o.fetchShardLeaders(ctx, debtor, version)
 			if unmetCondition == "" && slices.ContainsFunc(leaders, (*pb.ReplicaStatus).GetIsCollectingAdvances) {
-				unmetCondition = fmt.Sprintf("region %s is still repaying its advances", o.Cluster.Regions[debtors[index]].Name)
+				unmetCondition = fmt.Sprintf("region %s is still repaying its advances", o.Cluster.Regions[debtor].Name)
 			}
 			return unmetCondition, nil
 		})
+		if err != nil {
+			return err
+		}
 	}
-	return err
-}
-
-// hasUnpaidAdvances waits for every shard of region. An open one may have advances too, since it collects none from a closed region.
-func (o *Operator) hasUnpaidAdvances(ctx context.Context, region int) (hasAdvances bool, _ error) {
-	err := o.waitUntil(ctx, func() (string, error) {
-		leaders, unmetCondition := o.fetchShardLeaders(ctx, region, o.Cluster.Regions[region].Restore.Version)
-		hasAdvances = slices.ContainsFunc(leaders, func(leader *pb.ReplicaStatus) bool { return leader.GetUnpaidAdvanceCount() > 0 })
-		return unmetCondition, nil
-	})
-	return hasAdvances, err
+	return nil
 }
 
 // fetchShardLeaders returns, by shard, the leader of the highest term among the nodes that run minVersion of the configuration, or nil.

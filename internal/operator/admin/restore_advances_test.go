@@ -16,7 +16,7 @@ import (
 
 func TestOpeningWaitsForAnOpenRestoredRegionThatDoesNotAnswer(t *testing.T) {
 	operator := &Operator{logger: log.New(io.Discard, "", 0), Cluster: &config.Cluster{ClusterVersion: version.V5, ShardCount: 1, Regions: []config.Region{
-		{Name: "us", Restore: config.Restore{Count: 1, Version: 2, State: config.RestoreClosed}},
+		{Name: "us", Restore: config.Restore{Count: 1, Version: 2, State: config.RestoreRepaying}},
 		{Name: "eu", Restore: config.Restore{Count: 1, Version: 2, State: config.RestoreOpen}},
 	}}}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)

@@ -14,7 +14,7 @@ type restorePeers struct {
 }
 
 func (p restorePeers) FetchStream(archive *backup.Archive, from backup.StreamCopy) (backup.StreamEnd, error) {
-	return p.operator.fetchStream(p.ctx, archive, from.Region, from.Shard, from.Origin)
+	return p.operator.extendStream(p.ctx, archive, p.operator.newStreamFetch(from, false))
 }
 
 func (p restorePeers) ReadChunk(region int, request *pb.ReadStreamRequest) (data []byte, err error) {

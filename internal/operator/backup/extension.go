@@ -6,9 +6,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/core/cut"
-	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
-	"woodhaven.example/escrowdb/internal/core/stream"
 )
 
 // ReplayPurpose selects one of the replays of a region. The first two are needed only with a RegionPlan.Coverage, and each must be done
@@ -101,18 +99,14 @@ func (b *LocalBuilder) recordExtension(shard int) error {
 		return nil
 	}
 	var records []byte
-	start := b.Archive.Shards[shard].Streams[region].End.Offset
-	for span := b.replays[shard].Ledger.History.GetSpan(region, start); start+uint64(len(records)) < span.GetEnd().Offset; {
-		chunk, err := stream.ReadRecords(&span, start+uint64(len(records)), netchange.ScanChunkSize)
-		if err != nil {
-			return err
-		}
+	err := b.replays[shard].VisitOwnRecords(b.Archive.Shards[shard].Streams[region].End.Offset, func(chunk []byte) error {
 		records = append(records, chunk...)
-	}
+		return nil
+	})
 	if extension := &b.extensions[shard][region]; b.plan.Purpose == PurposeExtendStream {
 		extension.records = records
-	} else if !bytes.Equal(records, extension.records) {
+	} else if err == nil && !bytes.Equal(records, extension.records) {
 		return fmt.Errorf("the repairs of shard %d depend on those of another region", shard)
 	}
-	return nil
+	return err
 }

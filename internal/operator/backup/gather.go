@@ -88,6 +88,14 @@ type ReplacementStart struct {
 	DigestPosting *postings.Posting
 }
 
+// getKeptOffset returns the start of the first replacement in the stream of origin, or else its end.
+func (s *GatheredShard) getKeptOffset(origin int) uint64 {
+	if index := slices.IndexFunc(s.ReplacementStarts, func(start ReplacementStart) bool { return start.Origin == origin }); index >= 0 {
+		return s.ReplacementStarts[index].Offset
+	}
+	return s.Streams[origin].End.Offset
+}
+
 func (s *GatheredShard) addWarning(warning string) {
 	if !slices.Contains(s.Warnings, warning) {
 		s.Warnings = append(s.Warnings, warning)

@@ -129,7 +129,7 @@ func TestRebuiltShardHasTheDigestThatItsReplacementLacks(t *testing.T) {
 	planner := &Planner{Regions: []int{ledgertest.US}, PeerRegions: []int{ledgertest.EU}, Builder: builder}
 	_, err = planner.GatherStreams()
 	require.NoError(t, err)
-	require.NotNil(t, planner.replacementStarts[0][0].DigestPosting)
+	require.NotNil(t, planner.shards[0].ReplacementStarts[0].DigestPosting)
 	fence, err := planner.NewFence(cluster, time.Now())
 	require.NoError(t, err)
 	require.NoError(t, planner.replayRegion(planner.newRegionPlan(fence, ledgertest.US, time.Now()), rebuild.RoundCount))

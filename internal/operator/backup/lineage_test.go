@@ -114,7 +114,8 @@ func TestReportReachesBackToEarlierLostPeriods(t *testing.T) {
 	_, err := builder.GatherStreams(cut.Vector{})
 	require.NoError(t, err)
 	streams := []history.StreamSummary{{Marker: cut.Cut{Vector: cut.Vector{300}}}}
-	planner := &Planner{Builder: builder, Regions: []int{0}, Gathered: Manifest{Shards: []ShardManifest{{Streams: streams}}}}
+	planner := &Planner{Builder: builder, Regions: []int{0}}
+	planner.storeGatheredShards([]GatheredShard{{Streams: streams, Committed: streams}})
 	fence, err := planner.NewFence(cluster, time.Now())
 	require.NoError(t, err)
 	report, err := planner.Rebuild(fence, 0, time.Now())

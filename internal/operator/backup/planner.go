@@ -42,7 +42,7 @@ type Planner struct {
 	Builder Builder
 	// Regions are rebuilt, DownRegions are only fenced, and PeerRegions survive.
 	Regions, DownRegions, PeerRegions []int
-	// AcceptsFailedChecks lists the causes of ErrCheckFailed and ErrUnknownAdvances in the report, instead of returning those.
+	// AcceptsFailedChecks lists the causes of ErrCheckFailed in the report, instead of returning that.
 	AcceptsFailedChecks bool
 	// Answers has the reasons in the clients' answers, by account ID and write ID. It may be nil.
 	Answers map[[2]string][]pb.Reason
@@ -50,17 +50,12 @@ type Planner struct {
 	Gathered Manifest
 	Warnings []string
 
-	hasRestorePoints, hasReplacement, isTrimmed bool
+	hasRestorePoints, hasReplacement bool
 	// hasExtensions means that extendStreams has run on the gathered streams.
 	hasExtensions bool
-	// committed has the prefixes of the streams that are known to be committed.
-	committed     Summaries
-	continued     cut.Vector
-	resumedCounts []uint64
-	// replacementStarts is indexed by shard.
-	replacementStarts map[int][]ReplacementStart
-	// restorePointTimestamps has, by region, the timestamp of the last record in the restore points that are kept whole.
-	restorePointTimestamps cut.Vector
+	// shards has the results of the last pass, by shard.
+	shards    []GatheredShard
+	continued cut.Vector
 	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
 	// continue from there, so the peers must reach it first.
 	requiredTimestamp cut.Timestamp
@@ -97,15 +92,11 @@ func (p *Planner) GatherStreams() (unmetCondition string, err error) {
 }
 
 func (p *Planner) storeGatheredShards(shards []GatheredShard) (unmetCondition string) {
-	p.Gathered.Shards, p.Warnings, p.hasExtensions = make([]ShardManifest, len(shards)), nil, false
-	p.committed, p.replacementStarts = Summaries{}, map[int][]ReplacementStart{}
+	slices.SortFunc(shards, func(a, b GatheredShard) int { return cmp.Compare(a.Shard, b.Shard) })
+	p.shards, p.Gathered.Shards, p.Warnings, p.hasExtensions = shards, nil, nil, false
 	for _, shard := range shards {
-		p.Gathered.Shards[shard.Shard].Streams, p.hasReplacement = shard.Streams, p.hasReplacement || len(shard.ReplacementStarts) > 0
-		p.replacementStarts[shard.Shard], p.isTrimmed, p.resumedCounts = shard.ReplacementStarts, shard.IsTrimmed, shard.ResumedCounts
-		p.restorePointTimestamps.Merge(new(cut.NewVector(shard.RestorePointTimestamps)))
-		for origin, committed := range shard.Committed {
-			p.committed[[2]int{shard.Shard, origin}] = committed
-		}
+		p.Gathered.Shards = append(p.Gathered.Shards, ShardManifest{Streams: shard.Streams})
+		p.hasReplacement = p.hasReplacement || len(shard.ReplacementStarts) > 0
 		unmetCondition, p.Warnings = cmp.Or(unmetCondition, shard.UnmetCondition), append(p.Warnings, shard.Warnings...)
 	}
 	return unmetCondition
@@ -114,11 +105,11 @@ func (p *Planner) storeGatheredShards(shards []GatheredShard) (unmetCondition st
 // ListStreamBounds returns values that are equal after two passes only if these have gathered the same records of the fenced regions. A
 // replacement has the size and the running hash of the records that it stands for, so the ends alone do not tell.
 func (p *Planner) ListStreamBounds() (cursors []stream.Cursor) {
-	for shard, manifest := range p.Gathered.Shards {
+	for _, shard := range p.shards {
 		for _, region := range p.ListFencedRegions() {
-			cursors = append(cursors, manifest.Streams[region].End)
+			cursors = append(cursors, shard.Streams[region].End)
 		}
-		for _, start := range p.replacementStarts[shard] {
+		for _, start := range shard.ReplacementStarts {
 			cursors = append(cursors, stream.Cursor{Offset: start.Offset})
 		}
 	}
@@ -151,9 +142,7 @@ func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config
 	for _, region := range p.ListFencedRegions() {
 		period := p.getLostPeriod(region, stopTime)
 		period.HistoryID = historyID
-		for _, starts := range p.replacementStarts {
-			period.HasSummaries = period.HasSummaries || slices.ContainsFunc(starts, func(start ReplacementStart) bool { return start.Origin == region })
-		}
+		period.HasSummaries = slices.ContainsFunc(p.shards, func(shard GatheredShard) bool { return shard.getKeptOffset(region) < shard.Streams[region].End.Offset })
 		next.MarkRestored(region)
 		next.AddLostPeriod(region, period, stopTime)
 	}
@@ -172,24 +161,18 @@ func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config
 
 // RecordKeptOffsets modifies a result of NewFence that no node has yet. A rebuild that drops uncommitted records outdates the offsets.
 func (p *Planner) RecordKeptOffsets(fence *config.Cluster) {
-	if p.isTrimmed {
+	if p.shards[0].IsTrimmed {
 		return
 	}
 	for _, region := range p.ListFencedRegions() {
 		var offsets []uint64
-		for shard, manifest := range p.Gathered.Shards {
-			offset := manifest.Streams[region].End.Offset
-			for _, start := range p.replacementStarts[shard] {
-				if start.Origin == region {
-					offset = min(offset, start.Offset)
-				}
-			}
-			offsets = append(offsets, offset)
+		for _, shard := range p.shards {
+			offsets = append(offsets, shard.getKeptOffset(region))
 		}
 		// A restore after which the region has not continued has discarded nothing that this one keeps.
 		restore, periodCount := &fence.Regions[region].Restore, 1
-		if region < len(p.resumedCounts) {
-			periodCount = int(restore.Count - p.resumedCounts[region])
+		if resumedCounts := p.shards[len(p.shards)-1].ResumedCounts; region < len(resumedCounts) {
+			periodCount = int(restore.Count - resumedCounts[region])
 		}
 		restore.SetKeptOffsets(offsets, periodCount)
 	}
@@ -217,8 +200,10 @@ func (p *Planner) getLostPeriod(region int, stopTime time.Time) config.LostPerio
 		}
 	}
 	// The streams continue the restore points in use, which a repetition of this restore needs again.
-	if timestamp := p.restorePointTimestamps[region]; timestamp > 0 {
-		period.RestorePointLimit = max(period.RestorePointLimit, timestamp+1)
+	for _, shard := range p.shards {
+		if timestamp := cut.NewVector(shard.RestorePointTimestamps)[region]; timestamp > 0 {
+			period.RestorePointLimit = max(period.RestorePointLimit, timestamp+1)
+		}
 	}
 	return period
 }
@@ -271,8 +256,8 @@ func (p *Planner) RebuildRegions(fence *config.Cluster, regions []int, startRegi
 		report, err := p.Rebuild(fence, region, startRegion(region))
 		if reports = append(reports, report); errors.Is(err, errTailsLimited) {
 			reports, checkErr = nil, nil
-		} else if errors.Is(err, ErrUnknownAdvances) {
-			// The flag that accepts this also accepts the failed checks of the later regions, so those must be listed.
+		} else if errors.Is(err, ErrCheckFailed) {
+			// The flag that accepts these also accepts the failed checks of the later regions, so those must be listed.
 			checkErr = errors.Join(checkErr, err)
 		} else if err != nil {
 			return nil, err
@@ -333,12 +318,11 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 	if err := p.checkDownRegions(fence); err != nil {
 		return nil, err
 	}
-	unknownAdvances := p.listUnknownAdvances(fence)
 	if err := p.extendStreams(func(other int) RegionPlan { return p.newRegionPlan(fence, other, restoreTime) }); err != nil {
 		return nil, p.explainFailure(fence, err)
 	}
 	settings, plan := fence.Regions[region], p.newRegionPlan(fence, region, restoreTime)
-	shards, err := p.buildRegion(plan, unknownAdvances)
+	shards, failures, err := p.buildRegion(plan, fence)
 	if err != nil {
 		return nil, fmt.Errorf("rebuild region %s: %w", settings.Name, p.explainFailure(fence, err))
 	}
@@ -346,7 +330,7 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 	report := &RegionReport{
 		Region: settings.Name, CompleteUntil: convertTimestamp(plan.Floor.Vector[region]), HistoryUntil: convertTimestamp(plan.Floor.Vector[region]),
 		EarlierLostPeriods: []LostPeriod{}, Repairs: []rebuild.Repair{}, SummarizedPeriods: []SummarizedPeriod{},
-		FailedChecks: append(listFailedChecks(shards), unknownAdvances...),
+		FailedChecks: failures,
 	}
 	// Nothing that survives shows whether the replay of an earlier restore does.
 	for _, period := range settings.Restore.LostPeriods[:max(0, len(settings.Restore.LostPeriods)-1)] {
@@ -356,7 +340,7 @@ func (p *Planner) Rebuild(fence *config.Cluster, region int, restoreTime time.Ti
 		}
 	}
 	for index, shard := range shards {
-		report.ShardsCompleteUntil = append(report.ShardsCompleteUntil, convertTimestamp(p.getCommitted(index, region).GetLastTimestamp(region)))
+		report.ShardsCompleteUntil = append(report.ShardsCompleteUntil, convertTimestamp(p.shards[index].Committed[region].GetLastTimestamp(region)))
 		report.Repairs = append(report.Repairs, shard.Repairs...)
 		for _, period := range shard.SummarizedPeriods {
 			report.SummarizedPeriods = append(report.SummarizedPeriods,
@@ -377,40 +361,30 @@ func (p *Planner) replayRegion(plan RegionPlan, roundCount int) error {
 	return err
 }
 
-func (p *Planner) buildRegion(plan RegionPlan, unknownAdvances []string) ([]BuiltShard, error) {
-	if err := p.replayRegion(plan, rebuild.RoundCount); err != nil {
-		return nil, err
+// buildRegion also returns the failed checks that it has accepted.
+func (p *Planner) buildRegion(plan RegionPlan, fence *config.Cluster) (shards []BuiltShard, failures []string, err error) {
+	if err = p.replayRegion(plan, rebuild.RoundCount); err == nil {
+		shards, err = p.Builder.FinishShards()
 	}
-	shards, err := p.Builder.FinishShards()
 	if err == nil {
 		err = p.checkUncommittedWrites(plan.Region, shards)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	slices.SortFunc(shards, func(a, b BuiltShard) int { return cmp.Compare(a.Shard, b.Shard) })
-	if failures := listFailedChecks(shards); len(failures) > 0 {
-		err = fmt.Errorf("%w: %s", ErrCheckFailed, strings.Join(failures, "; "))
-	}
-	if len(unknownAdvances) > 0 {
-		err = errors.Join(err, fmt.Errorf("%w: %s", ErrUnknownAdvances, strings.Join(unknownAdvances, "; ")))
-	}
-	if err != nil && !p.AcceptsFailedChecks {
-		return nil, err
-	}
-	return shards, p.Builder.WriteDisks(shards)
-}
-
-// ErrCheckFailed means that a rebuilt region violates an invariant.
-var ErrCheckFailed = errors.New("the rebuilt state fails its checks")
-
-func listFailedChecks(shards []BuiltShard) []string {
 	var checks []rebuild.ShardCheck
 	for _, shard := range shards {
 		checks = append(checks, shard.Check)
 	}
-	return rebuild.ListFailures(checks)
+	if failures = append(rebuild.ListFailures(checks), p.listUnknownAdvances(fence)...); len(failures) > 0 && !p.AcceptsFailedChecks {
+		return nil, nil, fmt.Errorf("%w: %s", ErrCheckFailed, strings.Join(failures, "; "))
+	}
+	return shards, failures, p.Builder.WriteDisks(shards)
 }
+
+// ErrCheckFailed means that a rebuilt region violates an invariant, or could withdraw the advance of an earlier restore twice, or never.
+var ErrCheckFailed = errors.New("the rebuilt state fails its checks")
 
 func convertTimestamp(timestamp cut.Timestamp) time.Time { return time.Unix(0, int64(timestamp)).UTC() }
 

@@ -18,9 +18,9 @@ func newPlannerWithDownRegion(downVector cut.Vector) *Planner {
 	for _, vector := range []cut.Vector{{100}, {100, 300}, downVector} {
 		streams = append(streams, history.StreamSummary{Marker: cut.Cut{Number: 1, Vector: vector}})
 	}
-	return &Planner{
-		Builder: new(LocalBuilder), Regions: []int{0}, PeerRegions: []int{1}, DownRegions: []int{2}, Gathered: Manifest{Shards: []ShardManifest{{Streams: streams}}},
-	}
+	planner := &Planner{Builder: new(LocalBuilder), Regions: []int{0}, PeerRegions: []int{1}, DownRegions: []int{2}}
+	planner.storeGatheredShards([]GatheredShard{{Streams: streams, Committed: streams}})
+	return planner
 }
 
 func TestDownRegionMustNotDependOnLostPostings(t *testing.T) {

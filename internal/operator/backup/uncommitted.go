@@ -87,7 +87,7 @@ func (p *Planner) resolveConflicts(region int, conflicts []rebuild.ConflictError
 	var limits []TailLimit
 	for _, conflict := range conflicts {
 		limit := TailLimit{Shard: conflict.DebitShard, Origin: region, Timestamp: conflict.Timestamp, Description: conflict.Description}
-		if conflict.IsCreditMissing && conflict.Timestamp <= p.getCommitted(limit.Shard, region).GetLastTimestamp(region) {
+		if conflict.IsCreditMissing && conflict.Timestamp <= p.shards[limit.Shard].Committed[region].GetLastTimestamp(region) {
 			limit.Shard = conflict.CreditShard
 		}
 		limits = append(limits, limit)
@@ -116,20 +116,13 @@ func (p *Planner) checkUncommittedWrites(region int, shards []BuiltShard) error 
 	return nil
 }
 
-func (p *Planner) getCommitted(shard, origin int) history.StreamSummary {
-	if committed, found := p.committed[[2]int{shard, origin}]; found {
-		return committed
-	}
-	return p.Gathered.Shards[shard].Streams[origin]
-}
-
 // getFloor returns the newest cut of origin whose marker every shard has committed. A deposed leader can append a later marker without
 // the writes that it covers.
 func (p *Planner) getFloor(origin int) cut.Cut {
 	floor := p.Gathered.GetOldestMarker(origin)
-	for shard := range p.Gathered.Shards {
+	for _, shard := range p.shards {
 		// No replacement may follow the floor. The peer that has its net change has a later marker of every shard.
-		if marker := p.getCommitted(shard, origin).Marker; marker.Number < floor.Number && !p.hasReplacement {
+		if marker := shard.Committed[origin].Marker; marker.Number < floor.Number && !p.hasReplacement {
 			floor = marker
 		}
 	}

@@ -47,7 +47,8 @@ func TestRestoreStopsIfASummaryMayHideAnAdvance(t *testing.T) {
 
 			report, err := planner.Rebuild(fence, regionUS, epoch.Add(f.now))
 			if test.expectsError {
-				require.ErrorIs(t, err, backup.ErrUnknownAdvances)
+				require.ErrorIs(t, err, backup.ErrCheckFailed)
+				require.ErrorContains(t, err, "may include an advance")
 				planner.AcceptsFailedChecks = true
 				report, err = planner.Rebuild(fence, regionUS, epoch.Add(f.now))
 			}
