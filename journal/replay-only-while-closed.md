@@ -35,6 +35,12 @@ and look it up in the history. The ledger's shared functions take parameters ins
 - A `conflict` that no record can resolve also needs `--accept-data-loss`.
 - The mark only advances. If a later replay with more lines lists a write, it exits with 1, but `open` is not refused again.
 
+## Size
+
+Backup, restore and replay had 11,640 lines without tests, or 8,795 without comments, imports and blank lines. Removing the late replay saved about 100, and the new state and its checks took as many. The fixes of the digests, tokens,
+uncommitted tails and lost freezes added about 130, and removing repeated logic saved about as many. That leaves COUNT. Outside those files, the write path lost about 25 more. The guess that the late replay was a large part was wrong: most of
+the code serves holds, summaries and repeated restores, and the ledger must keep every rule that a stored entry can use.
+
 ## Tests
 
 `TestOpeningNeedsTheReplayOfEveryClosedRegion`, `TestOpenRegionListsALostWriteWithoutWaitingForAPeer`, `TestReplayCompletesARestrictedRegionWithoutChangingABalance` and, on real processes,

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -23,23 +22,6 @@ type ConflictError struct {
 }
 
 func (e *ConflictError) Error() string { return e.Description }
-
-// UncommittedWrite is the outcome of a write that a later leader may have overwritten. Only its client's answer tells.
-type UncommittedWrite struct {
-	AccountID, ID string
-	Refusal       pb.Reason
-	Timestamp     cut.Timestamp
-}
-
-func (r *Rebuilder) addUncommittedWrite(posting *postings.Posting) {
-	if name := posting.PaymentName.String(); posting.Timestamp > r.CommittedTimestamp && name != "" && !posting.IsTombstone() {
-		accountID := posting.AccountID
-		if !posting.IsRefused() {
-			accountID = r.Ledger.Accounts.GetAccountID(posting.Account)
-		}
-		r.UncommittedWrites = append(r.UncommittedWrites, UncommittedWrite{string(accountID), r.RegionName + "." + name, posting.Refusal, posting.Timestamp})
-	}
-}
 
 // checkMissingCredits returns a ConflictError for the first element of r.unmatched that a marker of the shard covers. A cut covers a
 // debit only once its credits are committed.

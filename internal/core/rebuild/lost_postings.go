@@ -15,8 +15,8 @@ import (
 // A surviving cut of one lost region can cover lost postings of another. No record after that cut can be dropped, so the other region's
 // stream must get a marker that covers the same timestamp, and before it all its repairs up to there, and the grants that were spent.
 
-// ErrLostCause means that a surviving posting depends on a lost one of another region, for which no repair exists.
-var ErrLostCause = errors.New("a surviving posting needs a lost opening or freeze of another region")
+// ErrLostCause means that a surviving posting is on an account whose opening in another region is lost, for which no repair exists.
+var ErrLostCause = errors.New("a surviving posting needs a lost opening of another region")
 
 // LostGrant stands for lost grants on one shard, as far as surviving postings of Recipient have spent them.
 type LostGrant struct {
@@ -98,18 +98,12 @@ func (r *Rebuilder) mayCoverLostPostings(origin int) bool {
 	return timestamp != 0 && timestamp <= r.Ledger.History.GetCut().Vector[origin]
 }
 
-// findLostCauses is called with each replayed posting of the region. It adds a LostGrant if that has overdrawn the region's share.
-func (r *Rebuilder) findLostCauses(posting *postings.Posting) error {
+// findLostGrant is called with each replayed posting of the region. It adds a LostGrant if that has overdrawn the region's share.
+func (r *Rebuilder) findLostGrant(posting *postings.Posting) error {
 	l, search := r.Ledger, r.grantSearch
 	origin, found := r.findLostOrigin()
 	if !found || posting.IsRefused() {
 		return nil
-	}
-	// The replay of the freeze would follow this unfreeze, and stay in force.
-	if slices.ContainsFunc(posting.GetLiftedFreezes(), func(lifted postings.Freeze) bool {
-		return search.lostTimestamps[lifted.Origin] != 0 && lifted.Timestamp >= search.lostTimestamps[lifted.Origin]
-	}) {
-		return fmt.Errorf("unfreeze %q of account %q: %w", posting.PaymentName, l.Accounts.GetAccountID(posting.Account), ErrLostCause)
 	}
 	shortfall := -l.Accounts.GetShare(posting.Account, l.GetRegion()) - search.grantedAmounts[posting.Account]
 	if shortfall <= 0 {

@@ -45,10 +45,11 @@ type Rebuilder struct {
 	RegionName string
 	// CommittedTimestamp is that of the last record of the region's stream that is known to be committed.
 	CommittedTimestamp cut.Timestamp
-	// SummarizedPeriods and UncommittedWrites are set by Resume and ReplayRecords, and Repairs by RunRound.
+	// SummarizedPeriods is set by Resume and ReplayRecords, and Repairs by RunRound.
 	SummarizedPeriods []SummarizedPeriod
-	UncommittedWrites []UncommittedWrite
 	Repairs           []Repair
+	// UncommittedWrites follow CommittedTimestamp, and have their account as PayerID. A later leader may have overwritten them.
+	UncommittedWrites []TailPosting
 
 	// cuts holds the cuts after Floor, oldest first.
 	cuts []cut.Cut
@@ -156,7 +157,7 @@ func (r *Rebuilder) replayOwnPosting(encoded []byte) error {
 		r.DigestPostings = slices.DeleteFunc(r.DigestPostings, func(other *postings.Posting) bool { return bytes.HasPrefix(other.Derived, record.Derived[:1+8]) })
 	}
 	r.lastOpening.observePosting(&record.Posting, payload)
-	return cmp.Or(r.findLostCauses(&record.Posting), r.addTailPosting(payload))
+	return cmp.Or(r.findLostGrant(&record.Posting), r.addTailPosting(payload))
 }
 
 func (r *Rebuilder) addCut(marker cut.Cut) {
@@ -178,12 +179,18 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 	}
 	if isAboveFloor && posting.Kind != postings.KindCredit {
 		r.lastDecisionTimestamp = max(r.lastDecisionTimestamp, posting.Timestamp)
-		r.addUncommittedWrite(&posting)
+	}
+	accountID := string(posting.AccountID)
+	if !posting.IsRefused() {
+		accountID = string(l.Accounts.GetAccountID(posting.Account))
+	}
+	if posting.Timestamp > r.CommittedTimestamp && posting.Kind != postings.KindCredit && !posting.IsTombstone() {
+		r.UncommittedWrites = append(r.UncommittedWrites, TailPosting{Posting: posting, PayerID: accountID})
 	}
 	if posting.IsRefused() {
 		return nil
 	}
-	accountID, currency := string(l.Accounts.GetAccountID(posting.Account)), l.Accounts.GetCurrency(posting.Account)
+	currency := l.Accounts.GetCurrency(posting.Account)
 	if posting.Kind == postings.KindCredit {
 		r.credits = append(r.credits, TailPosting{Posting: posting, PayerID: string(posting.Detail), PayeeID: accountID, Currency: currency})
 	}

@@ -40,7 +40,7 @@ type BuiltShard struct {
 	LastCut           cut.Cut
 	Repairs           []rebuild.Repair
 	SummarizedPeriods []rebuild.SummarizedPeriod
-	UncommittedWrites []rebuild.UncommittedWrite
+	UncommittedWrites []rebuild.TailPosting
 	Check             rebuild.ShardCheck
 }
 

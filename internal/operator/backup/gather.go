@@ -301,8 +301,12 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	gathered := &g.shards[nearest.Shard]
 	gathered.ReplacementStarts = append(gathered.ReplacementStarts,
 		ReplacementStart{nearest.Origin, streams[nearest.Origin].End.Offset, gap.GetUnknownAdvanceBound(), gap.DigestPosting})
-	return g.Archive.Extend(nearest.Shard, nearest.Origin, func(uint64) (data []byte, _ error) {
-		data, replacement = replacement, nil
+	return g.Archive.appendRecords(nearest.Shard, nearest.Origin, replacement)
+}
+
+func (a *Archive) appendRecords(shard, origin int, records []byte) error {
+	return a.Extend(shard, origin, func(uint64) (data []byte, _ error) {
+		data, records = records, nil
 		return data, nil
 	})
 }

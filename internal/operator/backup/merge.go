@@ -153,23 +153,16 @@ func (a *Archive) trimFrom(backup *Archive, shard int) error {
 			Origin: origin, RegionCount: len(a.Shards[shard].Streams), InitialRegionCount: a.initialRegionCount, Cut: last, End: prefix.End,
 		}
 		var kept []byte
-		flush := func() error {
-			return a.Extend(shard, origin, func(uint64) (data []byte, _ error) {
-				data, kept = kept, nil
-				return data, nil
-			})
-		}
 		err := backup.visitRecordsAfter(shard, origin, prefix, func(records []byte) (err error) {
 			if kept, err = trimmer.Trim(kept, records); err == nil && len(kept) >= 16*chunkSize {
-				err = flush()
+				kept, err = nil, a.appendRecords(shard, origin, kept)
 			}
 			return err
 		})
-		if err != nil {
-			return err
+		if err == nil {
+			err = a.appendRecords(shard, origin, append(kept, trimmer.Finish()...))
 		}
-		kept = append(kept, trimmer.Finish()...)
-		if err := flush(); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -367,7 +367,7 @@ func (p *Planner) buildRegion(plan RegionPlan, fence *config.Cluster) (shards []
 		shards, err = p.Builder.FinishShards()
 	}
 	if err == nil {
-		err = p.checkUncommittedWrites(plan.Region, shards)
+		err = p.checkUncommittedWrites(plan.Region, fence.Regions[plan.Region].Name, shards)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -7,8 +7,8 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
-// listMissingHolds returns a problem for the first confirmed follow-up of each released hold that has no line, and so no reconciliation.
-func (r *replayer) listMissingHolds() (problems []Problem, _ error) {
+// addMissingHolds adds a problem for the first confirmed follow-up of each released hold that has no line, and so no reconciliation.
+func (r *replayer) addMissingHolds(problems []Problem) ([]Problem, error) {
 	isCovered := map[writeKey]bool{}
 	for _, write := range slices.Concat(r.answered, r.unanswered) {
 		isCovered[write.getKey()] = true

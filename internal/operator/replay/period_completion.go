@@ -16,19 +16,23 @@ import (
 //
 // A replay removes its write from the period's digest. What remains after the last payment are the writes that have no line, and those
 // whose lines do not place them in the period, above all the unanswered ones. Only the command can tell the two apart.
-func (r *replayer) completePeriods() error {
+func (r *replayer) completePeriods(problems []Problem) ([]Problem, error) {
 	cluster, histories := r.cluster, indexHoldHistories(r.answered)
-	for _, writes := range groupUnplacedWrites(cluster, r.answered, r.unanswered) {
+	// The replay of any other write has removed it from its digest.
+	unplaced := slices.DeleteFunc(slices.Concat(r.unanswered, r.answered), func(write *Write) bool {
+		return write.message.Answer.GetTimestamp() != 0 && len(cluster.Regions[write.region].Restore.LostPeriods) <= 1
+	})
+	for _, writes := range groupByShard(cluster, unplaced) {
 		periods, err := r.fetchPeriods(writes[0])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if len(periods) == 0 {
 			continue
 		}
 		keys, err := r.fetchAccountKeys(writes)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		// Among many candidates, the search succeeds only if nearly none or nearly all of them are in the digest.
 		likelyWrites := slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool {
@@ -40,11 +44,11 @@ func (r *replayer) completePeriods() error {
 				continue
 			}
 			if _, err = r.sendBatches(newPeriodCompletion(cluster, writes[0], period)); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return problems, nil
 }
 
 // summarizedPeriod is a pb.PeriodDigest with its decoded names.
@@ -106,13 +110,6 @@ func groupByShard(cluster *config.Cluster, writes []*Write) [][]*Write {
 		}
 	}
 	return slices.DeleteFunc(groups, func(group []*Write) bool { return group == nil })
-}
-
-// groupUnplacedWrites is groupByShard for the writes that their replay may have left in a digest.
-func groupUnplacedWrites(cluster *config.Cluster, answered, unanswered []*Write) [][]*Write {
-	return groupByShard(cluster, slices.DeleteFunc(slices.Concat(unanswered, answered), func(write *Write) bool {
-		return write.message.Answer.GetTimestamp() != 0 && len(cluster.Regions[write.region].Restore.LostPeriods) <= 1
-	}))
 }
 
 // listCandidateNames returns the names that writes may have left in the digest of period.

@@ -116,24 +116,15 @@ func (r *replayer) replayWrites() ([]Problem, error) {
 	slices.SortStableFunc(r.answered, func(a, b *Write) int { return cmp.Compare(a.timestamp, b.timestamp) })
 	r.holds = listUnclosedHolds(listHoldHistories(r.answered))
 	problems, err := r.sendWrites(r.answered, r.counts)
-	if err == nil {
-		problems, err = r.recordSummarizedReplays(problems)
+	// Each step returns the problems that remain, with its own.
+	for _, step := range []func([]Problem) ([]Problem, error){
+		r.recordSummarizedReplays, r.fundTemporaryDebits, r.completePeriods, r.reconcileHolds, r.repeatUnfreezes, r.addMissingHolds,
+	} {
+		if err == nil {
+			problems, err = step(problems)
+		}
 	}
-	if err == nil {
-		problems, err = r.fundTemporaryDebits(problems)
-	}
-	if err == nil {
-		err = r.completePeriods()
-	}
-	if err != nil {
-		return nil, err
-	}
-	holdProblems, err := r.sendReconciliations(listReconciliations(r.cluster, r.answered, r.unanswered, problems))
-	if err != nil {
-		return nil, err
-	}
-	missingHolds, err := r.listMissingHolds()
-	return slices.Concat(problems, holdProblems, missingHolds, listUnanswered(r.unanswered, survivors)), err
+	return append(problems, listUnanswered(r.unanswered, survivors)...), err
 }
 
 // findSurvivors looks up the unanswered holds and follow-ups, on which the state of a hold depends. It returns those that the ledger
@@ -156,25 +147,28 @@ func (r *replayer) findSurvivors(writes []*Write) (survivors []*Write, _ error) 
 	return survivors, err
 }
 
-// lookUpWrites sends writes without their answers.
-func (r *replayer) lookUpWrites(writes []*Write) (map[*Write]*pb.ReplayResult, error) {
+// sendOnce is one pass of sendWrites without expiries. With isLookup, it omits the answers.
+func (r *replayer) sendOnce(writes []*Write, isLookup bool) (map[*Write]*pb.ReplayResult, error) {
 	results := map[*Write]*pb.ReplayResult{}
-	for _, region := range r.regions {
-		var own, lookups []*Write
-		for _, write := range writes {
-			if write.region == region {
-				own, lookups = append(own, write), append(lookups, &Write{region: region, message: &pb.AnsweredWrite{Request: write.message.Request}})
-			}
+	for _, queue := range splitByRegion(writes) {
+		sent := slices.Clone(queue)
+		for index := 0; isLookup && index < len(sent); index++ {
+			sent[index] = &Write{region: queue[index].region, message: &pb.AnsweredWrite{Request: queue[index].message.Request}}
 		}
-		regionResults, err := r.sendBatches(lookups...)
+		queueResults, err := r.sendBatches(sent...)
 		if err != nil {
 			return nil, err
 		}
-		for index, write := range own {
-			results[write] = regionResults[index]
+		for index, write := range queue {
+			results[write] = queueResults[index]
 		}
 	}
 	return results, nil
+}
+
+// lookUpWrites returns what the ledger has of each of writes.
+func (r *replayer) lookUpWrites(writes []*Write) (map[*Write]*pb.ReplayResult, error) {
+	return r.sendOnce(writes, true)
 }
 
 // listUnanswered returns a problem for the first line of each of unanswered.

@@ -31,9 +31,12 @@ func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 			return nil, err
 		}
 		// A returning_amount is outdated once one of its credits is applied, so each is sent only once.
-		isInEffect, err := r.sendOnce(unfunded)
-		problems = slices.DeleteFunc(problems, func(problem Problem) bool { return isInEffect[problem.Write] })
-		if hasProgress = len(isInEffect) > 0; err == nil && !hasProgress {
+		results, err := r.sendOnce(unfunded, false)
+		problemCount := len(problems)
+		problems = slices.DeleteFunc(problems, func(problem Problem) bool {
+			return problem.countIfInEffect(results[problem.Write].GetOutcome(), r.counts)
+		})
+		if hasProgress = len(problems) < problemCount; err == nil && !hasProgress {
 			hasProgress, err = r.expireWhereFundsLack(unfunded, lastDebits)
 		}
 		if err != nil {
@@ -41,23 +44,6 @@ func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 		}
 	}
 	return problems, nil
-}
-
-// sendOnce is one pass of sendWrites without expiries. It returns the writes that are in effect.
-func (r *replayer) sendOnce(writes []*Write) (map[*Write]bool, error) {
-	isInEffect := map[*Write]bool{}
-	for _, queue := range splitByRegion(writes) {
-		results, err := r.sendBatches(queue...)
-		if err != nil {
-			return nil, err
-		}
-		for index, result := range results {
-			if queue[index].countIfInEffect(result.GetOutcome(), r.counts) {
-				isInEffect[queue[index]] = true
-			}
-		}
-	}
-	return isInEffect, nil
 }
 
 // expireWhereFundsLack expires the holds that were due at the last debit of each account with an unfunded debit or an unpaid advance. As in

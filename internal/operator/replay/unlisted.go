@@ -4,9 +4,9 @@ import (
 	"woodhaven.example/escrowdb/internal/base/money"
 )
 
-// sendReconciliations is sendWrites, and repeats each reconciliation for which the ledger needs the sum of its later unlisted captures.
-func (r *replayer) sendReconciliations(pending []*Write) (problems []Problem, _ error) {
-	for len(pending) > 0 {
+// reconcileHolds sends the result of listReconciliations, and repeats each for which the ledger needs the sum of its later unlisted captures.
+func (r *replayer) reconcileHolds(problems []Problem) ([]Problem, error) {
+	for pending := listReconciliations(r.cluster, r.answered, r.unanswered, problems); len(pending) > 0; {
 		undecided, err := r.sendWrites(pending, map[string]int{})
 		if pending = nil; err != nil {
 			return nil, err

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,8 +33,6 @@ type jointLoss struct {
 	accountIDs []string
 	openHolds  []jointHold
 	idCount    int
-	// hasSummary means that a restore has reported a summarized period.
-	hasSummary bool
 	// freezes are those that no unfreeze has been drawn for, and refundable the transfers that no refund has.
 	freezes, refundable []jointHold
 	// frozenCounts has the number of confirmed freezes of each account that no confirmed unfreeze has lifted.
@@ -222,13 +219,9 @@ func (j *jointLoss) restoreLostRegions(regions, fenced []int, sources []*backup.
 	j.gatherAndFence(planner)
 	j.clockMonitor.forgetListedExtensions()
 	reports, err := planner.RebuildRegions(j.cluster, regions, func(int) time.Time { return epoch.Add(j.now) })
-	if errors.Is(err, rebuild.ErrLostCause) {
-		j.t.Skip("see TestRegionThatHasUsedALostOpeningOrFreezeIsRestored:", err)
-	}
 	require.NoError(j.t, err)
 	counts := map[rebuild.RepairKind]int{}
 	for _, report := range reports {
-		j.hasSummary = j.hasSummary || len(report.SummarizedPeriods) > 0
 		for _, repair := range report.Repairs {
 			counts[repair.Kind]++
 		}
@@ -357,9 +350,6 @@ func (j *jointLoss) runFencedScenario() {
 func (j *jointLoss) requireCompleteReplay() {
 	j.waitUntilRecovered()
 	problems := j.replayRecord().Problems
-	if j.hasSummary && slices.ContainsFunc(problems, func(problem replay.Problem) bool { return problem.Outcome == pb.ReplayOutcome_ambiguous.String() }) {
-		j.t.Skip("the second restore has summarized a repair; see journal/bugs/k06-replay-is-not-exact.md")
-	}
 	for _, problem := range problems {
 		require.Fail(j.t, "the replay lists a write", "%s is %s: %s", problem.Account+" "+problem.ID, problem.Outcome, problem.Message)
 	}

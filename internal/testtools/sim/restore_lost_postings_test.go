@@ -47,13 +47,12 @@ func (r restoreRun) rebuildTwoRegions(sources ...*backup.Archive) (repairs []reb
 func TestRestoreOfTwoRegionsConservesMoney(t *testing.T) {
 	longtests.SkipUnlessTimeoutSuffices(t)
 	test := func(r restoreRun) {
-		if len(r.regions) < 3 {
-			r.t.Skip("no region would survive")
-		}
 		r.loseTwoRegions()
 		repairs, err := r.rebuildTwoRegions()
 		if errors.Is(err, rebuild.ErrLostCause) {
-			r.t.Skip("see TestRegionThatHasUsedALostOpeningOrFreezeIsRestored:", err)
+			// The error advises a repetition with a disk of either region, and the rest of the test holds for that.
+			knownbugs.ExpectFailure(r.t, "lost-region-applied-lost-postings", func(t require.TestingT) { require.NoError(t, err) })
+			repairs, err = r.rebuildTwoRegions(r.salvageDisks(slices.Concat(r.regions[0].servers, r.regions[1].servers))...)
 		}
 		require.NoError(r.t, err)
 		r.openRegion(0)
@@ -74,7 +73,8 @@ func TestRestoreOfTwoRegionsConservesMoney(t *testing.T) {
 		r.requireConsistency()
 		r.restoreAllFromBackup()
 	}
-	t.Run("without an archive", func(t *testing.T) { runRestoreSeeds(t, 0, test) })
+	hasSurvivor := func(s *scenario) bool { return len(s.topology.Regions) >= 3 }
+	t.Run("without an archive", func(t *testing.T) { runRestoreSeeds(t, 0, test, hasSurvivor) })
 	t.Run("with an archive", func(t *testing.T) { runRestoreSeeds(t, 16<<10, test) })
 }
 
@@ -151,15 +151,39 @@ func TestRegionThatHasAppliedLostPostingsOfAnotherIsRestored(t *testing.T) {
 	}
 }
 
-func TestRegionThatHasUsedALostOpeningOrFreezeIsRestored(t *testing.T) {
+func TestRegionThatHasUsedALostOpeningIsRestored(t *testing.T) {
 	t.Parallel()
-	for usWrite, euWrite := range map[string]string{
-		`create_account {id: "us.b" currency: "USD"}`:         `deposit {account_id: "us.b" id: "eu.deposit" amount: 7}`,
-		`freeze_account {account_id: "us.a" id: "us.freeze"}`: `unfreeze_account {account_id: "us.a" id: "eu.unfreeze"}`,
+	_, _, _, err := loseAppliedPostings(t, []string{`create_account {id: "us.b" currency: "USD"}`}, []string{`deposit {account_id: "us.b" id: "eu.deposit" amount: 7}`})
+	require.ErrorIs(t, err, rebuild.ErrLostCause)
+	require.ErrorContains(t, err, "region eu had applied the postings of us until")
+	knownbugs.ExpectFailure(t, "lost-region-applied-lost-postings", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// The unfreeze of eu survives, and both freezes of us are lost.
+func TestReplayLiftsALostFreezeWhoseUnfreezeHasSurvived(t *testing.T) {
+	t.Parallel()
+	run, _, loss := startTwoRegionLoss(t)
+	j := &jointLoss{restoreRun: run, lost: []int{regionUS, regionEU}}
+	for _, write := range []jointWrite{
+		{regionUS, `freeze_account {account_id: "us.a" id: "us.lifted"}`, func() {}},
+		{regionUS, `freeze_account {account_id: "us.a" id: "us.kept"}`, func() {}},
+		{regionEU, `unfreeze_account {account_id: "us.a" id: "eu.unfreeze" freeze_id: "us.lifted"}`, func() {}},
 	} {
-		_, _, _, err := loseAppliedPostings(t, []string{usWrite}, []string{euWrite})
-		require.ErrorIs(t, err, rebuild.ErrLostCause)
-		require.ErrorContains(t, err, "region eu had applied the postings of us until")
-		knownbugs.ExpectFailure(t, "lost-region-applied-lost-postings", func(t require.TestingT) { require.NoError(t, err) })
+		require.Equal(t, 1, j.runWrites([]jointWrite{write}))
+		run.runFor(time.Second)
+	}
+	source := run.loseRegionUS()
+	run.cutPowerOfRegions(regionEU)
+	loss.changeIsolation(-1)
+	_, err := run.rebuildTwoRegions(source)
+	require.NoError(t, err)
+	run.waitUntilRecovered()
+	require.Equal(t, map[string]int{"applied": 2, "skipped": 1}, j.replayRecord().Counts)
+	require.Equal(t, map[string]int{"skipped": 3}, j.replayRecord().Counts)
+	loss.waitForEqualAudits()
+	for region := range run.regions {
+		freezes := loss.requireAccount(region, "us.a").Freezes
+		require.Len(t, freezes, 1)
+		require.Equal(t, "us.kept", freezes[0].Id)
 	}
 }

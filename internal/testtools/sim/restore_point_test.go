@@ -16,13 +16,13 @@ import (
 )
 
 // forEachArchivingSeed calls test once each shard of region 0 has two restore points.
-func forEachArchivingSeed(t *testing.T, test func(r restoreRun)) {
+func forEachArchivingSeed(t *testing.T, test func(r restoreRun), conditions ...func(*scenario) bool) {
 	runRestoreSeeds(t, 16<<10, func(r restoreRun) {
 		for deadline := r.now + 10*time.Second; r.countRestorePoints() < 2*r.cluster.ShardCount; r.runFor(100 * time.Millisecond) {
 			require.Less(r.t, r.now, deadline, "restore points are missing")
 		}
 		test(r)
-	})
+	}, conditions...)
 }
 
 // isRestorePointObject reports whether name is the first object of a header, if parity is 0, or of a body.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,18 +17,19 @@ func TestReportListsASummarizedPeriodFromBeforeItsRestorePoint(t *testing.T) {
 		loss.changeIsolation(1)
 		r.runFor(4 * time.Second)
 		loss.changeIsolation(-1)
-		r.waitForCounterIncrease("nets_applied")
+		// The isolated region receives net changes too.
+		for receiver := r.regions[0].nodes[0]; slices.Contains(r.regions[0].nodes, receiver); {
+			receiver = r.waitForCounterIncrease("nets_applied")
+		}
 		r.cutPowerOfRegions(0)
 		clear(r.regions[0].store.objects)
 		first := r.restoreRegion(nil)
-		if len(first.SummarizedPeriods) == 0 {
-			r.t.Skip("the backfill of this seed has ended before the loss")
-		}
+		require.NotEmpty(r.t, first.SummarizedPeriods)
 		for deadline := r.now + time.Minute; r.countRestorePoints() < 2*r.cluster.ShardCount; r.runFor(100 * time.Millisecond) {
 			require.Less(r.t, r.now, deadline, "restore points are missing")
 		}
 		r.loseRegion()
 		require.Equal(r.t, first.SummarizedPeriods, r.restoreRegion(nil).SummarizedPeriods)
 		require.Positive(r.t, r.counters["sim_restore_points_used"])
-	})
+	}, func(s *scenario) bool { return s.tuning.NetChangeThreshold > 0 }) // The backlog is below the default threshold.
 }

@@ -28,8 +28,8 @@ func forEachRestoreSeed(t *testing.T, test func(r restoreRun)) {
 }
 
 // runRestoreSeeds gives the regions object stores unless localHistory is 0. It then runs only the odd seeds, as escrowsim does,
-// with at least three regions and two shards.
-func runRestoreSeeds(t *testing.T, localHistory uint64, test func(r restoreRun)) {
+// with at least three regions and two shards. Each scenario satisfies conditions.
+func runRestoreSeeds(t *testing.T, localHistory uint64, test func(r restoreRun), conditions ...func(*scenario) bool) {
 	for seed := range *restoreSeedCount {
 		if localHistory > 0 && seed%2 == 0 {
 			continue
@@ -39,7 +39,8 @@ func runRestoreSeeds(t *testing.T, localHistory uint64, test func(r restoreRun))
 			r := restoreRun{newSimulation(Options{Seed: seed}), t}
 			require.NoError(t, r.catchFailure(func() {
 				r.scenario = drawScenario(r.random, r.options)
-				for localHistory > 0 && (len(r.scenario.topology.Regions) < 3 || r.scenario.cluster.ShardCount < 2) {
+				failsCondition := func(condition func(*scenario) bool) bool { return !condition(&r.scenario) }
+				for slices.ContainsFunc(conditions, failsCondition) || localHistory > 0 && (len(r.scenario.topology.Regions) < 3 || r.scenario.cluster.ShardCount < 2) {
 					r.scenario = drawScenario(r.random, r.options)
 				}
 				r.startCluster()
@@ -87,14 +88,17 @@ func (r restoreRun) loseRegion() {
 	}
 }
 
-// restoreRegion restores region 0 from its peers and the disks of survivors, and opens it.
-func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
-	var sources []*backup.Archive
+func (r restoreRun) salvageDisks(survivors []*node) (sources []*backup.Archive) {
 	for _, survivor := range survivors {
 		sources = append(sources, r.newArchive())
 		require.NoError(r.t, sources[len(sources)-1].Salvage(survivor.disk, r.cluster, survivor.name, r.getObjectReader(), false))
 	}
-	report, warnings := r.simulation.restoreRegion(0, sources)
+	return sources
+}
+
+// restoreRegion restores region 0 from its peers and the disks of survivors, and opens it.
+func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
+	report, warnings := r.simulation.restoreRegion(0, r.salvageDisks(survivors))
 	require.Empty(r.t, warnings)
 	r.openRegion(0)
 	return report
