@@ -21,7 +21,9 @@
   whose cancellation would create money. It was reverted.
 - **No rebuild can be right.** With a debt of 900, take two deposits of 400 and their repayments, or two of 450 and theirs. Both periods have four payments and a sum of 0, so their summaries without a digest are equal.
   The debts are 100 and 0. The clients' record has the deposits, but without a digest nothing shows which of them the lost replay had applied.
-- **Fix for new clusters.** The debts were also dropped if the period included an earlier summary. A net change now [keeps that summary's digest](unreplayed-void-reopens-hold.md), so no debt is inferred. Lack of room remains
-  possible only in theory, and still stops the restore: a repayment's name alone has 37 bytes, and its debt needs fewer.
-- **Tests.** `TestRepaymentInASummaryOfASummaryIsNotRepeated` covers that fix. `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestDebtsOfManyAdvancesSurviveASummaryWithOpenings` covers the second fix.
+- **Fix for new clusters.** The debts were also dropped if the period included an earlier summary. A net change now [keeps that summary's digest](unreplayed-void-reopens-hold.md), so no debt is inferred. Lack of room would
+  still stop the restore, but no test has shown it: a repayment's name alone has 37 bytes, and its debt needs fewer.
+  That seemed complete, until 1 of 800 seeds of the joint restore stopped, as it also did before. A rebuilt shard has no version until its leader commits one, and a net change from that moment omitted its digest, for nodes of version 4.
+  No such node can run any more, so that condition is removed.
+- **Tests.** `TestRepaymentInASummaryOfASummaryIsNotRepeated` and `TestRelayedNetChangeHasTheNameDigestOfItsRange` cover that fix. `TestDebtOfAnAdvanceSurvivesASummary` draws what is summarized and repaid; 1,000 seeds passed. `TestDebtsOfManyAdvancesSurviveASummaryWithOpenings` covers the second fix.
   `TestRestoreStopsIfASummaryMayHideAnAdvance` covers the third. `TestRepaymentInASummaryWithoutADigestIsNotRepeated` rebuilds despite it, and is expected to fail.

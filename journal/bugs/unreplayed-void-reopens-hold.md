@@ -24,7 +24,8 @@
   Freezes are not exempt, since one can be refused for an unknown account or at the limit of freezes, and its retry would then take effect.
   An unanswered line also stood for a missing hold, adjustment or void with the same IDs on another account of the shard. Those postings have only the account's key, so they now add a name that is derived from it, and a lookup
   returns the key to the command. Beside 10,000 other unanswered lines, the search now completes 50 unanswered holds, but not 100. Before, it completed 150, but not 300.
-- **Fix for new clusters.** They had two kinds of periods without buckets.
+- **Fix for new clusters.** They had three kinds of periods without buckets.
+  - One that a shard has summed [right after its rebuild](summarized-repayment-charged-twice.md).
   - One that includes an earlier summary. A net change dropped its digest at any summary. It now adds that summary's digest, and drops its own only if the payment counts then differ, as they do if the summary had none.
     Such a period has the name of a refusal twice if it also includes the first replay, so the command's search now tries every earlier refusal.
   - One whose replacement has no room. With deposits to distinct accounts and one void, and no marker between them, that happened for names of up to five characters, from 5 to 30 deposits on, and never for longer ones.

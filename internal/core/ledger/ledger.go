@@ -95,7 +95,7 @@ func newLedger(options Options) *Ledger {
 	l.Accounts = accounts.NewTable(options.Region, options.RegionCount)
 	l.Holds = holds.NewSchedule(options.Region)
 	l.History = history.NewStore(options.Region, options.Shard, options.GetLogTable(), options.Archive, &l.Accounts, l.Files.AbortImage)
-	l.NetChanges = netchange.NewSource(&l.History, &l.Accounts, options.RegionCount, options.FS, options.Scheduler, history.GetFileName(options.Shard, ""), l.GetVersion)
+	l.NetChanges = netchange.NewSource(&l.History, &l.Accounts, options.RegionCount, options.FS, options.Scheduler, history.GetFileName(options.Shard, ""))
 	l.Audits = audit.NewAuditor(&l.Accounts, &l.History)
 	l.Restores = replaystate.NewState(options.Region, &l.History)
 	l.Index = lookup.NewIndex(options.Region, options.Shard, &l.Accounts, &l.History, &l.Restores)

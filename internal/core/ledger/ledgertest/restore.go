@@ -14,6 +14,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
@@ -63,6 +64,7 @@ func (c *Cluster) SendAsNetChangesUntil(ends StreamLengths) (netChanges [ShardCo
 		if ends[shard] == target.History.GetStreamEnd(US).Offset {
 			continue
 		}
+		source.NetChanges.OmitsNames = c.version < version.V5
 		builder, err := source.NetChanges.NewBuilder(US, target.History.GetStreamEnd(US).Offset, 16)
 		require.NoError(c.T, err)
 		require.NoError(c.T, builder.MoveEnd(ends[shard]))

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
 )
@@ -26,8 +25,7 @@ func (b *Builder) NewEncoder(id uint64) *Encoder {
 	b.sums.flushBuffer()
 	totals := b.totals
 	// The counts differ if the range has a summary without a digest.
-	if names := totals.Names; b.source.getVersion() < version.V5 || b.source.OmitsNames ||
-		names != nil && names.PaymentCount+names.AdvanceCount != totals.PaymentCount {
+	if names := totals.Names; b.source.OmitsNames || names != nil && names.PaymentCount+names.AdvanceCount != totals.PaymentCount {
 		totals.Names = nil
 	}
 	e := &Encoder{

@@ -5,21 +5,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 )
 
-// A relay adds a stored net change to later postings, and subtracts those that the receiver has.
+// A relay adds a stored net change to later postings, and subtracts those that the receiver has. Like a shard that was just rebuilt, neither has
+// committed a version.
 func TestRelayedNetChangeHasTheNameDigestOfItsRange(t *testing.T) {
-	for _, firstVersion := range []version.Number{version.V4, version.V5} {
+	for _, omitsNames := range []bool{true, false} {
 		origin, relay := NewOrigin(t, 1), NewShard(t, 1)
-		require.NoError(t, origin.Apply(ledger.AppendVersion(nil, firstVersion)))
-		require.NoError(t, relay.Apply(ledger.AppendVersion(nil, version.V5)))
+		origin.NetChanges.OmitsNames = omitsNames
 		catchUpByNetChange(relay, origin)
 		relay.ReceiveBackfillBatch(origin.Shard, 2000)
-		require.NoError(t, origin.Apply(ledger.AppendVersion(nil, version.V5)))
+		origin.NetChanges.OmitsNames = false
 
 		start, end := relay.History.GetMissingHistory(0).Start.Offset, relay.History.GetNetChangeLimit(0)
 		buildTotals := func(source *netchange.Source) netchange.Totals {
@@ -34,7 +32,7 @@ func TestRelayedNetChangeHasTheNameDigestOfItsRange(t *testing.T) {
 		expected, relayed := buildTotals(&origin.NetChanges), buildTotals(&relay.NetChanges)
 		require.Positive(t, expected.PaymentCount)
 		require.Equal(t, expected.PaymentCount, expected.Names.PaymentCount)
-		if firstVersion < version.V5 {
+		if omitsNames {
 			expected.Names = nil
 		}
 		require.Equal(t, expected.Names, relayed.Names)

@@ -2,7 +2,6 @@ package netchange
 
 import (
 	"woodhaven.example/escrowdb/internal/base/money"
-	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -33,12 +32,9 @@ type Source struct {
 	fs          storage.FS
 	scheduler   storage.Scheduler
 	filePrefix  string
-	getVersion  func() version.Number
 }
 
-// NewSource returns a source whose files have names that start with filePrefix. getVersion returns a cluster version that has been reached.
-func NewSource(streams Streams, accounts Currencies, regionCount int, fs storage.FS, scheduler storage.Scheduler, filePrefix string,
-	getVersion func() version.Number,
-) Source {
-	return Source{streams: streams, accounts: accounts, regionCount: regionCount, fs: fs, scheduler: scheduler, filePrefix: filePrefix, getVersion: getVersion}
+// NewSource returns a source whose files have names that start with filePrefix.
+func NewSource(streams Streams, accounts Currencies, regionCount int, fs storage.FS, scheduler storage.Scheduler, filePrefix string) Source {
+	return Source{streams: streams, accounts: accounts, regionCount: regionCount, fs: fs, scheduler: scheduler, filePrefix: filePrefix}
 }
