@@ -30,11 +30,8 @@ func listUnclosedHolds(histories []*holdHistory) unclosedHolds {
 	return holds
 }
 
-// listDue returns the holds of the account of debit whose deadline is not after its timestamp, or nil for any other write.
+// listDue returns the holds of the account of debit whose deadline is not after its timestamp.
 func (h unclosedHolds) listDue(debit *Write) []*holdHistory {
-	if !debit.mayNeedFunds {
-		return nil
-	}
 	holds := h[debit.Account]
 	return holds[:sort.Search(len(holds), func(index int) bool { return holds[index].getDeadline() > debit.timestamp })]
 }
@@ -43,7 +40,8 @@ func (h unclosedHolds) listDue(debit *Write) []*holdHistory {
 // unfunded, it expires those holds and sends it again, before a later write can take its money.
 func (r *replayer) sendWithExpiries(writes []*Write) (results []*pb.ReplayResult, _ error) {
 	for index, write := range writes {
-		if index < len(writes)-1 && len(r.holds.listDue(write)) == 0 {
+		hasDueHolds := write.mayNeedFunds && len(r.holds.listDue(write)) > 0
+		if index < len(writes)-1 && !hasDueHolds {
 			continue
 		}
 		sent, err := r.sendBatches(writes[len(results) : index+1]...)
@@ -51,7 +49,7 @@ func (r *replayer) sendWithExpiries(writes []*Write) (results []*pb.ReplayResult
 			return nil, err
 		}
 		results = append(results, sent...)
-		if results[index].GetOutcome() != pb.ReplayOutcome_unfunded || len(r.holds.listDue(write)) == 0 {
+		if results[index].GetOutcome() != pb.ReplayOutcome_unfunded || !hasDueHolds {
 			continue
 		}
 		if err := r.expireDue(write); err != nil {

@@ -56,8 +56,8 @@ type Write struct {
 	holdDeadline uint64
 	// capturedAmount is 0 except for a capture.
 	capturedAmount int64
-	// mayNeedFunds marks a confirmed debit that is not known to have survived.
-	mayNeedFunds bool
+	// isDebit marks a confirmed debit, and mayNeedFunds one that is not known to have survived.
+	isDebit, mayNeedFunds bool
 	// isLookedUp means that the answer is from the ledger, since the record has none.
 	isLookedUp bool
 	// isReposted means that this run has recorded or applied the write.
@@ -227,7 +227,7 @@ func newWrite(cluster *config.Cluster, message *pb.AnsweredWrite) (*Write, error
 	write.region, _ = cluster.FindRegion(owner)
 	periods := cluster.Regions[write.region].Restore.LostPeriods
 	hasSurvived := len(periods) > 0 && !slices.ContainsFunc(periods, func(period config.LostPeriod) bool { return period.After < write.timestamp })
-	write.mayNeedFunds = isDebit && !hasSurvived
+	write.isDebit, write.mayNeedFunds = isDebit, isDebit && !hasSurvived
 	return write, nil
 }
 

@@ -1,13 +1,16 @@
 package replay
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 )
 
@@ -59,4 +62,30 @@ func TestCaptureAboveTheRecordedTotalOfItsHoldReturnsNothing(t *testing.T) {
 		debits := listUnfundedDebits(writes[1:], map[writeKey]*holdHistory{writes[0].getKey(): listHoldHistories(writes)[0]}, map[string]*Write{"us.a": writes[1]}, nil)
 		require.Len(t, debits[0].credits, expectedCount, "a capture of %d", amount)
 	}
+}
+
+// The withdrawal of eu has survived, and has taken what the expiry of the lost hold of us had released.
+func TestHoldThatHasExpiredBeforeASurvivingDebitReturnsItsAmount(t *testing.T) {
+	cluster := testCluster.Clone()
+	for region, after := range []uint64{1e9, 9e9} {
+		cluster.Regions[region].Restore = config.Restore{Count: 1, State: config.RestoreClosed, LostPeriods: []config.LostPeriod{{After: after, Until: 10e9}}}
+	}
+	writes, err := Parse(cluster, "record", strings.NewReader(`
+{"request": {"create_hold": {"account_id": "us.a", "id": "us.h", "to": "us.b", "amount": 100, "timeout": "1s"}}, "answer": {"status": "confirmed", "timestamp": 2000000000}}
+{"request": {"withdraw": {"account_id": "us.a", "id": "eu.w", "amount": 60}}, "answer": {"status": "confirmed", "timestamp": 5000000000}}`))
+	require.NoError(t, err)
+	report, err := Run(t.Context(), cluster, []int{0, 1}, writes, func(_ context.Context, _ int, batch []*pb.AnsweredWrite) (results []*pb.ReplayResult, _ error) {
+		for _, write := range batch {
+			outcome := pb.ReplayOutcome_skipped
+			if write.Answer == nil {
+				outcome = pb.ReplayOutcome_unanswered
+			} else if write.Request.GetCreateHold() != nil && write.HoldRemaining == nil && write.GetReturningAmount() != 100 {
+				outcome = pb.ReplayOutcome_unfunded
+			}
+			results = append(results, &pb.ReplayResult{Outcome: outcome})
+		}
+		return results, nil
+	})
+	require.NoError(t, err)
+	require.Empty(t, report.Problems)
 }

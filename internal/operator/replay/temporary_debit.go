@@ -17,7 +17,7 @@ func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 	}
 	histories, lastDebits, isAnswered := indexHoldHistories(r.answered), map[string]*Write{}, map[writeKey]bool{}
 	for _, write := range r.answered {
-		if isAnswered[write.getKey()] = true; write.mayNeedFunds {
+		if isAnswered[write.getKey()] = true; write.isDebit {
 			lastDebits[write.Account] = write
 		}
 	}

@@ -61,13 +61,9 @@ func TestRestoreOfTwoRegionsConservesMoney(t *testing.T) {
 		r.runFor(time.Second)
 		r.client.isLoading = false
 		r.client.waitForCalls()
-		// An advance adds to the sum of a closed set of accounts until a replay, which this test lacks. The audits must balance anyway.
-		strictRules := []checker.Rule{checker.RuleNegative}
-		if !slices.ContainsFunc(repairs, func(repair rebuild.Repair) bool { return repair.Kind == rebuild.RepairAdvance }) {
-			strictRules = append(strictRules, checker.RuleConservation)
-		}
+		r.countAdvances(repairs)
 		for _, violation := range r.checker.Check().Violations {
-			require.NotContains(r.t, strictRules, violation.Rule, violation.String())
+			require.NotContains(r.t, r.listStrictRules(), violation.Rule, violation.String())
 		}
 		r.checker = checker.New(checker.Options{Regions: r.scenario.topology.Regions})
 		r.requireConsistency()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
@@ -100,8 +101,25 @@ func (r restoreRun) salvageDisks(survivors []*node) (sources []*backup.Archive) 
 func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 	report, warnings := r.simulation.restoreRegion(0, r.salvageDisks(survivors))
 	require.Empty(r.t, warnings)
+	r.countAdvances(report.Repairs)
 	r.openRegion(0)
 	return report
+}
+
+func (r restoreRun) countAdvances(repairs []rebuild.Repair) {
+	for _, repair := range repairs {
+		if repair.Kind == rebuild.RepairAdvance {
+			r.counters["sim_unreplayed_advances"]++
+		}
+	}
+}
+
+// listStrictRules returns the rules that hold without a replay. Until that, an advance adds to the sum of a closed set of accounts.
+func (r restoreRun) listStrictRules() []checker.Rule {
+	if r.counters["sim_unreplayed_advances"] > 0 {
+		return []checker.Rule{checker.RuleNegative}
+	}
+	return []checker.Rule{checker.RuleNegative, checker.RuleConservation}
 }
 
 // requireConsistency ends the load, and requires equal audits that conserve money. It allows lost payments.
@@ -114,7 +132,7 @@ func (r restoreRun) requireConsistency() {
 		require.Equal(r.t, total.GetNetInflow(), total.GetBalanceSum())
 	}
 	for _, violation := range r.checker.Check().Violations {
-		require.NotContains(r.t, []checker.Rule{checker.RuleConservation, checker.RuleNegative, checker.RuleConvergence}, violation.Rule, violation.String())
+		require.NotContains(r.t, append(r.listStrictRules(), checker.RuleConvergence), violation.Rule, violation.String())
 	}
 }
 
