@@ -106,7 +106,7 @@ func TestRunningGatewayFollowsARestore(t *testing.T) {
 		defer cancel()
 		return ledger.GetStatus(ctx)[0].Status.GetClosed()
 	})
-	cluster.requireSuccess(t, "open", "us", "--accept-unreplayed")
+	cluster.requireSuccess(t, "open", "us", "--accept-data-loss", "--accept-unreplayed")
 	_, err = ledger.Withdraw(t.Context(), accountID, 30)
 	require.NoError(t, err)
 	cluster.requireBalances(t, map[string]int64{accountID: 70})
