@@ -38,7 +38,7 @@ and look it up in the history. The ledger's shared functions take parameters ins
 ## Size
 
 Backup, restore and replay had 11,640 lines without tests, or 8,795 without comments, imports and blank lines. Removing the late replay saved about 100, and the new state and its checks took as many. The fixes of the digests, tokens,
-uncommitted tails and lost freezes added about 130, and removing repeated logic saved about as many. That leaves COUNT. Outside those files, the write path lost about 25 more. The guess that the late replay was a large part was wrong: most of
+uncommitted tails and lost freezes added about 130, and removing repeated logic saved about as many. That leaves about 11,630, or 8,790. Outside those files, the write path lost about 25 more. The guess that the late replay was a large part was wrong: most of
 the code serves holds, summaries and repeated restores, and the ledger must keep every rule that a stored entry can use.
 
 ## Tests
@@ -46,3 +46,7 @@ the code serves holds, summaries and repeated restores, and the ledger must keep
 `TestOpeningNeedsTheReplayOfEveryClosedRegion`, `TestOpenRegionListsALostWriteWithoutWaitingForAPeer`, `TestReplayCompletesARestrictedRegionWithoutChangingABalance` and, on real processes,
 `TestRestoreReplayAndOpen` and `TestRegionLostDuringBackfillIsRestored`. Every simulated restore replays a write after its opening, which catches the planted bug `replay_after_opening`.
 The eleven tests of the late replay are removed.
+
+Of the 35 reproducers of earlier bugs that restore a region, none needs a late replay, and all pass. Ten now need `open --accept-data-loss`, since they open without a complete replay:
+`backup-of-other-region-misses-fork`, `fenced-disk-rejoins-after-older-backup`, `fenced-disk-without-wal-accepted`, `frozen-opening-restored-unfrozen`, `k01-accept-unreplayed-pays-twice`,
+`lost-token-accepted-after-older-backup`, `old-backup-wins-second-restore`, `replay-expires-extended-hold`, `restore-revives-invalidated-token` and `summarized-payment-refund-refused`.

@@ -172,7 +172,7 @@ func TestRestoreFencesARegionThatIsDown(t *testing.T) {
 
 	require.Contains(t, c.requireFailure(t, "restore", "sa", "--from", salvagedPath, "--accept-data-loss"), "predates the fence of sa")
 	waitForWorkers := c.startRestoreWorkers(t, listNodes("sa")...)
-	output, err := c.restoreOnNodes(t, "sa")
+	output, err := c.restoreOnNodes(t, "sa", "--record", recorder.writeRecord(t))
 	require.NoError(t, err, output)
 	require.Contains(t, output, "fenced its region")
 	waitForWorkers()

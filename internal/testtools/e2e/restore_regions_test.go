@@ -104,7 +104,8 @@ func TestDevRestoreUsesTheIntactPartOfADisk(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(c.directory, "us-1", history.GetStreamFileName(0, 0))))
 	c.applyRegionFault(t, "start", "eu")
 
-	output, err := newCommand(t, "restore", "us", "--accept-data-loss", "--data-dir", c.directory).CombinedOutput()
+	require.Contains(t, c.requireFailure(t, "restore", "us", "--accept-data-loss", "--record", c.writeRecord(t, "{")), "--record: ")
+	output, err := newCommand(t, "restore", "us", "--accept-data-loss", "--record", c.writeRecord(t), "--data-dir", c.directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Regexp(t, `Salvaged [1-9]\d* bytes from the disk of us-1, but not the rest: `, string(output))
 	c.requireBalances(t, map[string]int64{accountIDs[1]: 100})

@@ -26,6 +26,12 @@ var scenarioBugs = []plantedBug{
 	{"session_read_skips_arrivals", "", []substitution{
 		{"core/shard/session.go", " && r.History.GetArrivalCount() >= required.ArrivalCount", ""},
 	}},
+	{"restore_ignores_record", "", []substitution{
+		{"operator/backup/uncommitted.go", "len(reasons) > 0 && !slices", "len(reasons) < 0 && !slices"},
+	}},
+	{"token_of_released_hold_stays_valid", "", []substitution{
+		{"base/config/consistency_token.go", "{ return period.HasSummaries }", "{ return false }"},
+	}},
 	{"hand_back_to_slow_node", "", []substitution{
 		{"core/raftgroup/leader_choice.go", "return g.isAvoided(preferred) && ", "return false && "},
 	}},
