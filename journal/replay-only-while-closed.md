@@ -32,6 +32,7 @@ and look it up in the history. The ledger's shared functions take parameters ins
 ## Cost
 
 - A script that opens without a replay needs a flag, and a record that turns up after the opening can no longer be applied. Its writes can be retried, and are then decided anew.
+- A write that an unanswered one has funded used to be replayed after the opening and that one's retry. The operator now adds a line that confirms the funding.
 - A `conflict` that no record can resolve also needs `--accept-data-loss`.
 - The mark only advances. If a later replay with more lines lists a write, it exits with 1, but `open` is not refused again.
 

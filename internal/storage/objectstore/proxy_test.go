@@ -87,7 +87,7 @@ func TestMissingCredentialFileIsAnOutage(t *testing.T) {
 	url, missingPath := startMockStore(t, newFixedHandler(http.StatusInternalServerError, "")), filepath.Join(t.TempDir(), "missing")
 	for name, value := range map[string]string{
 		"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": "", "AWS_WEB_IDENTITY_TOKEN_FILE": missingPath, "AWS_ROLE_ARN": "test",
-		"AWS_ENDPOINT_URL": url[strings.Index(url, "http://"):],
+		"AWS_ENDPOINT_URL": strings.Split(url, "endpoint=")[1],
 	} {
 		t.Setenv(name, value)
 	}
