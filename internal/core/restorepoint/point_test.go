@@ -8,7 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger"
-	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
+	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/restorepoint"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -30,10 +30,10 @@ func uploadObject(t *testing.T, store *archivetest.Store, location archive.Locat
 
 func TestRestorePointOpensAfterARegionIsAdded(t *testing.T) {
 	const uploadID = 7
-	c := NewArchivingCluster(t)
-	AddDeposits(c, 100)
-	c.ArchiveHistory(US)
-	source, store := c.GetShard(US), c.Stores[US]
+	c := ledgertest.NewArchivingCluster(t)
+	ledgertest.AddDeposits(c, 100)
+	c.ArchiveHistory(ledgertest.US)
+	source, store := c.GetShard(ledgertest.US), c.Stores[ledgertest.US]
 	require.True(t, restorepoint.CanBuild(source.Ledger))
 	builder, body := restorepoint.NewBuilder(source.Ledger), []byte(nil)
 	for !builder.IsFinished() {
@@ -46,17 +46,17 @@ func TestRestorePointOpensAfterARegionIsAdded(t *testing.T) {
 	uploadObject(t, store, headerLocation, builder.EncodeHeader(0, uploadID, 1))
 
 	options, scheduler := source.Options, new(storage.InlineScheduler)
-	options.InitialRegionCount, options.RegionCount = RegionCount, RegionCount+1
+	options.InitialRegionCount, options.RegionCount = ledgertest.RegionCount, ledgertest.RegionCount+1
 	options.FS, options.Scheduler, options.Archive = memfs.New(), scheduler, archive.NewBlockingCache(blockingStore{store})
 	point, err := restorepoint.Open(options, 0, new(config.Restore))
 	require.NoError(t, err)
-	require.Equal(t, source.History.GetStreamEnd(US), point.GetStreamSummary(US).End)
-	records, err := point.ReadStream(RegionCount, 0)
+	require.Equal(t, source.History.GetStreamEnd(ledgertest.US), point.GetStreamSummary(ledgertest.US).End)
+	records, err := point.ReadStream(ledgertest.RegionCount, 0)
 	require.NoError(t, err)
 	require.Empty(t, records)
 
 	restored, err := ledger.Open(options, nil, nil)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(point.CopyTo(restored, scheduler), restored.RaiseLayout(options.GetLayout()), restored.Files.FinishCatchUp(scheduler)))
-	require.Equal(t, c.GetAccount(US, Alice), restored.Accounts.GetAccount(c.GetKey(US, Alice)))
+	require.Equal(t, c.GetAccount(ledgertest.US, ledgertest.Alice), restored.Accounts.GetAccount(c.GetKey(ledgertest.US, ledgertest.Alice)))
 }
