@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/storage"
+	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/testtools/s3test"
 )
 
@@ -16,7 +18,10 @@ func TestSeaweedFS(t *testing.T) {
 	bucket := openBucket(t, server.GetURL(s3test.BucketName), testKey)
 	checkRangeReads(t, bucket)
 
-	_, err := openBucket(t, server.GetURL("missing"), testKey).GetRange(t.Context(), testName, 0, 0)
+	_, err := openBucket(t, server.GetURL(s3test.BucketName), make([]byte, keySize)).GetRange(t.Context(), testName, 0, archive.MaxObjectSize)
+	require.ErrorIs(t, err, storage.ErrCorrupt, "the server's response must not pass for that of a proxy")
+
+	_, err = openBucket(t, server.GetURL("missing"), testKey).GetRange(t.Context(), testName, 0, 0)
 	require.ErrorContains(t, err, "NoSuchBucket")
 	require.NotErrorIs(t, err, os.ErrNotExist)
 
