@@ -1310,8 +1310,9 @@ func (x *ListingPage) GetNext() *ListingPosition {
 }
 
 type FeedPage struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Payments []*v1.Payment          `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is an encoded escrowdb.v1.Payment, which a gRPC client gets as the leader has encoded it.
+	Payments [][]byte `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
 	// From a shard: the arrival index of each payment, and then the next index to read. From a gateway: the next index
 	// of each shard.
 	Positions []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
@@ -1352,7 +1353,7 @@ func (*FeedPage) Descriptor() ([]byte, []int) {
 	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *FeedPage) GetPayments() []*v1.Payment {
+func (x *FeedPage) GetPayments() [][]byte {
 	if x != nil {
 		return x.Payments
 	}
@@ -2393,9 +2394,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vListingPage\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.escrowdb.v1.HoldR\x05holds\x12.\n" +
 	"\arefunds\x18\x02 \x03(\v2\x14.escrowdb.v1.PaymentR\arefunds\x122\n" +
-	"\x04next\x18\x03 \x01(\v2\x1e.escrowdb.wire.ListingPositionR\x04next\"\x9a\x01\n" +
-	"\bFeedPage\x120\n" +
-	"\bpayments\x18\x01 \x03(\v2\x14.escrowdb.v1.PaymentR\bpayments\x12\x1c\n" +
+	"\x04next\x18\x03 \x01(\v2\x1e.escrowdb.wire.ListingPositionR\x04next\"\x84\x01\n" +
+	"\bFeedPage\x12\x1a\n" +
+	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xb0\x0e\n" +
@@ -2636,37 +2637,36 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	29, // 21: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
 	30, // 22: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
 	10, // 23: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	30, // 24: escrowdb.wire.FeedPage.payments:type_name -> escrowdb.v1.Payment
-	1,  // 25: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	23, // 26: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	14, // 27: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	30, // 28: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	31, // 29: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	32, // 30: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	33, // 31: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	15, // 32: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	16, // 33: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	18, // 34: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	29, // 35: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	34, // 36: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	8,  // 37: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	12, // 38: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	35, // 39: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	36, // 40: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	20, // 41: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	37, // 42: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	38, // 43: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	11, // 44: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	39, // 45: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	40, // 46: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	41, // 47: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	42, // 48: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	17, // 49: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	1,  // 24: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	23, // 25: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	14, // 26: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	30, // 27: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	31, // 28: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	32, // 29: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	33, // 30: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	15, // 31: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	16, // 32: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	18, // 33: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	29, // 34: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	34, // 35: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	8,  // 36: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	12, // 37: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	35, // 38: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	36, // 39: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	20, // 40: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	37, // 41: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	38, // 42: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	11, // 43: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	39, // 44: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	40, // 45: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	41, // 46: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	42, // 47: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	17, // 48: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }

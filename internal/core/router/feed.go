@@ -1,13 +1,19 @@
 package router
 
 import (
-	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
+	"github.com/planetscale/vtprotobuf/types/known/timestamppb"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/protoscan"
 	"woodhaven.example/escrowdb/internal/wire"
 )
+
+var paymentTimeField = new(pb.Payment).ProtoReflect().Descriptor().Fields().ByName("time").Number()
 
 // readFeed serves a page of the region's change feed.
 //
@@ -42,20 +48,19 @@ func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done fu
 // mergeFeedPages takes at most pageSize payments and about wire.MaxPageBytes from the fronts of the shards' pages, oldest first.
 func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
 	merged, takenCounts := new(wire.FeedPage), make([]int, len(responses))
+	nextTimes := make([]int64, len(responses))
+	for shard, response := range responses {
+		nextTimes[shard] = getFirstTime(response.Feed.GetPayments())
+	}
 	for byteCount := 0; len(merged.Payments) < pageSize && byteCount < wire.MaxPageBytes; {
-		var oldest *pb.Payment
-		var oldestShard int
-		for shard, response := range responses {
-			if remainder := response.Feed.GetPayments()[takenCounts[shard]:]; len(remainder) > 0 && (oldest == nil || isOlder(remainder[0], oldest)) {
-				oldest, oldestShard = remainder[0], shard
-			}
-		}
-		if oldest == nil {
+		shard := slices.Index(nextTimes, slices.Min(nextTimes))
+		remainder := responses[shard].Feed.GetPayments()[takenCounts[shard]:]
+		if len(remainder) == 0 {
 			break
 		}
-		merged.Payments = append(merged.Payments, oldest)
-		byteCount += oldest.SizeVT()
-		takenCounts[oldestShard]++
+		merged.Payments, nextTimes[shard] = append(merged.Payments, remainder[0]), getFirstTime(remainder[1:])
+		byteCount += len(remainder[0])
+		takenCounts[shard]++
 	}
 	for shard, response := range responses {
 		merged.Positions = append(merged.Positions, response.Feed.Positions[takenCounts[shard]])
@@ -64,6 +69,13 @@ func mergeFeedPages(responses []*wire.Response, pageSize int) *wire.FeedPage {
 	return merged
 }
 
-func isOlder(a, b *pb.Payment) bool {
-	return cmp.Or(cmp.Compare(a.Time.GetSeconds(), b.Time.GetSeconds()), cmp.Compare(a.Time.GetNanos(), b.Time.GetNanos())) < 0
+// getFirstTime returns the time of the first of the encoded payments in Unix nanoseconds, or math.MaxInt64 if there is none.
+func getFirstTime(payments [][]byte) int64 {
+	if len(payments) == 0 {
+		return math.MaxInt64
+	}
+	// The time only orders the page, so a payment that lacks it comes first.
+	var stamp timestamppb.Timestamp
+	_ = protoscan.VisitElements(payments[0], paymentTimeField, stamp.UnmarshalVT, func([]byte) error { return nil })
+	return min(stamp.Seconds*int64(time.Second)+int64(stamp.Nanos), math.MaxInt64-1)
 }

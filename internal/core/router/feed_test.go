@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -18,7 +19,7 @@ func TestFeedPageOfManyShardsFitsTheDefaultReceiveLimit(t *testing.T) {
 	responses := make([]*wire.Response, config.MaxShardCount)
 	for shard := range responses {
 		payment := &pb.Payment{Reference: strings.Repeat("r", 4500)}
-		responses[shard] = &wire.Response{Feed: &wire.FeedPage{Payments: []*pb.Payment{payment}, Positions: []uint64{0, 1}}}
+		responses[shard] = &wire.Response{Feed: &wire.FeedPage{Payments: [][]byte{wire.Marshal(payment)}, Positions: []uint64{0, 1}}}
 	}
 	page := mergeFeedPages(responses, 10000)
 	require.Less(t, page.SizeVT(), defaultReceiveLimit)
@@ -28,4 +29,25 @@ func TestFeedPageOfManyShardsFitsTheDefaultReceiveLimit(t *testing.T) {
 		advancedCount += position
 	}
 	require.Len(t, page.Payments, int(advancedCount))
+}
+
+func TestFeedPageHasTheOldestPaymentsOfAllShards(t *testing.T) {
+	newResponse := func(times ...*timestamppb.Timestamp) *wire.Response {
+		page := &wire.FeedPage{Positions: []uint64{0}}
+		for index, decisionTime := range times {
+			page.Payments = append(page.Payments, wire.Marshal(&pb.Payment{Amount: decisionTime.Seconds*10 + int64(decisionTime.Nanos), Time: decisionTime}))
+			page.Positions = append(page.Positions, uint64(index+1))
+		}
+		return &wire.Response{Feed: page}
+	}
+	page := mergeFeedPages([]*wire.Response{
+		newResponse(&timestamppb.Timestamp{Seconds: 1, Nanos: 5}, &timestamppb.Timestamp{Seconds: 3}), newResponse(),
+		newResponse(&timestamppb.Timestamp{Seconds: 1, Nanos: 2}, &timestamppb.Timestamp{Seconds: 2}),
+	}, 3)
+	var amounts []int64
+	for _, payment := range page.DecodePayments() {
+		amounts = append(amounts, payment.Amount)
+	}
+	require.Equal(t, []int64{12, 15, 20}, amounts)
+	require.Equal(t, []uint64{1, 0, 2}, page.Positions)
 }

@@ -81,7 +81,7 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	case wire.Operation_GET_STATEMENT:
 		l.serveAccountRead(operation, l.reader.StartStatement)
 	case wire.Operation_READ_ARRIVALS:
-		l.serveShardRead(operation, l.reader.ReplyWithArrivals)
+		l.serveRead(operation, l.reader.ReplyWithArrivals) // The feed lists no credit, so it need not wait for any.
 	case wire.Operation_GET_POSITION:
 		if operation.AllowPendingCredits {
 			l.serveRead(operation, l.reader.ReplyWithPosition)

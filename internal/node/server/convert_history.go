@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -180,11 +181,29 @@ func (c *Converter) ConvertListChanges(source *pb.ListChangesRequest, target *wi
 
 // RenderChanges returns the result of a LIST_CHANGES request whose response has code OK.
 func (c *Converter) RenderChanges(request *wire.Request, response *wire.Response) *pb.ListChangesResponse {
+	page := c.renderFeedPosition(request, response)
+	page.Changes = response.Feed.DecodePayments()
+	return page
+}
+
+var changesField = new(pb.ListChangesResponse).ProtoReflect().Descriptor().Fields().ByName("changes").Number()
+
+// renderEncodedChanges is RenderChanges for a result that is only marshaled to protobuf. It holds the changes as unknown fields.
+func (c *Converter) renderEncodedChanges(request *wire.Request, response *wire.Response) *pb.ListChangesResponse {
+	page, changes := c.renderFeedPosition(request, response), make([]byte, 0, response.Feed.SizeVT())
+	for _, payment := range response.Feed.GetPayments() {
+		changes = protowire.AppendBytes(protowire.AppendTag(changes, changesField, protowire.BytesType), payment)
+	}
+	page.ProtoReflect().SetUnknown(changes)
+	return page
+}
+
+func (c *Converter) renderFeedPosition(request *wire.Request, response *wire.Response) *pb.ListChangesResponse {
 	position := &wire.Position{
 		FeedPositions: response.Feed.GetPositions(), RestoreCount: response.Feed.GetRestoreCount(), FeedStart: request.Position.GetFeedStart(),
 	}
 	return &pb.ListChangesResponse{
-		Changes: response.Feed.GetPayments(), HasMore: response.Feed.GetHasMore(), RestoreCount: c.getPublicRestoreCount(position.RestoreCount),
+		HasMore: response.Feed.GetHasMore(), RestoreCount: c.getPublicRestoreCount(position.RestoreCount),
 		NextCursor: c.formatToken(wire.Marshal(position), feedScope),
 	}
 }

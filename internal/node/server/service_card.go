@@ -49,7 +49,11 @@ func (s *service) GetBalance(ctx context.Context, message *pb.GetBalanceRequest)
 }
 
 func (s *service) ListChanges(ctx context.Context, message *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
-	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertListChanges, s.converter.RenderChanges)
+	render := s.converter.RenderChanges
+	if call := getCallOptions(ctx).call; call != nil && call.isGRPC() {
+		render = s.converter.renderEncodedChanges
+	}
+	return executeUnary(ctx, s, config.ScopeRead, message, s.converter.ConvertListChanges, render)
 }
 
 func renderHold(_ *wire.Request, response *wire.Response) *pb.Hold { return response.Hold }

@@ -152,7 +152,7 @@ func (r *scriptedRun) readFeed(region int) (counts map[string]int, hasMore bool)
 		if len(page.Payments) == 0 {
 			return counts, page.HasMore
 		}
-		for _, payment := range page.Payments {
+		for _, payment := range page.DecodePayments() {
 			counts[payment.Id]++
 		}
 		position = &wire.Position{FeedPositions: page.Positions}

@@ -148,7 +148,7 @@ func TestPagesOfHoldsAndOfTheFeedEndBeforeTheirTimeout(t *testing.T) {
 	depositCount, request := 0, &wire.Request{PageSize: 10000}
 	for hasMore := true; hasMore; {
 		page := servePage(r.reader.ReplyWithArrivals, request).Feed
-		for _, payment := range page.Payments {
+		for _, payment := range page.DecodePayments() {
 			if payment.Kind == pb.PaymentKind_deposit {
 				depositCount++
 			}

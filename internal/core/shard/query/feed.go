@@ -9,7 +9,7 @@ import (
 const (
 	// maxArrivalsPerFeedStep bounds one step to about a millisecond.
 	maxArrivalsPerFeedStep = 1024
-	// Each page waits for a round of the credit barrier, so it must be able to hold many rounds' arrivals.
+	// Each page waits for a quorum, so it must be able to hold many rounds' arrivals.
 	maxArrivalsPerFeedPage = 16 * maxArrivalsPerFeedStep
 )
 
@@ -115,27 +115,44 @@ func (r *Reader) startFeedScan(operation *call.Operation) (*feedScan, error) {
 
 func (r *Reader) continueFeedScan(operation *call.Operation, scan *feedScan) (hasMore bool, err error) {
 	page, index := scan.page, getFeedIndex(scan.position)
+	r.feedCache.useTime = r.turn.Now
 	var record postings.Record
 	for stepEnd := index + maxArrivalsPerFeedStep; index < scan.endIndex && len(page.Payments) < int(operation.PageSize) &&
 		scan.remainingBytes > 0; {
 		if index == stepEnd {
 			return true, nil
 		}
-		if err := r.ledger.History.ReadPostingAt(index, &record); err != nil {
+		arrival, err := r.readFeedArrival(index, &record)
+		if err != nil {
 			return false, err
 		}
-		if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
-			(record.Amount > 0 || !record.IsRestatement()) &&
-			(record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) && record.Timestamp >= operation.Position.GetFeedStart() {
-			payment := r.DescribePayment(&record)
-			page.Payments, page.Positions = append(page.Payments, payment), append(page.Positions, scan.position)
-			scan.remainingBytes -= payment.SizeVT()
+		if arrival.payment != nil && arrival.timestamp >= operation.Position.GetFeedStart() {
+			page.Payments, page.Positions = append(page.Payments, arrival.payment), append(page.Positions, scan.position)
+			scan.remainingBytes -= len(arrival.payment)
 		}
 		index++
-		scan.position = newFeedPosition(index, &record)
+		scan.position = arrival.nextPosition
 	}
 	r.sendFeedPage(operation, scan)
 	return false, nil
+}
+
+// readFeedArrival may use record as a buffer.
+func (r *Reader) readFeedArrival(index uint64, record *postings.Record) (feedArrival, error) {
+	if arrival, found := r.feedCache.findArrival(index); found {
+		return arrival, nil
+	}
+	if err := r.ledger.History.ReadPostingAt(index, record); err != nil {
+		return feedArrival{}, err
+	}
+	r.turn.Counters["feed_arrivals_read"]++
+	arrival := feedArrival{timestamp: record.Timestamp, nextPosition: newFeedPosition(index+1, record)}
+	if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
+		(record.Amount > 0 || !record.IsRestatement()) && (record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) {
+		arrival.payment = wire.Marshal(r.DescribePayment(record))
+	}
+	r.feedCache.addArrival(index, arrival, feedCacheSize/r.turn.ShardCount)
+	return arrival, nil
 }
 
 func (r *Reader) sendFeedPage(operation *call.Operation, scan *feedScan) {

@@ -73,6 +73,7 @@ func (r *Reader) queueRead(operation *call.Operation, tryStep func() (hasMore bo
 func (r *Reader) Tick() {
 	r.auditor.Tick()
 	r.startFrozenReads()
+	r.feedCache.dropIfUnused(r.turn.Now)
 	r.reads = slices.DeleteFunc(r.reads, func(read historyRead) bool { return read.operation.IsExpired(r.turn.Now) })
 	if len(r.reads) > 0 {
 		r.turn.HistoryReads.OfferStep(r.continueReads)

@@ -28,6 +28,7 @@ type Reader struct {
 	auditor   *Auditor
 	reads     []historyRead
 	summaries listing.SummaryCache
+	feedCache feedCache
 	// waitingReads wait for the archive.
 	waitingReads []*call.Operation
 	isClosed     bool

@@ -43,6 +43,10 @@ func formatFields(message protoreflect.Message) []string {
 		switch value := message.Get(field); {
 		case !field.IsList():
 			scalars = append(scalars, fmt.Sprintf(" %s=%s", field.Name(), formatValue(field, value)))
+		case field.FullName() == "escrowdb.wire.FeedPage.payments":
+			for _, payment := range message.Interface().(*wire.FeedPage).DecodePayments() {
+				elements = append(elements, fmt.Sprintf("\n  payments={%s}", strings.TrimSpace(strings.Join(formatFields(payment.ProtoReflect()), ""))))
+			}
 		case field.Message() != nil:
 			for element := range value.List().Len() {
 				elements = append(elements, fmt.Sprintf("\n  %s=%s", field.Name(), formatValue(field, value.List().Get(element))))
