@@ -52,7 +52,7 @@ func (o *Outbox) observeBatch(gateway *peer, calls []*wire.Call) {
 	if grid := o.turn.RoundGrid; !grid.IsActive() {
 		source.lead = cmp.Or(source.lead, o.turn.Tuning.RoundInterval)
 	} else if o.flushTime >= grid.GetNearest(now) {
-		source.lead = min(source.lead+lateStepCount*leadStep, grid.Interval*3/4)
+		source.lead = min(source.lead+turn.GetVariant().LateStepCount*leadStep, grid.Interval*3/4)
 	} else {
 		source.lead = max(source.lead-leadStep, leadStep)
 	}
@@ -64,7 +64,7 @@ func (o *Outbox) observeBatch(gateway *peer, calls []*wire.Call) {
 	}
 	source.arrivalTime = now
 	// No commit will answer a batch without writes, so its one envelope need not wait.
-	if !slices.ContainsFunc(calls, func(call *wire.Call) bool { return call.Request != nil && call.Request.IsWrite() }) {
+	if !hasWrite(calls) {
 		gateway.live.lastSendTime = 0
 	}
 }
@@ -78,7 +78,7 @@ func (o *Outbox) updateRoundGrid() {
 	}
 	if count := len(o.busyGateways); count > 0 {
 		grid.Interval = max(o.turn.GetRoundInterval(), min(time.Duration(count)*o.turn.Tuning.SpacingPerPeer, maxBatchInterval))
-		grid.Interval = cmp.Or(turn.ExperimentInterval, grid.Interval)
+		grid.Interval = cmp.Or(turn.GetVariant().Interval, grid.Interval)
 	}
 	o.turn.RoundGrid = grid
 }
@@ -112,11 +112,18 @@ func (o *Outbox) adoptBatchSchedule(target *peer, schedule *wire.BatchSchedule) 
 
 // getGatewaySendTime is getSendTime for the live lane of a gateway link.
 func (o *Outbox) getGatewaySendTime(lane *outboxLane) time.Duration {
+	if lane.writeTime <= lane.lastSendTime && hasWrite(lane.envelope.Calls) {
+		lane.writeTime = o.turn.Now
+	}
 	switch grid := lane.peer.batchTimer.grid; {
 	case grid.IsActive() && lane.openTime-lane.lastSendTime >= spacingPeriod:
 		return 0
-	case grid.IsActive() && turn.ExperimentIsUnaligned:
+	case grid.IsActive() && turn.GetVariant().IsUnaligned:
 		return lane.lastSendTime + grid.Interval
+	case grid.IsActive() && turn.GetVariant().DefersReads && !hasWrite(lane.envelope.Calls):
+		return grid.GetNext(max(lane.openTime+grid.Interval, lane.lastSendTime+grid.Interval/2))
+	case grid.IsActive() && turn.GetVariant().DefersReads:
+		return grid.GetNext(max(lane.writeTime, lane.lastSendTime+grid.Interval/2))
 	case grid.IsActive():
 		return grid.GetNext(max(lane.openTime, lane.lastSendTime+grid.Interval/2))
 	case o.turn.IsGateway(o.turn.Node):
@@ -126,4 +133,8 @@ func (o *Outbox) getGatewaySendTime(lane *outboxLane) time.Duration {
 	default:
 		return lane.lastSendTime + max(o.turn.RoundGrid.Interval*3/2, o.turn.Tuning.RoundInterval)
 	}
+}
+
+func hasWrite(calls []*wire.Call) bool {
+	return slices.ContainsFunc(calls, func(call *wire.Call) bool { return call.Request != nil && call.Request.IsWrite() })
 }

@@ -89,8 +89,8 @@ type outboxLane struct {
 	// lastSendTime is 0 if the next envelope must not wait.
 	lastSendTime time.Duration
 	// openTime is when the lane last became pending.
-	openTime     time.Duration
-	messageCount int
+	openTime, writeTime time.Duration
+	messageCount        int
 
 	// forwarded holds the envelopes whose next hop is the peer, the first of them since forwardTime.
 	forwarded          []*wire.ProxiedEnvelope

@@ -130,13 +130,13 @@ func (p *Proposer) ObserveClientRequest() { p.rounds.observeRequest(p.turn.Now) 
 
 // ObserveGatewayWrite is called for each write from a gateway.
 func (p *Proposer) ObserveGatewayWrite() {
-	if grid := p.getGrid(); turn.ExperimentHasHalfRound && grid.IsActive() && grid.GetNearest(p.turn.Now) <= p.rounds.startTime {
+	if grid := p.getGrid(); turn.GetVariant().HasHalfRound && grid.IsActive() && grid.GetNearest(p.turn.Now) <= p.rounds.startTime {
 		p.rounds.hasLateBatch = true
 	}
 }
 
 func (p *Proposer) getGrid() turn.Grid {
-	if turn.ExperimentIsUnaligned {
+	if turn.GetVariant().IsUnaligned {
 		return turn.Grid{}
 	}
 	return p.turn.RoundGrid

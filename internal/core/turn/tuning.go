@@ -122,8 +122,8 @@ type Pacing struct {
 
 // GetRoundInterval returns the least time between two Raft rounds of a shard at the current Load.
 func (p *Pacing) GetRoundInterval() time.Duration {
-	if ExperimentRound != 0 {
-		return ExperimentRound
+	if GetVariant().Round != 0 {
+		return GetVariant().Round
 	}
 	return p.Tuning.RoundInterval + time.Duration(p.Load*float64(p.Tuning.LoadedRoundInterval-p.Tuning.RoundInterval))
 }
