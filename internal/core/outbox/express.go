@@ -27,7 +27,7 @@ type expressLane struct {
 
 // GetWriteEnvelope is GetEnvelope for the call or the reply of a write. It accepts no other messages.
 func (o *Outbox) GetWriteEnvelope(to config.NodeID) *wire.Envelope {
-	if to == o.turn.Node || o.getPeer(to).isGatewayLink {
+	if to == o.turn.Node || o.getPeer(to).gateway != nil {
 		return o.GetEnvelope(to, false)
 	}
 	target := o.getPeer(to)

@@ -20,7 +20,7 @@ const (
 )
 
 // gatewayRegion has a leader on node 0, which commits the writes of each round after testCommitTime and answers reads at once.
-// Each node's clock has its own origin, and each gateway its own distance from the leader.
+// Each gateway has its own distance from the leader.
 type gatewayRegion struct {
 	t      *testing.T
 	random *rand.Rand
@@ -29,29 +29,17 @@ type gatewayRegion struct {
 	// nodes is indexed by node, and gateways is its tail.
 	nodes, gateways []*gatewayTestNode
 	events          map[time.Duration][]func()
-	queued          []queuedWrite
+	queued          []config.NodeID
 	roundTime       time.Duration
-	// extraDelay is added to the leader's envelopes.
-	extraDelay time.Duration
-	result     gatewayResult
+	result          gatewayResult
 }
 
-type queuedWrite struct {
-	from        config.NodeID
-	arrivalTime time.Duration
-}
-
-type gatewayResult struct {
-	batchCount, answerCount, callCount, replyCount int
-	// missedCount counts the writes that waited more than half an interval for their round.
-	writeCount, missedCount int
-	roundWait               time.Duration
-}
+type gatewayResult struct{ batchCount, answerCount, callCount, replyCount int }
 
 type gatewayTestNode struct {
 	*Outbox
-	region                 *gatewayRegion
-	clockOrigin, linkDelay time.Duration
+	region    *gatewayRegion
+	linkDelay time.Duration
 }
 
 func newGatewayRegion(t *testing.T, gatewayCount int) *gatewayRegion {
@@ -61,7 +49,7 @@ func newGatewayRegion(t *testing.T, gatewayCount int) *gatewayRegion {
 	}
 	r := &gatewayRegion{t: t, random: rand.New(rand.NewPCG(1, 2)), events: map[time.Duration][]func(){}}
 	for id := range settings.IterateNodes() {
-		node := &gatewayTestNode{region: r, clockOrigin: time.Second + r.drawDuration(time.Hour), linkDelay: r.drawDuration(time.Millisecond)}
+		node := &gatewayTestNode{region: r, linkDelay: r.drawDuration(time.Millisecond)}
 		node.Outbox = New(NewEnvironment(turn.NewContext(settings, id, turn.NewSingleCoreTuning(), nil, slog.New(slog.DiscardHandler))), node)
 		r.nodes = append(r.nodes, node)
 	}
@@ -82,7 +70,7 @@ func (n *gatewayTestNode) Send(to config.NodeID, _ bool, payload []byte) {
 	delay := r.drawDuration(400 * time.Microsecond)
 	if n == r.leader {
 		r.result.answerCount++
-		delay += target.linkDelay + r.extraDelay
+		delay += target.linkDelay
 	} else {
 		r.result.batchCount++
 		delay += n.linkDelay
@@ -94,7 +82,7 @@ func (n *gatewayTestNode) Send(to config.NodeID, _ bool, payload []byte) {
 		r.result.replyCount += len(envelope.Replies)
 		for _, call := range envelope.Calls {
 			if call.Request.IsWrite() {
-				r.queued = append(r.queued, queuedWrite{n.turn.Node, r.now})
+				r.queued = append(r.queued, n.turn.Node)
 			} else {
 				target.SendReply(n.turn.Node, 0, nil)
 			}
@@ -105,15 +93,9 @@ func (n *gatewayTestNode) Send(to config.NodeID, _ bool, payload []byte) {
 func (r *gatewayRegion) startRound() {
 	writes := r.queued
 	r.queued, r.roundTime = nil, r.leader.turn.Now
-	for _, write := range writes {
-		wait := r.now - write.arrivalTime
-		if r.result.writeCount, r.result.roundWait = r.result.writeCount+1, r.result.roundWait+wait; wait > maxBatchInterval/2 {
-			r.result.missedCount++
-		}
-	}
 	r.scheduleEvent(testCommitTime, func() {
-		for _, write := range writes {
-			envelope := r.leader.GetWriteEnvelope(write.from)
+		for _, from := range writes {
+			envelope := r.leader.GetWriteEnvelope(from)
 			envelope.Replies = append(envelope.Replies, new(wire.Reply))
 		}
 	})
@@ -125,7 +107,7 @@ func (r *gatewayRegion) runFor(duration time.Duration, requestRate float64) gate
 	for range duration / gatewayTestStep {
 		r.now += gatewayTestStep
 		for _, node := range r.nodes {
-			node.turn.Now = node.clockOrigin + r.now
+			node.turn.Now = r.now
 		}
 		for _, run := range r.events[r.now] {
 			run()
@@ -139,7 +121,7 @@ func (r *gatewayRegion) runFor(duration time.Duration, requestRate float64) gate
 				r.result.callCount++
 			}
 		}
-		if grid := r.leader.turn.RoundGrid; !grid.IsActive() || r.leader.turn.Now >= grid.GetNext(r.roundTime) {
+		if r.leader.turn.Now >= r.roundTime+r.leader.turn.GetRoundInterval() {
 			r.startRound()
 		}
 		for _, node := range r.nodes {
@@ -149,32 +131,27 @@ func (r *gatewayRegion) runFor(duration time.Duration, requestRate float64) gate
 	return r.result
 }
 
-func TestBusyGatewaysExchangeOneBatchPerRound(t *testing.T) {
-	const gatewayCount, duration = 16, 2 * time.Second
-	r := newGatewayRegion(t, gatewayCount)
-	r.runFor(2*time.Second, 500)
-	result, roundCount := r.runFor(duration, 500), int(duration/maxBatchInterval)
-	require.LessOrEqual(t, result.batchCount, gatewayCount*(roundCount+1))
-	require.Less(t, result.answerCount, result.batchCount*11/10)
-	require.InEpsilon(t, result.callCount, result.replyCount, 0.01)
-	require.Less(t, result.roundWait/time.Duration(result.writeCount), time.Millisecond, "an unrelated phase would wait half an interval")
-	require.Less(t, result.missedCount, result.writeCount/10)
-}
-
-func TestDelayedRepliesDoNotShiftTheBatches(t *testing.T) {
-	r := newGatewayRegion(t, 16)
-	r.runFor(2*time.Second, 500)
-	r.extraDelay = 2 * time.Millisecond
-	result := r.runFor(5*maxBatchInterval, 500)
-	require.Less(t, result.missedCount, result.writeCount/4)
+func TestPacketsDependOnTheGatewaysAndNotOnTheirRequests(t *testing.T) {
+	const duration = time.Second
+	for gatewayCount, interval := range map[int]time.Duration{2: 4200 * time.Microsecond, 16: maxBatchInterval} {
+		for _, requestRate := range []float64{500, 5000} {
+			r := newGatewayRegion(t, gatewayCount)
+			r.runFor(spacingPeriod, requestRate)
+			result := r.runFor(duration, requestRate)
+			require.Equal(t, interval, r.leader.turn.BatchInterval)
+			require.LessOrEqual(t, result.batchCount, gatewayCount*int(duration/interval+1))
+			require.LessOrEqual(t, result.answerCount, result.batchCount+gatewayCount)
+			require.InEpsilon(t, result.callCount, result.replyCount, 0.02)
+		}
+	}
 }
 
 func TestIdleGatewaySendsAtOnce(t *testing.T) {
 	r := newGatewayRegion(t, 16)
 	r.runFor(time.Second, 500)
-	require.True(t, r.leader.turn.RoundGrid.IsActive())
+	require.Positive(t, r.leader.turn.BatchInterval)
 	r.runFor(time.Second, 0)
-	require.False(t, r.leader.turn.RoundGrid.IsActive())
+	require.Zero(t, r.leader.turn.BatchInterval)
 	envelope := r.gateways[0].GetWriteEnvelope(r.leader.turn.Node)
 	envelope.Calls = append(envelope.Calls, &wire.Call{Request: &wire.Request{Operation: wire.Operation_OPEN}})
 	require.Equal(t, 1, r.runFor(gatewayTestStep, 0).batchCount)

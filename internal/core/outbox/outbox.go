@@ -58,10 +58,8 @@ type Outbox struct {
 	// reviewTime is when the routes are next checked.
 	reviewTime time.Duration
 
-	// busyGateways lists the gateways that set the interval of turn.Pacing.RoundGrid.
-	busyGateways []*peer
-	// flushTime is that of the last Flush.
-	flushTime time.Duration
+	// busyGateways lists the links that set turn.Pacing.BatchInterval.
+	busyGateways []*gatewayLink
 }
 
 // peer is the state for one other node.
@@ -71,10 +69,8 @@ type peer struct {
 	express    expressLane
 	route      route
 	proxy      proxyState
-	// isGatewayLink is the result of Outbox.isGatewayLink. Such a peer has a batchSource, or on a gateway a batchTimer.
-	isGatewayLink bool
-	batchSource   batchSource
-	batchTimer    batchTimer
+	// gateway is nil for most peers.
+	gateway *gatewayLink
 }
 
 type outboxLane struct {
@@ -88,9 +84,7 @@ type outboxLane struct {
 	content  contentKind
 	// lastSendTime is 0 if the next envelope must not wait.
 	lastSendTime time.Duration
-	// openTime is when the lane last became pending.
-	openTime, writeTime time.Duration
-	messageCount        int
+	messageCount int
 
 	// forwarded holds the envelopes whose next hop is the peer, the first of them since forwardTime.
 	forwarded          []*wire.ProxiedEnvelope
@@ -139,7 +133,7 @@ func (o *Outbox) TakeLocal() *wire.Envelope {
 func (o *Outbox) getPeer(node config.NodeID) *peer {
 	found := o.peers[node]
 	if found == nil {
-		found = &peer{node: node, isGatewayLink: o.isGatewayLink(node), route: newRoute(o.turn.Node, node, o.turn.ShardCount)}
+		found = &peer{node: node, gateway: o.newGatewayLink(node), route: newRoute(o.turn.Node, node, o.turn.ShardCount)}
 		found.live.peer, found.bulk.peer, found.bulk.isBulk, found.bulk.isAlwaysDirect = found, found, true, !o.isRemote(node)
 		o.peers[node] = found
 	}
@@ -157,7 +151,7 @@ func (o *Outbox) isRemote(node config.NodeID) bool { return node.Region() != o.t
 
 func (o *Outbox) markPending(lane *outboxLane, content contentKind) {
 	if lane.content = max(lane.content, content); !lane.isPending {
-		lane.isPending, lane.openTime, o.pending = true, o.turn.Now, append(o.pending, lane)
+		lane.isPending, o.pending = true, append(o.pending, lane)
 	}
 }
 
@@ -199,7 +193,7 @@ func (o *Outbox) openLeaderEnvelope(group int, content contentKind) *wire.Envelo
 // SendReply answers the call with the given ID. On a gateway link, the reply waits for those of the next commit.
 func (o *Outbox) SendReply(to config.NodeID, id uint64, response *wire.Response) *wire.Reply {
 	content := urgentContent
-	if to != o.turn.Node && o.getPeer(to).isGatewayLink {
+	if to != o.turn.Node && o.getPeer(to).gateway != nil {
 		content = backgroundContent
 	}
 	envelope := o.openEnvelope(to, false, content)
@@ -209,11 +203,11 @@ func (o *Outbox) SendReply(to config.NodeID, id uint64, response *wire.Response)
 
 // Flush sends the envelopes that are due. fillHeader sets the fields that describe the sender.
 func (o *Outbox) Flush(fillHeader func(to config.NodeID, bulk bool, envelope *wire.Envelope)) {
-	o.fillHeader, o.flushTime = fillHeader, o.turn.Now
+	o.fillHeader = fillHeader
 	if elapsed := o.turn.Now - o.periodStart; elapsed >= spacingPeriod {
 		o.periodStart = o.turn.Now
 		o.updateSpacing()
-		o.updateRoundGrid()
+		o.updateBatchInterval()
 		o.updateProxies(elapsed)
 	}
 	o.checkProxies()
@@ -253,7 +247,7 @@ func (o *Outbox) getSendTime(lane *outboxLane) time.Duration {
 	switch {
 	case lane.isBulk || lane.lastSendTime == 0 || len(lane.envelope.RaftMessages) > 0:
 		return 0
-	case lane.peer.isGatewayLink:
+	case lane.peer.gateway != nil:
 		return o.getGatewaySendTime(lane)
 	case o.isRemote(lane.peer.node):
 		return lane.lastSendTime + o.turn.Tuning.RemoteSpacing
@@ -313,8 +307,8 @@ func (o *Outbox) describeSender(lane *outboxLane, envelope *wire.Envelope) {
 // sealEnvelope completes the envelope of lane for encoding.
 func (o *Outbox) sealEnvelope(lane *outboxLane) {
 	o.describeSender(lane, &lane.envelope)
-	if lane.peer.isGatewayLink && !lane.isBulk {
-		lane.envelope.BatchSchedule = o.newBatchSchedule(lane.peer)
+	if lane.peer.gateway != nil {
+		lane.envelope.BatchIntervalUs = uint32(o.turn.BatchInterval.Microseconds())
 	}
 	if route := &lane.peer.route; route.isActive && !lane.isBulk {
 		lane.envelope.RouteStatus = route.takeStatus(o.chooseProxy(lane.peer), lane.content > ackContent, o.turn.Now)
@@ -323,7 +317,7 @@ func (o *Outbox) sealEnvelope(lane *outboxLane) {
 
 func (o *Outbox) resetEnvelope(lane *outboxLane) {
 	lane.envelope, lane.content, lane.lastSendTime = wire.Envelope{}, noContent, o.turn.Now
-	if !o.isRemote(lane.peer.node) && !lane.peer.isGatewayLink {
+	if !o.isRemote(lane.peer.node) && lane.peer.gateway == nil {
 		if lane.messageCount++; lane.messageCount == 1 {
 			o.used = append(o.used, lane)
 		}

@@ -42,7 +42,7 @@ func (o *Outbox) activateRoute(target *peer) {
 // routeEnvelope updates the route of the envelope of lane. If that has a proxy, it queues the envelope for the first hop when due.
 func (o *Outbox) routeEnvelope(lane *outboxLane) {
 	target, route := lane.peer, &lane.peer.route
-	if len(o.proxies) > 0 && !target.isGatewayLink {
+	if len(o.proxies) > 0 && target.gateway == nil {
 		o.activateRoute(target)
 	}
 	if !route.isActive || lane.isAlwaysDirect {
@@ -186,12 +186,8 @@ func (o *Outbox) encodeEmptyEnvelope(lane *outboxLane, status *wire.RouteStatus)
 // ObserveEnvelope takes an envelope whose source is from, whichever path it took.
 func (o *Outbox) ObserveEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	source, status := o.getPeer(from), envelope.RouteStatus
-	switch {
-	case !source.isGatewayLink:
-	case o.turn.IsGateway(o.turn.Node):
-		o.adoptBatchSchedule(source, envelope.BatchSchedule)
-	case len(envelope.Calls) > 0:
-		o.observeBatch(source, envelope.Calls)
+	if source.gateway != nil {
+		o.observeGatewayLink(source, envelope)
 	}
 	if source.proxy.canLead = envelope.CanLead; status == nil || from == o.turn.Node {
 		return

@@ -9,7 +9,6 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/stream"
-	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/core/walltime"
 )
 
@@ -128,20 +127,6 @@ func (p *Proposer) AddWrite(write *ledger.Write) error {
 // ObserveClientRequest is called for each request that a client sent to this node.
 func (p *Proposer) ObserveClientRequest() { p.rounds.observeRequest(p.turn.Now) }
 
-// ObserveGatewayWrite is called for each write from a gateway.
-func (p *Proposer) ObserveGatewayWrite() {
-	if grid := p.getGrid(); turn.GetVariant().HasHalfRound && grid.IsActive() && grid.GetNearest(p.turn.Now) <= p.rounds.startTime {
-		p.rounds.hasLateBatch = true
-	}
-}
-
-func (p *Proposer) getGrid() turn.Grid {
-	if turn.GetVariant().IsUnaligned {
-		return turn.Grid{}
-	}
-	return p.turn.RoundGrid
-}
-
 // Flush proposes the entries that are due. spacing is that of the node's other messages.
 func (p *Proposer) Flush(spacing time.Duration) {
 	for len(p.inFlight) < maxEntriesInFlight {
@@ -200,7 +185,7 @@ func (p *Proposer) addRemoteBatches(next *Proposal) {
 
 // beginRound reports whether a round of messages to the followers may start, and if so starts the wait for the next.
 func (p *Proposer) beginRound(spacing time.Duration) bool {
-	if len(p.inFlight) >= p.rounds.getInFlightLimit(p.getGrid()) || !p.turn.IsDue(p.rounds.getStartTime(p.getGrid())) {
+	if len(p.inFlight) >= p.rounds.getInFlightLimit() || !p.turn.IsDue(p.rounds.getStartTime()) {
 		return false
 	}
 	p.rounds.recordStart(p.turn.Now, max(min(spacing, maxRoundInterval), p.turn.GetRoundInterval()))

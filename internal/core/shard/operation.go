@@ -18,8 +18,6 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 	}
 	if !from.IsRegion && from.Node == l.turn.Node {
 		l.proposer.ObserveClientRequest()
-	} else if !from.IsRegion && received.Request.IsWrite() {
-		l.proposer.ObserveGatewayWrite()
 	}
 	operation := &call.Operation{
 		Request: received.Request, Caller: from, CallID: received.Id, Times: received.Times.StampArrival(l.turn.Now),

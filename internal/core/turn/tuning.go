@@ -116,14 +116,19 @@ type Pacing struct {
 	Tuning Tuning
 	// Load is from 0, for an idle node, to 1, for one that must save packets. It stays 0 without Tuning.LoadedRoundInterval.
 	Load float64
-	// RoundGrid has the times at which the node's Raft rounds start, while it is active. Busy gateways send for those times.
-	RoundGrid Grid
+	// BatchInterval is the least time between two batches of calls that the node asks of each gateway, or 0 while none is busy.
+	BatchInterval time.Duration
 }
+
+// gatewayLoadWeight scales Load while gateways are busy. Their batches have waited already, and unlike one client's they have no
+// common phase that the rounds could take on.
+const gatewayLoadWeight = 1.0 / 3
 
 // GetRoundInterval returns the least time between two Raft rounds of a shard at the current Load.
 func (p *Pacing) GetRoundInterval() time.Duration {
-	if GetVariant().Round != 0 {
-		return GetVariant().Round
+	load := p.Load
+	if p.BatchInterval > 0 {
+		load *= gatewayLoadWeight
 	}
-	return p.Tuning.RoundInterval + time.Duration(p.Load*float64(p.Tuning.LoadedRoundInterval-p.Tuning.RoundInterval))
+	return p.Tuning.RoundInterval + time.Duration(load*float64(p.Tuning.LoadedRoundInterval-p.Tuning.RoundInterval))
 }
