@@ -65,15 +65,16 @@ type Router struct {
 	// resendIDs lists the calls that are still to be sent to a new leader.
 	resendIDs     []uint64
 	timingSampler timingSampler
-	// awaitedReplicas has, for each node that has sent nothing since a session read went to it, the time of the first.
-	awaitedReplicas map[config.NodeID]time.Duration
+	// awaitedReplicas has, for each node that has sent nothing since a session read went to it, the sweepCount at the first.
+	awaitedReplicas map[config.NodeID]uint64
+	sweepCount      uint64
 }
 
 // New returns a Router without calls.
 func New(environment Environment, messages *outbox.Outbox) *Router {
 	return &Router{
 		turn: environment, outbox: messages, sequence: environment.Random.Uint64(), admission: admission{limit: maxPendingCalls},
-		awaitedReplicas: map[config.NodeID]time.Duration{},
+		awaitedReplicas: map[config.NodeID]uint64{},
 	}
 }
 
@@ -200,6 +201,7 @@ func (r *Router) Tick() {
 		return
 	}
 	r.sweepTime = now + SweepInterval
+	r.sweepCount++
 	for slot := 0; slot < len(r.slots); slot++ {
 		call := &r.slots[slot]
 		if call.id == 0 {

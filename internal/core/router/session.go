@@ -47,10 +47,13 @@ func (r *Router) appendReplicas(replicas []config.NodeID, shard int) []config.No
 	return replicas
 }
 
-// isSilent reports whether node has sent nothing for a SweepInterval since it was sent a session read.
+// silentSweepCount is the number of sweeps, 40 to 60 ms, without an envelope from a node after which session reads avoid it. A stall of
+// this node counts as one sweep. Otherwise an overloaded gateway would add packets to every follower (journal/session-reads.md).
+const silentSweepCount = 3
+
 func (r *Router) isSilent(node config.NodeID) bool {
-	sendTime, isAwaited := r.awaitedReplicas[node]
-	return isAwaited && r.turn.Now-sendTime >= SweepInterval
+	sendSweep, isAwaited := r.awaitedReplicas[node]
+	return isAwaited && r.sweepCount-sendSweep >= silentSweepCount
 }
 
 // ObserveEnvelope is called for every envelope from a node of the region.
@@ -82,7 +85,7 @@ func (r *Router) tryNextReplica(call *pendingCall) bool {
 func (r *Router) sendSessionRead(call *pendingCall, replicas []config.NodeID, index int) {
 	call.replica, call.nextReplica = replicas[index], uint8(index+1)
 	if _, isAwaited := r.awaitedReplicas[call.replica]; !isAwaited && call.replica != r.turn.Node {
-		r.awaitedReplicas[call.replica] = r.turn.Now
+		r.awaitedReplicas[call.replica] = r.sweepCount
 	}
 	r.appendCall(r.outbox.GetEnvelope(call.replica, false), call)
 }

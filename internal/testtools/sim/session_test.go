@@ -146,7 +146,7 @@ func TestSessionReadsMoveToAFollowerThatHasTheirToken(t *testing.T) {
 	replicas[0].pausedUntil = f.now + time.Minute
 	account, latency := f.readAccount(f.entry, 1, "")
 	require.Equal(t, "99", account.GetBalance())
-	require.Less(t, latency, 50*time.Millisecond, "the read waits for no election")
+	require.Less(t, latency, 80*time.Millisecond, "the read waits for no election")
 	f.requireBalance(1, sessionToken, "100")
 }
 
