@@ -179,6 +179,7 @@ func (s *Replica) Flush() {
 	if s.leader != nil {
 		s.leader.flush()
 	}
+	s.sessions.flush()
 }
 
 // RestoreState implements raftgroup.StateMachine.

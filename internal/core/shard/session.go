@@ -18,8 +18,10 @@ type sessionReads struct {
 	reader  *query.Reader
 	// entryWaiters lack a posting of this region, and cutWaiters a cut. The latter can be many, for as long as a partition lasts.
 	entryWaiters, cutWaiters []*call.Operation
-	cutNumber                uint64
-	sweepTimer               timing.Timer
+	// gatewayReads wait for the next commit of this leader, if one is coming; see flush.
+	gatewayReads []*call.Operation
+	cutNumber    uint64
+	sweepTimer   timing.Timer
 }
 
 func newSessionReads(replica *Replica) *sessionReads {
@@ -29,11 +31,23 @@ func newSessionReads(replica *Replica) *sessionReads {
 }
 
 func (s *sessionReads) serveCall(from call.Caller, received *wire.Call) {
-	now := s.replica.turn.Now
-	s.serveRead(&call.Operation{
-		Request: received.Request, Caller: from, CallID: received.Id, Times: received.Times.StampArrival(now),
-		Deadline: now + time.Duration(received.TimeoutMs)*time.Millisecond,
-	})
+	r := s.replica
+	operation := &call.Operation{
+		Request: received.Request, Caller: from, CallID: received.Id, Times: received.Times.StampArrival(r.turn.Now),
+		Deadline: r.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond,
+	}
+	if r.leader != nil && r.turn.IsGateway(from.Node) {
+		s.gatewayReads = append(s.gatewayReads, operation)
+	} else {
+		s.serveRead(operation)
+	}
+}
+
+// flush answers the reads from gateways, unless a commit is coming. Their replies then share a packet with those of its writes.
+func (s *sessionReads) flush() {
+	if leader := s.replica.leader; leader == nil || leader.proposer.CountEntries() == 0 {
+		s.pollWaiters(&s.gatewayReads)
+	}
 }
 
 func (s *sessionReads) canAnswer() bool {
@@ -126,6 +140,7 @@ func (s *sessionReads) observeApplied() {
 		s.pollWaiters(&s.cutWaiters)
 	}
 	s.pollWaiters(&s.entryWaiters)
+	s.pollWaiters(&s.gatewayReads)
 }
 
 func (s *sessionReads) pollWaiters(list *[]*call.Operation) {
@@ -144,5 +159,6 @@ func (s *sessionReads) handleTick() {
 	if s.reader.Tick(); s.sweepTimer.TryFire(s.replica.turn.Now, timing.MaxSessionLag/10) {
 		s.pollWaiters(&s.cutWaiters)
 		s.pollWaiters(&s.entryWaiters)
+		s.pollWaiters(&s.gatewayReads)
 	}
 }
