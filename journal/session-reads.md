@@ -1,0 +1,77 @@
+# Session reads
+
+## Problem
+
+A linearizable read must hear from every shard of its region, since any may have confirmed a credit. On one-core machines it took 58 ms at the median with 4 shards, and about 250 ms with 65. It fails while any
+shard has no quorum, and polling a merchant makes every payment to it wait for a second commit: 0.53 of those were on time. The promise to customers is weaker: each sees its own payments.
+The target for such a read is 8 ms at the median and 30 ms at p99, with 4 shards and with 32.
+
+## Design
+
+[The architecture](../docs/architecture.md#session-reads) has the rules, and [token format 2](token-format-2.md) the positions. The choices were:
+
+**How a replica knows that it has a credit.** Each shard stores the timestamp of the last credit from each source. The token names only credits that exist, so one arrives. A cut would do, but takes 50 to 150 ms and needs
+every shard. Two credits of one payment have the same timestamp, and a batch or a 256-byte probe could end between them, so the sender now keeps them together. I found that by reading, not by a test.
+
+**What a read's token names.** The shard's clock would be one number, and covers everything by causality. But it is always ahead of the last cut, and an idle region cuts once a second, so a read in another region would wait
+up to 2 s. The token has the last posting of each origin instead, for which cuts are forced. Credits arrive out of timestamp order, so it also has the shard's arrival count. With five regions it has about 200 characters.
+
+**How a replica knows that it is at most 1 s behind.**
+
+| Option | Verdict |
+| --- | --- |
+| The time since the leader's last message | Wrong. After a pause, old messages in the socket look new, and a deposed leader keeps sending. |
+| The shard's clock against the wall clock | Wrong with a wrong clock, and an idle shard's clock stands still. |
+| A ReadIndex round twice a second | Adds packets to idle groups, or else a follower has no bound just when its leader dies. |
+| Raft messages echo the receiver's monotonic time | Chosen. About 24 bytes per append or heartbeat and its response, and no packet. |
+
+**Which replica answers.** The leader. Every gateway and SDK already exchanges batches with it, and a follower learns of the client's last commit only with the next append, or after 40 ms in an idle group.
+
+## Measurements
+
+These are from the simulator's model of one-core machines: `peak` in one region, 20,000 accounts, three seeds. Each read has the token of its account's last payment. No run on separate real machines has been made.
+
+```sh
+escrowsim --workload peak --regions 1 --accounts 20000 --single-core --charge-cpu --faults= --duration 4s --warm-up 1s --skip-verification --session-reads \
+  --shards 4 --nodes 12 --rate 12000 --clients 4 --route-to-leaders      # or --rate 8000 --gateways 4 --clients 4
+```
+
+| Path, shards, payments/s | Default read p50 and p99, ms | Session read | `on_time_share`, default | With session reads | Leader's peer packets/s, default and session |
+| --- | --- | --- | --- | --- | --- |
+| SDK to leaders, 4, 12,000 | 54–56, 70–71 | 6.6–6.7, 11 | 1.000 | 1.000 | 1,049, 1,049 |
+| SDK to leaders, 32, 48,000 | 141, 279–280 | 6.8–6.9, 13 | 0.993 | 0.995–0.996 | 674, 674 |
+| 4 gateways, 4, 8,000 | 55–56, 70–84 | 11.6–12.1, 22–25 | 0.999 | 0.988–0.995 | 2,699, 2,777 |
+| 12 gateways, 32, 6,000 | 141–142, 164–186 | 15.2–15.4, 24–25 | 0.999 | 0.999–1.000 | 1,216, 1,228 |
+
+In `merchant`, 170 transfers waited for their credit with default reads, and 4 with session reads, as many as in `peak`. All payments together rose from 0.996 to 1.000 on time.
+
+Three real processes and the generator on three cores of a loaded machine, at 3,000 payments/s, had reads of 21 to 22 ms at the median by default, and 3.8 to 4.4 ms in a session, in six runs each. One session run had 0.898
+on time, with slow writes and fast reads; the other five had 0.998 or more, and I did not find the cause. These runs do not slow the merchant with either kind of read, so they say nothing about that target.
+
+**Through gateways the median misses the target.** A read waits for the SDK's next batch, for the gateway's next batch, and for the leader's next commit. Each wait saves a packet. Without the last, the median was still 12 ms with 4 shards.
+
+## What each change gains
+
+With 4 gateways at 8,000/s, where default reads have 0.999 on time and 2,690 to 2,700 packets/s:
+
+| The leader sends the reply | `on_time_share` | Packets/s | Read p50, ms |
+| --- | --- | --- | --- |
+| At once (one seed) | 0.918 | 2,967 | 12.5 |
+| As for other reads, within 1.5 intervals of its last envelope | 0.973–0.982 | 2,816–2,852 | 11.7–12.2 |
+| The same, also for a batch without writes | 0.980–0.991 | 2,805–2,832 | 11.7–12.1 |
+| With the next commit, if one is coming (chosen) | 0.988–0.995 | 2,768–2,784 | 11.6–12.1 |
+
+With 32 shards the chosen way costs 4 ms, since batches with a write are rare there and other entries are not. The remaining packets answer batches without writes. Near saturation they matter: with 6 gateways at 12,000/s,
+default reads had 0.844 to 0.989 on time, and session reads 0.779 to 0.957.
+
+**A stream directly to a leader** sends a batch's first result at once. That is now a read, so the leader sends nearly twice as many result messages, and uses 12 to 15% more CPU with 4 shards. Holding the reads for the batch's writes removed that
+cost entirely, but the median became 11.8 ms. I kept the faster reads. On a leader that is nearly saturated, the other choice is better: add `request.Session == nil` to the first-result rule in `pace.Advice.IsUrgent`.
+
+**Silence.** The router first left a leader after 20 ms without an envelope. On overloaded gateways, their own stalls looked like that, and 67% of the reads went to followers, with three times the fan-out. Counting three of the router's
+own sweeps instead reduced that to 4%.
+
+## Checks
+
+The checker explains each read by a set of postings that has the token's write, all that the previous read must have had, and all that the shard had committed 1 s earlier. With at most ten uncertain postings it searches the subsets, and otherwise
+it uses sums. Five planted bugs are caught by random seeds, and the one that ignores the arrival count by a scripted run. The one whose token omits other regions survived 60 seeds at first, because sessions rarely
+changed region while another client's payment was spreading. Half of the sessions without a payment now move with every read.
