@@ -225,7 +225,7 @@ var plantedBugs = []plantedBug{
 		{"core/shard/borrow/borrower.go", "return debit.releaseWatch != nil", "return true"},
 	}},
 	{"refuse_local_only_without_watch", "local_delay,loss", []substitution{
-		{"core/ledger/write.go", "l.version < version.V4", "l.version <= version.V4"},
+		{"core/ledger/write.go", "l.version < version.V4", "l.version <= version.Latest"},
 	}},
 	{"cut_splits_transfer", "", []substitution{
 		{"core/shard/credit/exchange.go", "closed = min(closed, e.getCommittedThrough(shard))", "_ = shard"},
