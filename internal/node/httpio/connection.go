@@ -74,10 +74,10 @@ func newConnection(s *Server, e *endpoint, accepted net.Conn) (*connection, erro
 		readTimeout: headerTimeout, readStart: s.getUptime(), lastActiveTime: s.getUptime(),
 	}
 	c.changed.L, c.stream = &c.mutex, &c.socket
-	return c, c.socket.adopt(c, accepted)
+	return c, c.socket.open(c, accepted)
 }
 
-// startServing returns false if the client has already gone.
+// startServing returns false if the client has already gone, or the process has no descriptor left.
 func (c *connection) startServing() bool {
 	if c.endpoint.tlsConfig != nil {
 		if _, isHungUp := inspectSocket(c.socket.control); isHungUp {
@@ -86,10 +86,15 @@ func (c *connection) startServing() bool {
 		}
 	}
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isServing = true
-	go c.serve()
-	return true
+	isServing := !c.isClosed && c.socket.adoptLocked() == nil
+	c.isServing = isServing
+	c.mutex.Unlock()
+	if isServing {
+		go c.serve()
+	} else {
+		c.closeSocket()
+	}
+	return isServing
 }
 
 func (c *connection) serve() {
@@ -101,8 +106,10 @@ func (c *connection) serve() {
 	}()
 	isHTTP2 := c.endpoint.IsGRPC
 	if c.endpoint.tlsConfig != nil {
-		secured := tls.Server(&c.socket, c.endpoint.tlsConfig)
-		if err := secured.Handshake(); err != nil {
+		meter := &handshakeMeter{socket: &c.socket}
+		secured := tls.Server(meter, c.endpoint.tlsConfig)
+		err := secured.Handshake()
+		if meter.isFinished = true; err != nil {
 			c.server.logger.Debug("TLS handshake with a client failed", "client", c.socket.RemoteAddr(), "error", err)
 			if recordErr, found := errors.AsType[tls.RecordHeaderError](err); found && recordErr.Conn != nil {
 				c.rejectHTTP1(400, "this port expects TLS; use https")

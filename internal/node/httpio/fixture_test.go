@@ -183,7 +183,11 @@ type frameClient struct {
 }
 
 func (f *fixture) dialHTTP2(settings ...http2.Setting) *frameClient {
-	connection := f.dialEndpoint(1)
+	return f.dialHTTP2At(1, settings...)
+}
+
+func (f *fixture) dialHTTP2At(endpointIndex int, settings ...http2.Setting) *frameClient {
+	connection := f.dialEndpoint(endpointIndex)
 	c := &frameClient{Framer: http2.NewFramer(connection, connection), t: f.t, connection: connection, nextID: 1}
 	c.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	_, err := io.WriteString(connection, http2.ClientPreface)

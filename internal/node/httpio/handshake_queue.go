@@ -3,33 +3,29 @@ package httpio
 import (
 	"container/list"
 	"context"
-	"math"
-	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
-// These rates are per second and core. A handshake takes about 0.4 ms of the process and ten packets.
+// These rates are per second and core. A handshake takes about 0.4 ms of the process and ten packets, so even the highest leaves some of a core.
 const (
 	minHandshakeRate = 125
-	maxHandshakeRate = 1000
+	maxHandshakeRate = 500
 	// readsPerHandshake reads on established connections lower the rate by one handshake.
 	readsPerHandshake = 3
-	// stormAcceptRate applies while stormQueueLength connections wait for their handshake.
-	stormAcceptRate = 500
 )
 
 const (
 	// handshakeBurst is the number of handshakes per core that start at once after a pause.
 	handshakeBurst = 16
-	admissionStep  = 4 * time.Millisecond
-	// stormQueueLength and stormBacklog are per core too.
-	stormQueueLength = 2048
-	stormBacklog     = 64
+	// A handshake that takes longer than nominalHandshakeTime, as on a machine that is slow or has no idle time, counts as several.
+	nominalHandshakeTime = 500 * time.Microsecond
+	// maxHandshakeTime keeps a pause of the process from stopping the handshakes for long.
+	maxHandshakeTime = 20 * time.Millisecond
+	admissionStep    = 4 * time.Millisecond
 )
 
 // handshakeQueue admits TLS handshakes at a rate that leaves the established connections their CPU time.
@@ -39,7 +35,10 @@ const (
 type handshakeQueue struct {
 	// readCount counts the reads on established connections.
 	readCount atomic.Int64
-	isWaiting chan struct{}
+	// excessTime sums the time that handshakes have taken beyond nominalHandshakeTime.
+	excessTime atomic.Int64
+	// isWaiting is signaled when a connection joins the queue, and hasMoved when one leaves it.
+	isWaiting, hasMoved chan struct{}
 
 	mutex sync.Mutex
 	// waiting holds *connection values.
@@ -48,7 +47,7 @@ type handshakeQueue struct {
 
 // start calls admit for the queued connections until ctx ends. admit returns false if the connection needed no handshake.
 func (q *handshakeQueue) start(ctx context.Context, coreCount int, admit func(*connection) bool) {
-	q.isWaiting = make(chan struct{}, 1)
+	q.isWaiting, q.hasMoved = make(chan struct{}, 1), make(chan struct{}, 1)
 	go func() {
 		cores := float64(coreCount)
 		credit, lastTime := handshakeBurst*cores, time.Now()
@@ -61,12 +60,13 @@ func (q *handshakeQueue) start(ctx context.Context, coreCount int, admit func(*c
 			seconds := time.Since(lastTime).Seconds()
 			lastTime = time.Now()
 			earned := max(minHandshakeRate*cores*seconds, maxHandshakeRate*cores*seconds-float64(q.readCount.Swap(0))/readsPerHandshake)
-			for credit = min(credit+earned, handshakeBurst*cores); credit >= 1; {
+			credit = min(credit+earned, handshakeBurst*cores) - float64(q.excessTime.Swap(0))/float64(nominalHandshakeTime)
+			for credit >= 1 {
 				next := q.takeNewest()
 				if next == nil {
 					break
 				}
-				if admit(next) {
+				if signal(q.hasMoved); admit(next) {
 					credit--
 				}
 			}
@@ -75,6 +75,10 @@ func (q *handshakeQueue) start(ctx context.Context, coreCount int, admit func(*c
 			}
 		}
 	}()
+}
+
+func (q *handshakeQueue) observeDuration(duration time.Duration) {
+	q.excessTime.Add(int64(max(0, min(duration, maxHandshakeTime)-nominalHandshakeTime)))
 }
 
 func (q *handshakeQueue) add(c *connection) {
@@ -107,37 +111,30 @@ func (q *handshakeQueue) getLength() int {
 	return q.waiting.Len()
 }
 
-// acceptPacer makes the kernel drop most new connections while far more arrive than get a handshake. A dropped one costs the machine one
-// packet, and an accepted one at least six. A short backlog also keeps the accepted ones recent.
-type acceptPacer struct {
-	listener  net.Listener
-	coreCount int
-
-	isStorm     bool
-	periodStart time.Time
-	acceptCount int
+// handshakeMeter reports to the handshakeQueue how long the node takes from a message of a TLS handshake to its answer.
+type handshakeMeter struct {
+	*socket
+	// readTime is when the last read has returned, or zero after a write.
+	readTime time.Time
+	// isFinished is set before the connection has a second goroutine.
+	isFinished bool
 }
 
-// waitAfterAccept takes the length of the handshakeQueue.
-func (p *acceptPacer) waitAfterAccept(queueLength int) {
-	if threshold := stormQueueLength * p.coreCount; !p.isStorm && queueLength >= threshold {
-		p.isStorm = true
-		setBacklog(p.listener, stormBacklog*p.coreCount)
-	} else if p.isStorm && queueLength < threshold/2 {
-		p.isStorm = false
-		setBacklog(p.listener, math.MaxInt32) // The kernel lowers it to its limit, which is also Go's default.
+func (m *handshakeMeter) Read(buffer []byte) (int, error) {
+	size, err := m.socket.Read(buffer)
+	if !m.isFinished {
+		m.readTime = time.Now()
 	}
-	if p.acceptCount++; p.isStorm && p.acceptCount >= p.coreCount*int(stormAcceptRate*admissionStep/time.Second) {
-		time.Sleep(admissionStep - time.Since(p.periodStart))
-		p.periodStart, p.acceptCount = time.Now(), 0
-	}
+	return size, err
 }
 
-// setBacklog fails only on a closed listener.
-func setBacklog(listener net.Listener, backlog int) {
-	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), backlog) })
+func (m *handshakeMeter) Write(data []byte) (int, error) {
+	size, err := m.socket.Write(data)
+	if !m.isFinished && !m.readTime.IsZero() {
+		m.owner.server.handshakes.observeDuration(time.Since(m.readTime))
+		m.readTime = time.Time{}
 	}
+	return size, err
 }
 
 // signal never blocks. ready must have the capacity 1.

@@ -288,7 +288,11 @@ func (h *http2Connection) receiveData(streamID uint32, data []byte, chargedSize 
 		h.cancelStream(streamID, true)
 		return nil
 	}
-	request.isInputClosed = isLast
+	if request.isInputClosed = isLast; request.isLingering && isLast {
+		h.removeStreamLocked(request, false)
+	} else if request.isLingering {
+		h.extendWindowLocked(request)
+	}
 	// A body in one frame is not copied.
 	if (request.awaitsBody || request.IsStreamed && !request.isEnded) && (request.IsStreamed || !isLast || len(request.input) > 0) {
 		h.appendInputLocked(request, data)
@@ -381,10 +385,13 @@ func (h *http2Connection) enforceTimeouts() {
 		h.sendDeferredPingLocked()
 	}
 	for streamID, request := range h.streams {
-		if request.awaitsBody && h.server.hasElapsed(request.waitStart, BodyTimeout) {
+		switch {
+		case request.awaitsBody && h.server.hasElapsed(request.waitStart, BodyTimeout):
 			lateCalls = append(lateCalls, request.takeBodyCallLocked())
-		} else if request.isBlocked && h.server.hasElapsed(request.waitStart, stallTimeout) {
+		case request.isBlocked && h.server.hasElapsed(request.waitStart, stallTimeout):
 			stalledIDs = append(stalledIDs, streamID)
+		case request.isLingering && h.server.hasElapsed(request.waitStart, lingerTimeout):
+			h.removeStreamLocked(request, true)
 		}
 	}
 	h.mutex.Unlock()

@@ -173,10 +173,24 @@ func (h *http2Connection) sendBlockedLocked() {
 	}
 }
 
-// closeStreamLocked follows the last frame of a response.
+// closeStreamLocked follows the last frame of a response. A reset would stop the rest of the body, but curl 7 and Java 17 then lose the response.
 func (h *http2Connection) closeStreamLocked(request *Request) {
-	if !request.isInputClosed {
+	if request.isInputClosed || h.endpoint.IsGRPC {
+		h.removeStreamLocked(request, !request.isInputClosed)
+		return
+	}
+	request.isLingering, request.waitStart = true, h.server.getUptime()
+	h.addHeldSizeLocked(requestCharge)
+	request.discardInputLocked()
+	h.extendWindowLocked(request)
+}
+
+func (h *http2Connection) removeStreamLocked(request *Request, stopsBody bool) {
+	if stopsBody {
 		h.sendResetLocked(request.streamID, http2.ErrCodeNo)
+	}
+	if request.isLingering {
+		h.addHeldSizeLocked(-requestCharge)
 	}
 	delete(h.streams, request.streamID)
 	h.interruptIfFinishedLocked()
@@ -193,11 +207,10 @@ func (h *http2Connection) discardStreamLocked(request *Request) {
 	h.addHeldSizeLocked(-len(request.unsentBody))
 	request.isCanceled, request.unsentBody = true, nil
 	request.discardInputLocked()
-	delete(h.streams, request.streamID)
+	h.removeStreamLocked(request, false)
 	// Canceled requests leave the list in bulk, which takes constant time for each.
 	if len(h.blocked) > 2*len(h.streams) {
 		h.blocked = slices.DeleteFunc(h.blocked, func(blocked *Request) bool { return blocked.isCanceled })
 	}
-	h.interruptIfFinishedLocked()
 	h.changed.Broadcast()
 }

@@ -58,6 +58,21 @@ func TestStreamedBodyIsGrantedAsItIsRead(t *testing.T) {
 	require.ErrorIs(t, err, ErrCanceled)
 }
 
+func TestBodyAfterAnEarlyResponseIsDiscardedBeforeItsStreamIsReset(t *testing.T) {
+	f := startFixture(t, testLimits, false)
+	client := f.dialHTTP2At(0)
+	finishedID := client.openStream("/reject", false)
+	client.openStream("/reject", false)
+	for range streamWindowSize/2/maxFrameSize + 1 {
+		require.NoError(t, client.WriteData(finishedID, false, make([]byte, maxFrameSize)))
+	}
+	require.NoError(t, client.WriteData(finishedID, true, nil))
+	require.Equal(t, []string{"HEADERS 401", "HEADERS 401", "WINDOW_UPDATE 540672"}, client.readUntilPingAnswer())
+	f.advanceTime(lingerTimeout)
+	require.Equal(t, []string{"RST_STREAM NO_ERROR"}, client.readUntilPingAnswer())
+	require.Zero(t, f.server.heldSize.Load())
+}
+
 func TestBandwidthPingIsAnsweredWithLaterOutput(t *testing.T) {
 	f := startFixture(t, testLimits, false)
 	client := f.dialHTTP2()

@@ -134,7 +134,11 @@ func TestTimeoutsEndWhatAClientLeavesUnfinished(t *testing.T) {
 }
 
 func TestHandshakesGetWhatRequestsLeaveAndTheNewestGoesFirst(t *testing.T) {
-	for readRate, expectedRate := range map[int64]int{0: maxHandshakeRate, 1500: 500, 30_000: minHandshakeRate} {
+	for _, c := range []struct {
+		readRate      int64
+		handshakeTime time.Duration
+		expectedRate  int
+	}{{0, 0, maxHandshakeRate}, {1000, 0, 167}, {30_000, 0, minHandshakeRate}, {0, 4 * nominalHandshakeTime, maxHandshakeRate / 4}} {
 		synctest.Test(t, func(t *testing.T) {
 			const connectionCount = 5000
 			ctx, cancel := context.WithCancel(t.Context())
@@ -144,39 +148,44 @@ func TestHandshakesGetWhatRequestsLeaveAndTheNewestGoesFirst(t *testing.T) {
 				queue.add(&connection{id: id})
 			}
 			admitted := make(chan uint64, connectionCount)
-			queue.start(ctx, 1, func(c *connection) bool {
+			queue.start(ctx, 1, func(next *connection) bool {
 				// Every other client has gone, which costs no handshake.
-				if c.id%2 == 1 {
-					admitted <- c.id
+				if next.id%2 == 1 {
+					admitted <- next.id
+					queue.observeDuration(c.handshakeTime)
 				}
-				return c.id%2 == 1
+				return next.id%2 == 1
 			})
 			signal(queue.isWaiting)
-			for range 500 {
-				queue.readCount.Add(readRate / 500)
-				time.Sleep(2 * time.Millisecond)
+			time.Sleep(time.Microsecond) // No read coincides with a step.
+			for range 1000 {
+				queue.readCount.Add(c.readRate / 1000)
+				time.Sleep(time.Millisecond)
 			}
-			require.InDelta(t, expectedRate+handshakeBurst, len(admitted), 8)
+			require.InDelta(t, c.expectedRate+handshakeBurst, len(admitted), handshakeBurst)
 			require.EqualValues(t, connectionCount-1, <-admitted)
 		})
 	}
 }
 
-func TestStormOfConnectionsSlowsTheirAcceptance(t *testing.T) {
+func TestStormOfConnectionsIsAcceptedAtTheRateOfHandshakes(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	synctest.Test(t, func(t *testing.T) {
-		pacer := acceptPacer{listener: listener, coreCount: 1}
+		queue := handshakeQueue{hasMoved: make(chan struct{}, 1)}
+		pacer := acceptPacer{listener: listener.(*net.TCPListener), handshakes: &queue, coreCount: 1}
 		for _, step := range []struct {
 			queueLength int
 			expected    time.Duration
-		}{{stormQueueLength - 1, 0}, {stormQueueLength, time.Second}, {stormQueueLength / 2, time.Second}, {stormQueueLength/2 - 1, 0}} {
-			startTime := time.Now()
-			for range stormAcceptRate {
-				pacer.waitAfterAccept(step.queueLength)
+		}{{stormQueueLength - 1, 0}, {stormQueueLength, admissionStep}, {stormQueueLength / 2, admissionStep}, {stormQueueLength/2 - 1, 0}} {
+			for queue.waiting.Init(); queue.getLength() < step.queueLength; {
+				queue.add(new(connection))
 			}
-			require.InDelta(t, step.expected, time.Since(startTime), float64(admissionStep), "%d wait", step.queueLength)
+			startTime, move := time.Now(), time.AfterFunc(admissionStep, func() { signal(queue.hasMoved) })
+			pacer.waitAfterAccept(t.Context())
+			move.Stop()
+			require.Equal(t, step.expected, time.Since(startTime), "%d wait", step.queueLength)
 		}
 	})
 }

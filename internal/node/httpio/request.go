@@ -68,7 +68,9 @@ type Request struct {
 	streamID uint32
 	// awaitsBody means that HandleBody has yet to be called.
 	awaitsBody, isInputClosed, isBlocked bool
-	sendWindow, receiveWindow            int
+	// isLingering means that the response is complete, and the rest of the body is discarded.
+	isLingering               bool
+	sendWindow, receiveWindow int
 	// input has been received, but not yet read. neededSize of it must arrive before the handler can go on.
 	input        []byte
 	neededSize   int
@@ -76,7 +78,7 @@ type Request struct {
 	// unsentBody and unsentTrailer wait for flow control.
 	unsentBody    []byte
 	unsentTrailer []Field
-	// waitStart is the server's uptime when the request began to wait for its body, or when unsentBody last shrank.
+	// waitStart is the server's uptime when the request began to wait for its body or to linger, or when unsentBody last shrank.
 	waitStart time.Duration
 }
 

@@ -136,7 +136,7 @@ func (s *Server) Stop(ctx context.Context) {
 }
 
 func (s *Server) acceptConnections(e *endpoint) {
-	pacer := acceptPacer{listener: e.Listener, coreCount: len(s.responders)}
+	pacer := acceptPacer{listener: e.Listener.(*net.TCPListener), handshakes: &s.handshakes, coreCount: len(s.responders)}
 	for {
 		accepted, err := e.Listener.Accept()
 		if err == nil {
@@ -149,7 +149,7 @@ func (s *Server) acceptConnections(e *endpoint) {
 			s.logger.Warn("cannot accept a client's connection", "address", e.Listener.Addr(), "error", err)
 			time.Sleep(acceptRetryDelay)
 		case e.tlsConfig != nil:
-			pacer.waitAfterAccept(s.handshakes.getLength())
+			pacer.waitAfterAccept(s.stopping)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package httpio
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"syscall"
@@ -32,18 +31,25 @@ type socket struct {
 	progressTime time.Duration
 }
 
-// adopt takes ownership of accepted, also after an error.
-func (s *socket) adopt(owner *connection, accepted net.Conn) error {
-	tcp, isTCP := accepted.(*net.TCPConn)
-	if !isTCP {
-		return errors.Join(fmt.Errorf("the listener returned a %T, expected a TCP connection", accepted), accepted.Close())
+// open takes ownership of accepted, also after an error. Before adoptLocked, the socket can only be inspected and closed.
+func (s *socket) open(owner *connection, accepted net.Conn) error {
+	raw, err := accepted.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return errors.Join(err, accepted.Close())
 	}
+	s.Conn, s.owner, s.control = accepted, owner, raw.Control
+	return nil
+}
+
+// adoptLocked has the costs that a connection which is never served does not need.
+func (s *socket) adoptLocked() error {
+	tcp := s.Conn.(*net.TCPConn)
 	_ = tcp.SetKeepAliveConfig(keepAlive) // If the client has already reset the connection, the first read reports it.
-	var err error
-	if s.Conn, s.control, err = rawio.AdoptClientConnection(tcp); err != nil {
+	adopted, control, err := rawio.AdoptClientConnection(tcp)
+	if err != nil {
 		return err
 	}
-	s.owner = owner
+	s.Conn, s.control = adopted, control
 	s.tryWrite = func(descriptor uintptr) {
 		for s.writeErr = nil; len(s.unwritten) > 0 && s.writeErr == nil; {
 			var count int

@@ -15,3 +15,5 @@ func inspectSocket(rawio.ControlFunc) (timeSinceReceive time.Duration, isHungUp 
 
 // inspectSentData takes all written data for acknowledged.
 func inspectSentData(rawio.ControlFunc) (isAcknowledged, isReset bool) { return true, false }
+
+func getAcceptQueueLength(rawio.ControlFunc) int { return 0 }
