@@ -16,7 +16,7 @@ import (
 )
 
 // fleetStreamCount makes a gateway look as if it had many clients.
-const fleetStreamCount = 30
+const fleetStreamCount = 40
 
 // gatewayRegion has a leader and its gateways. Each confirms a write with its own name as the ID.
 type gatewayRegion struct {
@@ -25,12 +25,13 @@ type gatewayRegion struct {
 	gateways    []*clienttest.Node
 	endpoints   *client.Endpoints
 	statusCount atomic.Int64
+	// addresses is the list of nodes in each status.
+	addresses atomic.Pointer[[]*pb.NodeAddress]
 }
 
 func startGatewayRegion(t *testing.T, gatewayCount int, advice *pb.ResultBatch) *gatewayRegion {
 	r := &gatewayRegion{t: t}
 	nodes := make([]*clienttest.Node, 1+gatewayCount)
-	var addresses atomic.Pointer[[]*pb.NodeAddress]
 	for index := range nodes {
 		name := fmt.Sprintf("us-%d", index+1)
 		nodes[index] = &clienttest.Node{Name: name, IsGateway: index > 0}
@@ -42,7 +43,7 @@ func startGatewayRegion(t *testing.T, gatewayCount int, advice *pb.ResultBatch) 
 		}
 		nodes[index].HandleUnary = func(context.Context, any) (any, error) {
 			r.statusCount.Add(1)
-			return &pb.NodeStatus{ShardLeaders: []string{"us-1"}, Nodes: *addresses.Load()}, nil
+			return &pb.NodeStatus{ShardLeaders: []string{"us-1"}, Nodes: *r.addresses.Load()}, nil
 		}
 		if index > 0 {
 			nodes[index].Advice.Store(advice)
@@ -53,7 +54,7 @@ func startGatewayRegion(t *testing.T, gatewayCount int, advice *pb.ResultBatch) 
 	for _, node := range r.endpoints.Regions["us"].Nodes {
 		listed = append(listed, &pb.NodeAddress{Name: node.Name, GrpcAddress: node.GRPC, Gateway: node.Gateway})
 	}
-	addresses.Store(&listed)
+	r.addresses.Store(&listed)
 	return r
 }
 
@@ -114,11 +115,24 @@ func TestClientOfAFleetNeverConnectsToALeader(t *testing.T) {
 	ledger := r.openClient(client.Options{SilenceTimeout: testTimeout})
 	r.waitForGatewayPair(ledger)
 	require.Zero(t, r.leader.GetProbeCount())
+}
 
-	for _, gateway := range r.gateways {
-		gateway.Advice.Store(&pb.ResultBatch{StreamCount: fleetStreamCount, SettingsDigest: 1})
-	}
-	waitUntil(t, func() bool { return r.findServingNode(ledger).IsGateway && r.statusCount.Load() > 0 })
+func TestClientOfAFleetFollowsTheReplacementOfAGateway(t *testing.T) {
+	t.Parallel()
+	r := startGatewayRegion(t, 2, &pb.ResultBatch{StreamCount: fleetStreamCount, SettingsDigest: 1})
+	listed := *r.addresses.Load()
+	r.addresses.Store(new(listed[:2]))
+	r.endpoints.Regions["us"] = client.RegionEndpoints{Nodes: r.endpoints.Regions["us"].Nodes[:2]}
+	ledger := r.openClient(client.Options{})
+	waitUntil(t, func() bool { return r.findServingNode(ledger) == r.gateways[0] && r.statusCount.Load() > 0 })
+
+	r.addresses.Store(&listed)
+	r.gateways[0].Advice.Store(&pb.ResultBatch{StreamCount: fleetStreamCount, SettingsDigest: 2})
+	r.waitForGatewayPair(ledger)
+	r.addresses.Store(&[]*pb.NodeAddress{listed[0], listed[2]})
+	r.gateways[0].Stop()
+	waitUntil(t, func() bool { return len(ledger.GetStatus(t.Context())) == 2 })
+	require.Same(t, r.gateways[1], r.findServingNode(ledger))
 }
 
 func TestHeavyClientLeavesTheGatewaysAndIgnoresTheAdvice(t *testing.T) {

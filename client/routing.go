@@ -103,6 +103,10 @@ func (c *Client) trackLeaders() {
 			source = c.selectNode("", nil, rand.Uint32())
 		}
 		if source == nil {
+			// A node that recovers asks for no refresh while the client sends to a gateway, so this one must stay due.
+			if c.route.isActive.Load() && timing.WaitFor(c.lifetime, minLeaderRefreshInterval) {
+				c.staleLeaders.notify()
+			}
 			continue
 		}
 		if c.route.isActive.Load() {
