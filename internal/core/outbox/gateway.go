@@ -48,9 +48,11 @@ func (o *Outbox) observeGatewayLink(source *peer, envelope *wire.Envelope) {
 		}
 	}
 	link.arrivalTime = now
-	// No commit will answer a batch without writes, so its envelope need not wait.
+	// No commit will answer a batch without writes, so its envelope need not wait. That of any other waits from now.
 	if !slices.ContainsFunc(envelope.Calls, func(call *wire.Call) bool { return call.Request != nil && call.Request.IsWrite() }) {
 		source.live.lastSendTime = 0
+	} else if source.live.content == noContent {
+		source.live.lastSendTime = now
 	}
 }
 
