@@ -73,5 +73,5 @@ own sweeps instead reduced that to 4%.
 ## Checks
 
 The checker explains each read by a set of postings that has the token's write, all that the previous read must have had, and all that the shard had committed 1 s earlier. With at most ten uncertain postings it searches the subsets, and otherwise
-it uses sums. Five planted bugs are caught by random seeds, and the one that ignores the arrival count by a scripted run. The one whose token omits other regions survived 60 seeds at first, because sessions rarely
-changed region while another client's payment was spreading. Half of the sessions without a payment now move with every read.
+it uses sums. Random seeds catch four planted bugs, of the rules `session_token` and `session_lag`. The two of `session_monotonic` need scripted runs. The one whose token omits other regions
+was caught by one seed of 60, and after other changes by none of 100: under load, a shard soon has a later posting of its own, whose position implies the other regions'.

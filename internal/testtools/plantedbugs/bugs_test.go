@@ -23,6 +23,9 @@ var scenarioBugs = []plantedBug{
 	{"review_every_waiting_debit", "", []substitution{
 		{"core/shard/borrow/review.go", "shortQueueLength = 64", "shortQueueLength = 1 << 30"},
 	}},
+	{"read_token_omits_other_regions", "", []substitution{
+		{"core/shard/session.go", "if origin != r.turn.Region {", "if origin < 0 {"},
+	}},
 	{"session_read_skips_arrivals", "", []substitution{
 		{"core/shard/session.go", " && r.History.GetArrivalCount() >= required.ArrivalCount", ""},
 	}},
@@ -251,9 +254,6 @@ var plantedBugs = []plantedBug{
 	}},
 	{"session_read_skips_cut", "", []substitution{
 		{"core/shard/session.go", "cut.NewVector(operation.Token)", "cut.NewVector(nil)"},
-	}},
-	{"read_token_omits_other_regions", "", []substitution{
-		{"core/shard/session.go", "if origin != r.turn.Region {", "if origin < 0 {"},
 	}},
 	{"stale_replica_answers_session_read", "partition,pause", []substitution{
 		{"core/raftgroup/freshness.go", " && g.freshness.reached.time >= start", ""},

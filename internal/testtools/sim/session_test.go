@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/node/server"
+	"woodhaven.example/escrowdb/internal/testtools/topology"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -28,8 +29,14 @@ type sessionFixture struct {
 	writeCount int
 }
 
-func startSessionFixture(t *testing.T) *sessionFixture {
+func startSessionFixture(t *testing.T, distantRegions ...string) *sessionFixture {
 	f := &sessionFixture{apiFixture: startAPIFixture(t, "us", "eu", func(s *scenario) {
+		for _, name := range distantRegions {
+			for _, other := range s.topology.Regions {
+				s.topology.Links = append(s.topology.Links, topology.Link{Between: []string{other, name}, RoundTripMillis: 600})
+			}
+			s.topology.Regions = append(s.topology.Regions, name)
+		}
 		s.cluster = newCluster(s.topology.Regions, sessionShardCount, func() int { return (sessionShardCount + 1) * config.ReplicaCount })
 		// With drawn delays, a healthy leader can count as silent.
 		s.tuning, s.tickInterval = turn.Tuning{SegmentSize: smallSegmentSize}, timing.TickInterval
@@ -177,4 +184,20 @@ func TestReadTokenWaitsForNoIdleCutInAnotherRegion(t *testing.T) {
 		require.True(t, index%2 == 0 || latency < 50*time.Millisecond, "latency %v", latency)
 		f.runFor(3 * time.Second)
 	}
+}
+
+// The shard has no later posting in eu, whose position would imply that of us.
+func TestSessionReadsMoveToAThirdRegionWithoutGoingBack(t *testing.T) {
+	t.Parallel()
+	f := startSessionFixture(t, "sa")
+	f.sendTransfer(0, 1, "")
+	var seen *pb.Account
+	for seen.GetBalance() != "99" {
+		seen, _ = f.readAccount(f.drawServer(regionEU), 0, "")
+		require.NotNil(t, seen)
+	}
+	account, _ := f.readAccount(f.drawServer(regionSA), 0, "")
+	require.Equal(t, "100", account.GetBalance(), "sa lacks the transfer")
+	account, _ = f.readAccount(f.drawServer(regionSA), 0, seen.GetConsistencyToken())
+	require.Equal(t, "99", account.GetBalance())
 }
