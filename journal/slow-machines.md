@@ -49,8 +49,9 @@ All real runs below are on one 32-core machine at load averages of 70 to 150, wi
 | Three busy loops | A move after 2.5 s; windows of 0.977 to 0.999 |
 | `bulk`, three times 7 s | No move |
 
-In the simulator, a leader that loses 30% has handed over within 2 s: at 20 and 1,000 payments/s, as the coordinator, and where every node leads. In the last case, the two other
-one-core nodes then lead four groups, reach their quota, and have 0.974.
+In the simulator, a leader that loses 30% has handed over within 2 s, in seven seeds: at 20 and 1,000 payments/s, as the coordinator, and where every node leads. That last test first ran at 1,000/s on three
+one-core nodes. The two successors then reached their quota, and had 0.974. After a change of the pacing, all three reached it before the slowdown, and the slow leader counted as busy and stayed. So the test
+now runs at 100/s, and a region at its limit keeps a leader that loses under a quarter of its time.
 
 ## The cost of a handover
 
