@@ -15,7 +15,7 @@ import (
 
 func listHoldItems(target *Replica) (items []string) {
 	target.Holds.OpenHolds.VisitStates(postings.OpenHold{}, func(hold postings.OpenHold, state holds.State) bool {
-		items = append(items, fmt.Sprint(hold, state))
+		items = append(items, fmt.Sprintf("%v %x", hold, state))
 		return true
 	})
 	return items
