@@ -12,7 +12,7 @@ for delayed expiries, and four wire fields that made other regions wait too. Two
 | --- | --- |
 | Keep the archive's cache of hold postings for all holds | Not built. Two maps and whole records with their metadata take 200 bytes or more per hold, and the expiry would still carry them in its entry. |
 | The leader puts the expiry's content into the entry | Not built. Followers would need no migration, but a replica must still notice a capture in flight, and any replica may lead. |
-| Each element of the tree has what its expiry posts | Chosen. The account, the name and the next `Progress` are one string. Every follow-up already stores the whole state that it leaves, so the tree stays an idempotent function of the history. |
+| Each element of the tree has what its expiry posts | Chosen. The account, the name and the next `Progress` are about 40 bytes in a slab. Every follow-up already stores the whole state that it leaves, so the tree stays an idempotent function of the history. |
 
 From cluster version 6, one command lists due holds by deadline and offset, and applying it reads only memory. It posts the same bytes as the old command, which stays for version 5 and for
 old entries. The cache of postings stays too, since captures find their hold by name.
@@ -27,3 +27,40 @@ Between the upgrade of a node and `cluster upgrade`, such a hold stays open whil
 
 Replicas that migrate and replicas that replay must agree. `verifyHoldStates` compares the two sources in every simulator run, and the planted bug `expire_with_stale_hold_state` is caught. The same comparison
 before every entry found no difference in the tests of the ledger, restore and replay, and in 60 seeds with restores.
+
+## Mass expiry
+
+With 2.1 million holds due at one instant, 74d0812 confirmed 0.17 of the other payments on time for 12 s. Each leader proposed 512 expiries per tick, and every replica of every region applies each.
+
+A leader now pays for its expiries from the budget of backfill, at the cost of all replicas, since all leaders may expire holds at once. Holds that are added earn their own expiry, so a steady load never falls behind. Late commits
+raise the price up to eightfold. After 2 s without a write from any region, the budget does not apply. A capture or adjustment expires its own hold, so it is refused on time.
+
+`BenchmarkMassExpiry`, three shards, with an archive. Each row is one run, on a machine with a load average of 60 to 250. "Before" was 0.995 or more, except where given.
+
+| Cluster | Build | Holds | On time meanwhile | Expiries/s |
+| --- | --- | --- | --- | --- |
+| One region, one core per node, 8,000 transfers/s | Budget, states in strings | 0.7 million | 0.871 | 51,000 |
+| The same, 5,000 transfers/s | States in a slab | 1 million | 0.987 | 49,000 |
+| | Retained postings in a slab too | 1 million | 0.998 | 69,000 |
+| | With the price of late commits | 2.1 million | 0.999 | 30,000 |
+| The same, idle | The same | 2.1 million | | 146,000 |
+| Three regions, three nodes per core, 2,000 transfers/s each | 74d0812 | 2.1 million | 0.05 to 0.12 | 50,000 |
+| | Budget without idle time, states in strings | 2.1 million | 0.76 to 0.77 | 24,000 |
+| | Budget, slabs | 0.6 million | 0.83 to 0.86 | 89,000 |
+| | The same without idle time | 0.6 million | 0.91 to 0.93 | 9,100 |
+| | With the price of late commits | 0.6 million | 0.986 to 0.991 | 19,000 |
+| | The same; 0.965 to 0.988 before | 2.1 million | 0.85 to 0.87 | 11,000 |
+| | The same, all holds in one region | 2.1 million | 0.87 to 0.88 | 6,300 |
+| The same, idle | 74d0812 | 2.1 million | | 60,000 |
+| | Budget, states in strings | 2.1 million | | 76,000 |
+
+One replica applies an expiry in 1.2 µs (`BenchmarkExpireHolds`); the first design took [2.2 to 3.2](holds-and-refunds.md), on another day.
+
+**Wrong guesses.** The first build kept each state in a Go string. A node collects garbage after each 10% of growth, because its state has no pointers, so a million of them stalled payments for up to 120 ms per collection. The archive's cache of
+hold postings had the same defect, and no pacing could hide it. The budget's idle time also fails where nodes share a core, since each sees only its own use of it. That led to the price of late commits.
+
+**Not reached.** The target of 0.01 holds with a core per node, but only one region could be measured that way, on four cores. With three nodes per core and 2.1 million holds it is missed in all regions. The rate of expiry is not the cause:
+6,300/s cost as much as 11,000/s, and the late payments come in bursts. Neither is the machine: the same cluster without holds had 0.9998 for two minutes. A profile during one such run shows the upload of an archive segment at a tenth
+of a follower's CPU time, and expiry at under a tenth of a leader's. So the archive's work on the new history is the likely cause, which was not confirmed.
+
+**Cost.** An overdue hold keeps its funds until its turn, which took up to 330 s instead of 42 s. Expiring an account's holds first when a debit lacks funds would need an index by account, and a wait of the other regions' refusals. It was not built.
