@@ -5,12 +5,13 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/gatewayset"
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // nodeAdvice is what a node has said about itself in its last message.
 type nodeAdvice struct {
-	paceMicroseconds, loadPercent, streamCount atomic.Uint32
+	paceMicroseconds, loadPercent, stallPercent, streamCount atomic.Uint32
 	isNotServing                               atomic.Bool
 	// These belong to the stream's receiver.
 	leaderVersion, settingsDigest uint32
@@ -20,6 +21,7 @@ type nodeAdvice struct {
 func (n *node) adoptAdvice(batch *pb.ResultBatch) {
 	n.paceMicroseconds.Store(batch.GetBatchIntervalUs())
 	n.loadPercent.Store(min(batch.GetLoadPercent(), 100))
+	n.stallPercent.Store(min(batch.GetStallPercent(), 100))
 	n.streamCount.Store(min(batch.GetStreamCount(), maxStreamCount))
 	n.isNotServing.Store(batch.GetNotServing())
 	route := &n.client.route
@@ -41,6 +43,8 @@ func (n *node) adoptAdvice(batch *pb.ResultBatch) {
 const maxStreamCount = 2000
 
 func (a *nodeAdvice) getLoad() int { return int(a.loadPercent.Load()) }
+
+func (a *nodeAdvice) isSlow() bool { return a.stallPercent.Load() >= gatewayset.SlowStallPercent }
 
 func (a *nodeAdvice) getPace() time.Duration {
 	return min(time.Duration(a.paceMicroseconds.Load())*time.Microsecond, MaxBatchInterval)

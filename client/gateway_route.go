@@ -1,11 +1,14 @@
 package client
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/gatewayset"
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 const (
@@ -17,16 +20,10 @@ const (
 	ratePeriod          = time.Second
 	// minGatewayDuration is the least time between a move to the gateways and one back, for a caller whose rate depends on the route.
 	minGatewayDuration = 10 * time.Second
-	// replacementDelay is how long a gateway may connect or be silent before the client connects to another. Most stalls are
-	// shorter, and each handshake costs a gateway as much as 30 requests.
-	replacementDelay = time.Second
-	// A client compares its two gateways after a random time of about reviewIntervalPerStream for each stream of the standby, which
-	// so gets about 30 probes a second from all its clients. It does so ten times less often below balancedLoadPercent.
-	minReviewInterval, reviewIntervalPerStream = time.Second, 30 * time.Millisecond
-	balancedLoadPercent, idleReviewFactor      = 35, 10
-	// minLoadDifference, in percentage points, is above the noise of a gateway's measurement.
-	minLoadDifference = 6
-	// A client repeats the operations of a stalled gateway early at most once per earlyRepeatInterval, and only at a
+	// A client avoids a slow gateway for one to two times the longer of these. Its clients so return one by one, with at most 10
+	// handshakes a second.
+	minAvoidanceDuration, avoidanceDurationPerStream = 20 * time.Second, 100 * time.Millisecond
+	// A client repeats the operations of a stalled gateway early at most once per earlyRepeatInterval and set, and only at a
 	// gateway below maxRepeatLoadPercent.
 	earlyRepeatInterval  = time.Second
 	maxRepeatLoadPercent = 85
@@ -34,47 +31,78 @@ const (
 
 // gatewayRoute decides whether a client sends to the leaders or to a gateway, and to which (journal/gateway-role.md).
 //
-// Each client ranks the gateways at random, and keeps streams to the first two that work: a primary, which gets all operations,
-// and a standby. It swaps them if the primary stalls, or with a probability that evens out their loads. While the route is active,
-// the client has no connection to any other node.
+// While the route is active, the client has a gatewaySet for each set of the region's gatewayset.Layout, and no connection to any
+// other node (journal/gateway-sets.md). Otherwise, and until it has a status, it has one for all gateways.
 //
 // After its start, only a leader's advice moves a client to the gateways, and only its own rate or the loss of all gateways moves it
 // back. So the relief that its move gives the leaders never brings it back, and clients do not oscillate.
 type gatewayRoute struct {
 	client *Client
-	// isActive means that operations go to primary.
-	isActive         atomic.Bool
-	primary, standby atomic.Pointer[node]
+	// isActive means that operations go to the gateways of table.
+	isActive atomic.Bool
+	table    atomic.Pointer[gatewayTable]
+	// listing is that of the last status, or nil.
+	listing atomic.Pointer[gatewayListing]
 	// isAdvised means that a leader has asked for the gateways since the last update.
 	isAdvised atomic.Bool
 	// operationCount counts the operations since rateTime.
 	operationCount atomic.Int64
 
-	// The other fields belong to the monitor. ranking has the gateways among the first rankedCount nodes.
-	ranking     []*node
+	// The other fields belong to the monitor. gateways has those among the first rankedCount nodes.
+	gateways    []*node
 	rankedCount int
-	// hasAnswer means that a gateway has told the client how many others there are, and hasHadPair that it has had a standby.
-	hasAnswer, hasHadPair bool
-	previousCount         int64
+	// hasAnswer means that a gateway has told the client how many others there are.
+	hasAnswer     bool
+	previousCount int64
 	// usableTime is the last time at which the client had a primary, or that of its start.
-	usableTime, rateTime, returnTime, reviewTime, repeatTime time.Time
-	// isReviewing means that the standby has been probed for its load.
-	isReviewing bool
+	usableTime, rateTime, returnTime time.Time
+}
+
+// gatewayListing is what all clients derive the sets from. Their own lists of nodes may differ, by their endpoints files.
+type gatewayListing struct {
+	sortedNames []string
+	shardCount  int
+}
+
+// gatewayTable has the sets of listing, or a single set if that is nil. It is immutable.
+type gatewayTable struct {
+	listing *gatewayListing
+	layout  gatewayset.Layout
+	sets    []*gatewaySet
 }
 
 // start makes the route active if the endpoints list gateways. The client then learns from the first that answers whether it is
 // one of many, so that the handshakes of a fleet never reach the leaders.
 func (r *gatewayRoute) start(client *Client, now time.Time) {
 	r.client, r.usableTime, r.rateTime = client, now, now
-	r.rankGateways()
-	r.isActive.Store(len(r.ranking) > 0)
+	r.table.Store(&gatewayTable{sets: []*gatewaySet{{}}})
+	r.updateTable()
+	r.isActive.Store(len(r.gateways) > 0)
 	r.update(now)
 }
 
-// selectGateway returns the gateway for an attempt that follows one on previous, or nil.
-func (r *gatewayRoute) selectGateway(previous *node) *node {
-	for _, gateway := range [...]*node{r.primary.Load(), r.standby.Load()} {
-		if gateway != nil && gateway != previous && gateway.isUsable() {
+// adoptStatus takes the names of the gateways and the shard count.
+func (r *gatewayRoute) adoptStatus(status *pb.NodeStatus) {
+	listing := &gatewayListing{shardCount: len(status.GetShardLeaders())}
+	for _, entry := range status.GetNodes() {
+		if entry.GetGateway() {
+			listing.sortedNames = append(listing.sortedNames, entry.GetName())
+		}
+	}
+	slices.Sort(listing.sortedNames)
+	r.listing.Store(listing)
+}
+
+// selectGateway returns the gateway for an attempt on accountID that follows one on previous, or nil. If the account's set has none,
+// or accountID is empty, any other set serves.
+func (r *gatewayRoute) selectGateway(accountID string, previous *node, rotation uint32) *node {
+	table := r.table.Load()
+	start := int(rotation % uint32(len(table.sets)))
+	if accountID != "" && len(table.sets) > 1 {
+		start = table.layout.GetSet(ids.GetShard(accountID, table.layout.ShardCount))
+	}
+	for offset := range table.sets {
+		if gateway := table.sets[(start+offset)%len(table.sets)].selectGateway(previous); gateway != nil {
 			return gateway
 		}
 	}
@@ -83,15 +111,28 @@ func (r *gatewayRoute) selectGateway(previous *node) *node {
 
 // update runs periodically, and when a node recovers. It selects the nodes that need a stream.
 func (r *gatewayRoute) update(now time.Time) {
-	r.rankGateways()
-	r.assignRoles(r.selectPair(now))
-	if r.primary.Load() != nil {
-		r.usableTime = now
+	r.updateTable()
+	r.avoidSlowGateways(now)
+	sets := r.table.Load().sets
+	var leastLoaded *node
+	for _, set := range sets {
+		set.selectPair(now)
+		if primary := set.primary.Load(); primary != nil && (leastLoaded == nil || primary.getLoad() < leastLoaded.getLoad()) {
+			leastLoaded, r.usableTime = primary, now
+		}
+	}
+	for _, gateway := range r.gateways {
+		gateway.setSelected(gateway.needsStream)
+		gateway.needsStream = false
 	}
 	if !r.client.options.DisableLeaderRouting {
-		r.chooseRoute(now)
+		r.chooseRoute(leastLoaded, now)
 	}
-	r.reviewLoads(now)
+	if r.isActive.Load() {
+		for _, set := range sets {
+			set.reviewLoads(leastLoaded, now)
+		}
+	}
 	needsReplicas := !r.isActive.Load() || now.Sub(r.usableTime) >= r.client.options.SilenceTimeout
 	for _, target := range r.client.getNodes() {
 		if !target.isGateway {
@@ -100,60 +141,104 @@ func (r *gatewayRoute) update(now time.Time) {
 	}
 }
 
-func (r *gatewayRoute) rankGateways() {
-	nodes := r.client.getNodes()
+// updateTable follows the changes of the nodes, the listing and isActive.
+func (r *gatewayRoute) updateTable() {
+	nodes, previousCount := r.client.getNodes(), len(r.gateways)
+	r.gateways = slices.DeleteFunc(r.gateways, func(gateway *node) bool { return gateway.isRemoved.Load() })
+	var listing *gatewayListing
+	if r.isActive.Load() {
+		listing = r.listing.Load()
+	}
+	previous := r.table.Load()
+	if listing == previous.listing && r.rankedCount == len(nodes) && len(r.gateways) == previousCount {
+		return
+	}
 	for ; r.rankedCount < len(nodes); r.rankedCount++ {
 		if added := nodes[r.rankedCount]; added.isGateway {
-			r.ranking = slices.Insert(r.ranking, rand.IntN(len(r.ranking)+1), added)
+			added.rankKey, r.gateways = rand.ExpFloat64(), append(r.gateways, added)
 		}
 	}
-	r.ranking = slices.DeleteFunc(r.ranking, func(gateway *node) bool { return gateway.isRemoved.Load() })
+	r.table.Store(r.buildTable(listing, previous.sets))
 }
 
-// selectPair returns the first two usable gateways of the ranking, or nil for each that is missing. It selects those, and the ones
-// before them, so that a gateway which is new or has recovered gets its share of the clients.
-func (r *gatewayRoute) selectPair(now time.Time) (pair [2]*node) {
-	usableCount, expectedCount := 0, 0
-	for _, gateway := range r.ranking {
-		isUsable := gateway.isUsable() && usableCount < len(pair)
-		isSelected := isUsable || usableCount+expectedCount < len(pair)
-		if isUsable || isSelected && !gateway.isSelected.Load() {
-			gateway.usableTime = now
-		}
-		switch gateway.setSelected(isSelected); {
-		case isUsable:
-			pair[usableCount] = gateway
-			usableCount++
-		case isSelected && gateway.isAwaited() && now.Sub(gateway.usableTime) < replacementDelay:
-			expectedCount++
+// buildTable ranks the gateways for each set of listing. It keeps the roles in sets, unless their number changes.
+func (r *gatewayRoute) buildTable(listing *gatewayListing, sets []*gatewaySet) *gatewayTable {
+	var layout gatewayset.Layout
+	if listing != nil {
+		layout = gatewayset.Layout{GatewayCount: len(listing.sortedNames), ShardCount: listing.shardCount}
+	}
+	if setCount := layout.CountSets(); setCount != len(sets) {
+		source := sets[0]
+		sets = make([]*gatewaySet, setCount)
+		for index := range sets {
+			sets[index] = new(gatewaySet)
+			sets[index].primary.Store(source.primary.Load())
 		}
 	}
-	return pair
+	for index, set := range sets {
+		set.rankGateways(r.gateways, func(gateway *node) float64 {
+			if len(sets) == 1 {
+				return 1
+			}
+			if position, isListed := slices.BinarySearch(listing.sortedNames, gateway.name); isListed {
+				return layout.GetOverlap(index, position)
+			}
+			return -float64(layout.GatewayCount)
+		})
+	}
+	return &gatewayTable{listing, layout, sets}
 }
 
-// assignRoles keeps the primary if it is in pair, and otherwise takes the less loaded gateway. The gateway that answers first has no
-// claim against the other of the first pair, since all clients dial in the same order.
-func (r *gatewayRoute) assignRoles(pair [2]*node) {
-	primary := r.primary.Load()
-	if !r.hasHadPair {
-		primary, r.hasHadPair = nil, pair[1] != nil
+// avoidSlowGateways moves the gateways that report stalls to the end of all rankings, but never more than half of them. Each client
+// then goes to the next of its own ranking, so they spread.
+func (r *gatewayRoute) avoidSlowGateways(now time.Time) {
+	avoidedCount := 0
+	for _, gateway := range r.gateways {
+		if gateway.isAvoided = gateway.isAvoided && now.Before(gateway.avoidanceEnd); gateway.isAvoided {
+			avoidedCount++
+		}
 	}
-	if pair[1] != nil && (pair[1] == primary || pair[0] != primary && pair[0].getLoad()-pair[1].getLoad() >= minLoadDifference) {
-		pair[0], pair[1] = pair[1], pair[0]
+	for _, gateway := range r.gateways {
+		if avoidedCount < len(r.gateways)/2 && !gateway.isAvoided && gateway.isSlow() && gateway.isUsable() && r.mayHaveBetterGateway(gateway) {
+			gateway.isAvoided, gateway.avoidanceEnd = true, now.Add(drawAvoidanceDuration(gateway))
+			avoidedCount++
+		}
 	}
-	r.primary.Store(pair[0])
-	r.standby.Store(pair[1])
 }
 
-func (r *gatewayRoute) chooseRoute(now time.Time) {
+// mayHaveBetterGateway reports whether another gateway has half the stalls of slow, and capacity. If the client knows only one other,
+// and that is slow too, it assumes that a third has.
+func (r *gatewayRoute) mayHaveBetterGateway(slow *node) bool {
+	otherCount, slowCount := 0, 0
+	for _, other := range r.gateways {
+		if other == slow || other.isAvoided || !other.isUsable() {
+			continue
+		}
+		if 2*other.stallPercent.Load() <= slow.stallPercent.Load() && other.getLoad() < maxRepeatLoadPercent {
+			return true
+		}
+		if otherCount++; other.isSlow() {
+			slowCount++
+		}
+	}
+	return otherCount == 1 && slowCount == 1 && len(r.gateways) > 2
+}
+
+func drawAvoidanceDuration(gateway *node) time.Duration {
+	duration := max(minAvoidanceDuration, time.Duration(gateway.streamCount.Load())*avoidanceDurationPerStream)
+	return duration + rand.N(duration)
+}
+
+// chooseRoute takes one of the client's primaries, or nil if it has none.
+func (r *gatewayRoute) chooseRoute(primary *node, now time.Time) {
 	if now.Sub(r.rateTime) >= ratePeriod {
 		r.rateTime, r.previousCount = now, r.operationCount.Swap(0)
 	}
-	operationCount, primary := max(r.previousCount, r.operationCount.Load()), r.primary.Load()
+	operationCount := max(r.previousCount, r.operationCount.Load())
 	isAdvised, isFirstAnswer := r.isAdvised.Swap(false), primary != nil && !r.hasAnswer
 	r.hasAnswer = r.hasAnswer || isFirstAnswer
-	// Each client has streams to two gateways.
-	isInFleet := isFirstAnswer && (int(primary.streamCount.Load())-1)*len(r.ranking)/2 >= fleetClientCount
+	// A client that goes to the leaders has streams to two gateways. One with more streams is in a fleet already.
+	isInFleet := isFirstAnswer && (int(primary.streamCount.Load())-1)*len(r.gateways)/2 >= fleetClientCount
 	switch {
 	case !r.isActive.Load():
 		if (isAdvised || isInFleet) && primary != nil && operationCount < heavyOperationCount/2 {
@@ -166,38 +251,15 @@ func (r *gatewayRoute) chooseRoute(now time.Time) {
 	}
 }
 
-// reviewLoads moves the client to its standby with the probability at which the two gateways would have equal loads if all the
-// primary's clients saw the same.
-func (r *gatewayRoute) reviewLoads(now time.Time) {
-	primary, standby := r.primary.Load(), r.standby.Load()
-	if !r.isActive.Load() || standby == nil {
-		return
-	}
-	if r.isReviewing && !standby.isProbing() {
-		r.isReviewing = false
-		if difference := primary.getLoad() - standby.getLoad(); difference >= minLoadDifference && primary.getLoad() >= balancedLoadPercent &&
-			rand.IntN(2*primary.getLoad()) < difference {
-			r.primary.Store(standby)
-			r.standby.Store(primary)
-		}
-	}
-	interval := max(minReviewInterval, time.Duration(standby.streamCount.Load())*reviewIntervalPerStream)
-	if r.reviewTime = cmp.Or(r.reviewTime, now.Add(rand.N(interval))); primary.getLoad() < balancedLoadPercent && now.Sub(r.reviewTime) < idleReviewFactor*interval {
-		return
-	}
-	if !now.Before(r.reviewTime) {
-		r.reviewTime, r.isReviewing = now.Add(interval/2+rand.N(interval)), true
-		standby.requestProbe()
-	}
-}
-
 // admitEarlyRepeat reports whether the operations of a stalled gateway may move before the silence timeout. In an overload, every
 // gateway seems stalled, and the repeats would add to it.
 func (r *gatewayRoute) admitEarlyRepeat(stalled *node, now time.Time) bool {
-	other := r.selectGateway(stalled)
-	if !r.isActive.Load() || other == nil || other.getLoad() >= maxRepeatLoadPercent || now.Before(r.repeatTime) {
+	sets := r.table.Load().sets
+	set := sets[max(0, slices.IndexFunc(sets, func(set *gatewaySet) bool { return set.primary.Load() == stalled }))]
+	other := set.selectGateway(stalled)
+	if !r.isActive.Load() || other == nil || other.getLoad() >= maxRepeatLoadPercent || now.Before(set.repeatTime) {
 		return false
 	}
-	r.repeatTime = now.Add(earlyRepeatInterval)
+	set.repeatTime = now.Add(earlyRepeatInterval)
 	return true
 }

@@ -39,8 +39,7 @@ type node struct {
 	// isSelected means that the node needs a stream. selected wakes maintainStream.
 	isSelected atomic.Bool
 	selected   signal
-	// usableTime is when a gateway was last usable, or was selected. It belongs to the monitor.
-	usableTime time.Time
+	gatewayState
 	// isRemoved means that the node has left the cluster and its connection is closed.
 	isRemoved atomic.Bool
 	// wasListed means that a status has named the node, and isDirect that it had the client's address. Only discoverNodes uses them.

@@ -37,10 +37,12 @@ func newGatewayClient(gatewayCount int, now time.Time) *Client {
 	return c
 }
 
+func (r *gatewayRoute) getFirstSet() *gatewaySet { return r.table.Load().sets[0] }
+
 func TestEarlyRepeatsAreBounded(t *testing.T) {
 	now := time.Now()
 	route := &newGatewayClient(3, now).route
-	primary, standby := route.primary.Load(), route.standby.Load()
+	primary, standby := route.getFirstSet().primary.Load(), route.getFirstSet().standby.Load()
 	standby.loadPercent.Store(maxRepeatLoadPercent)
 	require.False(t, route.admitEarlyRepeat(primary, now), "at a saturated standby")
 	standby.loadPercent.Store(maxRepeatLoadPercent - 1)
@@ -52,7 +54,7 @@ func TestEarlyRepeatsAreBounded(t *testing.T) {
 func TestGatewayThatAnswersProbesKeepsItsSlowOperations(t *testing.T) {
 	for writeID, expectedProbeCount := range map[string]int{"": 10, "us.borrowing": 11} {
 		c := newGatewayClient(2, time.Now())
-		primary, probeCount := c.route.primary.Load(), 0
+		primary, probeCount := c.route.getFirstSet().primary.Load(), 0
 		primary.roundTrip, primary.isProbeUnsent = 0, false
 		require.True(t, primary.enqueueOperations([]*operation{{writeID: writeID, call: &call{ctx: t.Context(), startTime: time.Now()}}}, time.Now()))
 		for range 105 {
@@ -79,15 +81,15 @@ func TestClientsEvenOutTheLoadsOfGateways(t *testing.T) {
 	for range 600 {
 		clear(loads[:])
 		for _, c := range clients {
-			if loads[c.route.primary.Load().index] += 3; c.route.primary.Load().index == slowIndex {
+			if loads[c.route.getFirstSet().primary.Load().index] += 3; c.route.getFirstSet().primary.Load().index == slowIndex {
 				loads[slowIndex] += 3
 			}
 		}
 		now = now.Add(100 * time.Millisecond)
 		for _, c := range clients {
 			// A client learns its standby's load only from a probe.
-			for _, gateway := range []*node{c.route.primary.Load(), c.route.standby.Load()} {
-				if gateway == c.route.primary.Load() || gateway.isProbing() {
+			for _, gateway := range []*node{c.route.getFirstSet().primary.Load(), c.route.getFirstSet().standby.Load()} {
+				if gateway == c.route.getFirstSet().primary.Load() || gateway.isProbing() {
 					gateway.loadPercent.Store(loads[gateway.index])
 					gateway.takeAnswered(nil, nil)
 				}

@@ -69,6 +69,9 @@ func (a *Advice) GetLoadPercent() uint32 {
 	return uint32(100 * min(a.Utilization+stallWeight*a.StallShare, 1))
 }
 
+// GetStallPercent returns the number by which clients recognize a slow gateway.
+func (a *Advice) GetStallPercent() uint32 { return uint32(100 * a.StallShare) }
+
 // Pacer advises the clients of a node's Execute streams. It is safe for concurrent use, and asks for nothing until SetNodeState.
 //
 // The interval follows the node's utilization, so clients wait only while that saves CPU time which the node lacks. The control is

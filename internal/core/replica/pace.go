@@ -27,7 +27,7 @@ func (h *Host) updatePace() {
 		return
 	}
 	if h.groupNode.meter.IsStalling() {
-		state.StallShare = h.groupNode.meter.GetStallShare()
+		state.StallShare = h.groupNode.meter.GetRecentStallShare()
 	}
 	if h.options.SampleUtilization != nil {
 		state.Utilization = h.options.SampleUtilization()

@@ -115,10 +115,12 @@ func (s *simulation) drawServer(region int) *node {
 }
 
 func (s *simulation) selectServer(region int, accountID string) *node {
-	if !s.options.RouteToLeaders {
+	home := s.regions[region]
+	if !s.options.RouteToLeaders && s.options.ClientCount > 0 && len(home.gateways) > 0 {
+		return s.drawSetGateway(home, accountID)
+	} else if !s.options.RouteToLeaders {
 		return s.drawEntryNode(region)
 	}
-	home := s.regions[region]
 	return home.nodes[home.placement[ids.GetShard(accountID, s.cluster.ShardCount)][0].Index()]
 }
 

@@ -59,11 +59,12 @@ func (p *process) getStream(clientIndex int) *executeStream {
 	return p.streams[clientIndex]
 }
 
-// sendOnStream sends request through a random client. The clients are spread evenly over a region's gateways.
+// sendOnStream sends request through a random client. Each has one gateway per set, and they are spread evenly over those.
 func (p *process) sendOnStream(request *wire.Request, done responseHandler) {
 	s, clientCount := p.s, p.s.options.ClientCount
 	if p.isGateway() {
-		clientCount = max(1, clientCount/len(s.regions[p.id.Region()].gateways))
+		layout := s.getGatewayLayout(s.regions[p.id.Region()])
+		clientCount = max(1, clientCount*layout.CountSets()/layout.GatewayCount)
 	}
 	p.sendAsClient(s.random.IntN(clientCount), request, done)
 }
