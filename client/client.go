@@ -101,6 +101,7 @@ type Client struct {
 	token     tokenStore
 	retries   retryQueue
 	route     gatewayRoute
+	monitor   monitor
 	// acceptsPace means that a node may raise options.BatchInterval for its stream.
 	acceptsPace bool
 
@@ -151,6 +152,7 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 		}
 	}
 	c.route.start(c, time.Now())
+	c.monitor.ticker = time.NewTicker(tickInterval)
 	for _, node := range c.getNodes() {
 		c.goroutines.Go(node.maintainStream)
 	}

@@ -321,6 +321,7 @@ func (n *node) watchUnaryCall(key *call, cancel context.CancelFunc) (stop func()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.unaryCalls[key] = cancel
+	n.client.monitor.wake()
 	return func() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()

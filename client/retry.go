@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	// tickInterval is the resolution of back-off and silence detection. Deadlines are checked on every second tick.
-	tickInterval = 10 * time.Millisecond
-	// routeTickCount is the number of ticks between two updates of the gatewayRoute. A change to the standby needs none.
-	routeTickCount = 4
-
 	initialBackoff     = 20 * time.Millisecond
 	maxBackoff         = 250 * time.Millisecond
 	maxOverloadBackoff = time.Second
@@ -147,34 +142,4 @@ func (c *Client) explainDelay(last *attemptError) *attemptError {
 		}
 	}
 	return nil
-}
-
-// runMonitor is the client's only timer. It detects silent nodes, selects gateways, enforces deadlines and starts retries.
-func (c *Client) runMonitor() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for tickCount := 0; ; {
-		select {
-		case <-c.lifetime.Done():
-			return
-		case <-c.retries.nodeRecovered:
-			c.route.update(time.Now())
-		case <-ticker.C:
-			if tickCount++; tickCount%routeTickCount == 0 {
-				c.route.update(time.Now())
-			}
-			for _, node := range c.getNodes() {
-				if node.failure.Load() == node.unselected {
-					continue
-				}
-				if node.checkSilence(); tickCount%2 == 0 {
-					node.expireOperations(time.Now())
-				}
-			}
-		}
-		now := time.Now()
-		if due := c.retries.takeDue(now, c.hasResponsiveNode() || c.findRejection() != nil); len(due) > 0 {
-			c.dispatchOperations(due, now)
-		}
-	}
 }

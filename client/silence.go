@@ -52,6 +52,7 @@ func (n *node) requestProbe() {
 
 func (n *node) requestProbeLocked() {
 	n.isProbeUnsent, n.isProbeActive = true, true
+	n.client.monitor.wake()
 	n.hasWork.notify()
 }
 

@@ -140,6 +140,7 @@ func (c *Client) reserveCapacity(count int) error {
 		return fmt.Errorf("%w: MaxPendingOperations is %d", ErrQueueFull, c.options.MaxPendingOperations)
 	}
 	c.route.operationCount.Add(int64(count))
+	c.monitor.wake()
 	return nil
 }
 
