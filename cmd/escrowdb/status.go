@@ -76,6 +76,10 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 			state += ", slow"
 			problems.addRow(result.Name, fmt.Sprintf("the machine is slow: its timers or syncs are overdue %.0f%% of the time", 100*result.status.GetLateShare()))
 		}
+		if cause := result.status.GetWithdrawalCause(); cause != "" {
+			state += ", withdrawn"
+			problems.addRow(result.Name, "the gateway fails its health checks, so that clients prefer the others: "+cause)
+		}
 		if result.status.GetClosed() {
 			state += ", closed"
 			problems.addRow(result.Name, fmt.Sprintf("region %s is closed after a restore: run `escrowdb replay`, then `escrowdb open %[1]s`", result.Region))

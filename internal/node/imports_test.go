@@ -42,7 +42,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"shard/admission shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
 		"link relay router shard/call proposal",
 		"outbox turn",
-		"storage/diskrepair raftgroup recreation restorepoint rights witness",
+		"storage/diskrepair raftgroup recreation restorepoint rights withdrawal witness",
 		"background ledger",
 		"ledger/audit ledger/checkpoint ledger/freezes ledger/listing",
 		"ledger/holds ledger/lookup",

@@ -13,10 +13,10 @@ import (
 // minUtilizationPeriod is 15 ticks of the kernel's CPU accounting. The host has two callers, whose calls may be close together.
 const minUtilizationPeriod = 150 * time.Millisecond
 
-// watchUtilization returns a replica.Options.SampleUtilization. Each call starts the measurement that the next one returns, since
-// reading /proc/stat would delay the event loop.
-func watchUtilization(ctx context.Context, stages *stageTimes) func() float64 {
-	var latestBits atomic.Uint64
+// watchUtilization returns replica.Options.SampleUtilization and GetStolenShare. Each call of the first starts the measurement that
+// the next one returns, since reading /proc/stat would delay the event loop.
+func watchUtilization(ctx context.Context, stages *stageTimes) (sampleUtilization, getStolenShare func() float64) {
+	var latestBits, stolenBits atomic.Uint64
 	requests := make(chan struct{}, 1)
 	go func() {
 		previous, previousTime := map[string]uint64{}, time.Now()
@@ -37,6 +37,7 @@ func watchUtilization(ctx context.Context, stages *stageTimes) func() float64 {
 			}
 			stages.addCounters(counters)
 			latestBits.Store(math.Float64bits(computeUtilization(previous, counters, now.Sub(previousTime))))
+			stolenBits.Store(math.Float64bits(computeStolenShare(previous, counters, now.Sub(previousTime))))
 			previous, previousTime = counters, now
 		}
 	}()
@@ -46,7 +47,16 @@ func watchUtilization(ctx context.Context, stages *stageTimes) func() float64 {
 		default:
 		}
 		return math.Float64frombits(latestBits.Load())
+	}, func() float64 { return math.Float64frombits(stolenBits.Load()) }
+}
+
+// computeStolenShare returns the fraction of the machine's CPU time that its host has taken. It is 0 without the counters in start.
+func computeStolenShare(start, end map[string]uint64, duration time.Duration) float64 {
+	const name = "machine_stolen_microseconds"
+	if start["machine_cpus"] == 0 {
+		return 0
 	}
+	return min(max((float64(end[name])-float64(start[name]))/float64(max(1, duration.Microseconds()))/float64(start["machine_cpus"]), 0), 1)
 }
 
 // computeUtilization returns the highest busy fraction of the event loop, of the cores that the process may use, and of the machine.

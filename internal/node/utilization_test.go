@@ -18,3 +18,10 @@ func TestUtilizationIsThatOfTheBusiestResource(t *testing.T) {
 		require.InDelta(t, 0.5, computeUtilization(start, end, time.Millisecond), 1e-9, name)
 	}
 }
+
+func TestStolenShareIsPerCPUAndNeedsAnEarlierSample(t *testing.T) {
+	start := map[string]uint64{"machine_stolen_microseconds": 9000, "machine_cpus": 2}
+	end := map[string]uint64{"machine_stolen_microseconds": 9500, "machine_cpus": 2}
+	require.InDelta(t, 0.25, computeStolenShare(start, end, time.Millisecond), 1e-9)
+	require.Zero(t, computeStolenShare(nil, end, time.Millisecond))
+}

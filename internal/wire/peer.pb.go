@@ -68,7 +68,7 @@ func (x MirrorChunk_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MirrorChunk_Action.Descriptor instead.
 func (MirrorChunk_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Envelope holds everything that one node sends to another in one turn of its event loop, up to a size limit.
@@ -83,10 +83,13 @@ type Envelope struct {
 	// The sender is healthy enough to take over leadership.
 	CanLead bool `protobuf:"varint,3,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	// In a few envelopes per second, within a region. Cluster version 6.
-	Lateness     *Lateness      `protobuf:"bytes,160,opt,name=lateness,proto3" json:"lateness,omitempty"`
-	RaftMessages []*RaftMessage `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Calls        []*Call        `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
-	Replies      []*Reply       `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
+	Lateness *Lateness `protobuf:"bytes,160,opt,name=lateness,proto3" json:"lateness,omitempty"`
+	// From a gateway to the leader of the coordinator, which answers a few with withdrawal_lease. Cluster version 6.
+	GatewayReport   *GatewayReport   `protobuf:"bytes,170,opt,name=gateway_report,json=gatewayReport,proto3" json:"gateway_report,omitempty"`
+	WithdrawalLease *WithdrawalLease `protobuf:"bytes,171,opt,name=withdrawal_lease,json=withdrawalLease,proto3" json:"withdrawal_lease,omitempty"`
+	RaftMessages    []*RaftMessage   `protobuf:"bytes,4,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	Calls           []*Call          `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	Replies         []*Reply         `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The receiver's calls that the sender is still serving, which need not be repeated yet.
 	RunningCallIds []uint64         `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
 	LeaderNotices  []*LeaderNotice  `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
@@ -203,6 +206,20 @@ func (x *Envelope) GetCanLead() bool {
 func (x *Envelope) GetLateness() *Lateness {
 	if x != nil {
 		return x.Lateness
+	}
+	return nil
+}
+
+func (x *Envelope) GetGatewayReport() *GatewayReport {
+	if x != nil {
+		return x.GatewayReport
+	}
+	return nil
+}
+
+func (x *Envelope) GetWithdrawalLease() *WithdrawalLease {
+	if x != nil {
+		return x.WithdrawalLease
 	}
 	return nil
 }
@@ -494,6 +511,149 @@ func (x *Envelope) GetBatchIntervalUs() uint32 {
 	return 0
 }
 
+// GatewayReport describes the machine of a gateway over the last seconds.
+type GatewayReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the gateway's process.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The monotonic time of that process, in nanoseconds.
+	SendTime int64 `protobuf:"varint,2,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The shares of the time that it keeps losing to its host or to stalls, and in which it works.
+	LostShare     float32 `protobuf:"fixed32,3,opt,name=lost_share,json=lostShare,proto3" json:"lost_share,omitempty"`
+	WorkShare     float32 `protobuf:"fixed32,4,opt,name=work_share,json=workShare,proto3" json:"work_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayReport) Reset() {
+	*x = GatewayReport{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayReport) ProtoMessage() {}
+
+func (x *GatewayReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
+func (*GatewayReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GatewayReport) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *GatewayReport) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *GatewayReport) GetLostShare() float32 {
+	if x != nil {
+		return x.LostShare
+	}
+	return 0
+}
+
+func (x *GatewayReport) GetWorkShare() float32 {
+	if x != nil {
+		return x.WorkShare
+	}
+	return 0
+}
+
+// WithdrawalLease makes a gateway fail its health checks, for a fixed duration from report_time.
+type WithdrawalLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nonce and the send_time of the GatewayReport that this answers.
+	Nonce      uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	ReportTime int64  `protobuf:"varint,2,opt,name=report_time,json=reportTime,proto3" json:"report_time,omitempty"`
+	// The lost shares of the gateway and of the region's median gateway.
+	LostShare     float32 `protobuf:"fixed32,3,opt,name=lost_share,json=lostShare,proto3" json:"lost_share,omitempty"`
+	MedianShare   float32 `protobuf:"fixed32,4,opt,name=median_share,json=medianShare,proto3" json:"median_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawalLease) Reset() {
+	*x = WithdrawalLease{}
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawalLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawalLease) ProtoMessage() {}
+
+func (x *WithdrawalLease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawalLease.ProtoReflect.Descriptor instead.
+func (*WithdrawalLease) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WithdrawalLease) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *WithdrawalLease) GetReportTime() int64 {
+	if x != nil {
+		return x.ReportTime
+	}
+	return 0
+}
+
+func (x *WithdrawalLease) GetLostShare() float32 {
+	if x != nil {
+		return x.LostShare
+	}
+	return 0
+}
+
+func (x *WithdrawalLease) GetMedianShare() float32 {
+	if x != nil {
+		return x.MedianShare
+	}
+	return 0
+}
+
 // RelayFrame carries an envelope around a failed link between two nodes, or tests a path between them.
 type RelayFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -511,7 +671,7 @@ type RelayFrame struct {
 
 func (x *RelayFrame) Reset() {
 	*x = RelayFrame{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +683,7 @@ func (x *RelayFrame) String() string {
 func (*RelayFrame) ProtoMessage() {}
 
 func (x *RelayFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +696,7 @@ func (x *RelayFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayFrame.ProtoReflect.Descriptor instead.
 func (*RelayFrame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayFrame) GetPath() []uint32 {
@@ -593,7 +753,7 @@ type ProxiedEnvelope struct {
 
 func (x *ProxiedEnvelope) Reset() {
 	*x = ProxiedEnvelope{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +765,7 @@ func (x *ProxiedEnvelope) String() string {
 func (*ProxiedEnvelope) ProtoMessage() {}
 
 func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +778,7 @@ func (x *ProxiedEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxiedEnvelope.ProtoReflect.Descriptor instead.
 func (*ProxiedEnvelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProxiedEnvelope) GetSource() uint32 {
@@ -688,7 +848,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +860,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +873,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RouteStatus) GetSequence() uint64 {
@@ -773,7 +933,7 @@ type ClockExchange struct {
 
 func (x *ClockExchange) Reset() {
 	*x = ClockExchange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +945,7 @@ func (x *ClockExchange) String() string {
 func (*ClockExchange) ProtoMessage() {}
 
 func (x *ClockExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +958,7 @@ func (x *ClockExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockExchange.ProtoReflect.Descriptor instead.
 func (*ClockExchange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClockExchange) GetSendTime() uint64 {
@@ -835,7 +995,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1007,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1020,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fragment) GetFieldHash() uint64 {
@@ -907,7 +1067,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1079,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1092,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fingerprint) GetShard() uint32 {
@@ -1005,7 +1165,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1177,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1190,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -1184,7 +1344,7 @@ type LogEndReport struct {
 
 func (x *LogEndReport) Reset() {
 	*x = LogEndReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1356,7 @@ func (x *LogEndReport) String() string {
 func (*LogEndReport) ProtoMessage() {}
 
 func (x *LogEndReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1369,7 @@ func (x *LogEndReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEndReport.ProtoReflect.Descriptor instead.
 func (*LogEndReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogEndReport) GetNonce() uint64 {
@@ -1237,7 +1397,7 @@ type FollowerReport struct {
 
 func (x *FollowerReport) Reset() {
 	*x = FollowerReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1409,7 @@ func (x *FollowerReport) String() string {
 func (*FollowerReport) ProtoMessage() {}
 
 func (x *FollowerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1422,7 @@ func (x *FollowerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerReport.ProtoReflect.Descriptor instead.
 func (*FollowerReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FollowerReport) GetIsWarmingUp() bool {
@@ -1293,7 +1453,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1465,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1478,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogChunk) GetGroup() uint32 {
@@ -1399,7 +1559,7 @@ type SegmentUpload struct {
 
 func (x *SegmentUpload) Reset() {
 	*x = SegmentUpload{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1571,7 @@ func (x *SegmentUpload) String() string {
 func (*SegmentUpload) ProtoMessage() {}
 
 func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1584,7 @@ func (x *SegmentUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentUpload.ProtoReflect.Descriptor instead.
 func (*SegmentUpload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentUpload) GetShard() uint32 {
@@ -1505,7 +1665,7 @@ type MirrorChunk struct {
 
 func (x *MirrorChunk) Reset() {
 	*x = MirrorChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1677,7 @@ func (x *MirrorChunk) String() string {
 func (*MirrorChunk) ProtoMessage() {}
 
 func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1690,7 @@ func (x *MirrorChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorChunk.ProtoReflect.Descriptor instead.
 func (*MirrorChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MirrorChunk) GetAction() MirrorChunk_Action {
@@ -1620,7 +1780,7 @@ type FilterChunk struct {
 
 func (x *FilterChunk) Reset() {
 	*x = FilterChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1792,7 @@ func (x *FilterChunk) String() string {
 func (*FilterChunk) ProtoMessage() {}
 
 func (x *FilterChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1805,7 @@ func (x *FilterChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterChunk.ProtoReflect.Descriptor instead.
 func (*FilterChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FilterChunk) GetIsReply() bool {
@@ -1703,7 +1863,7 @@ type StreamChunk struct {
 
 func (x *StreamChunk) Reset() {
 	*x = StreamChunk{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1875,7 @@ func (x *StreamChunk) String() string {
 func (*StreamChunk) ProtoMessage() {}
 
 func (x *StreamChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1888,7 @@ func (x *StreamChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChunk.ProtoReflect.Descriptor instead.
 func (*StreamChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamChunk) GetOrigin() uint32 {
@@ -1773,7 +1933,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1945,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1958,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BlockRange) GetShard() uint32 {
@@ -1851,7 +2011,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2023,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2036,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1931,7 +2091,7 @@ type CallTimes struct {
 
 func (x *CallTimes) Reset() {
 	*x = CallTimes{}
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2103,7 @@ func (x *CallTimes) String() string {
 func (*CallTimes) ProtoMessage() {}
 
 func (x *CallTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2116,7 @@ func (x *CallTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTimes.ProtoReflect.Descriptor instead.
 func (*CallTimes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CallTimes) GetCallSent() int64 {
@@ -2015,7 +2175,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2187,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2200,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2084,7 +2244,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2256,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2269,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaderNotice) GetGroup() uint32 {
@@ -2148,7 +2308,7 @@ type CreditBatch struct {
 
 func (x *CreditBatch) Reset() {
 	*x = CreditBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2320,7 @@ func (x *CreditBatch) String() string {
 func (*CreditBatch) ProtoMessage() {}
 
 func (x *CreditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2333,7 @@ func (x *CreditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditBatch.ProtoReflect.Descriptor instead.
 func (*CreditBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreditBatch) GetFromShard() uint32 {
@@ -2232,7 +2392,7 @@ type CreditAck struct {
 
 func (x *CreditAck) Reset() {
 	*x = CreditAck{}
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2404,7 @@ func (x *CreditAck) String() string {
 func (*CreditAck) ProtoMessage() {}
 
 func (x *CreditAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_wire_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2417,7 @@ func (x *CreditAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditAck.ProtoReflect.Descriptor instead.
 func (*CreditAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreditAck) GetFromShard() uint32 {
@@ -2306,7 +2466,7 @@ type CreditRound struct {
 
 func (x *CreditRound) Reset() {
 	*x = CreditRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2478,7 @@ func (x *CreditRound) String() string {
 func (*CreditRound) ProtoMessage() {}
 
 func (x *CreditRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[22]
+	mi := &file_internal_wire_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2491,7 @@ func (x *CreditRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRound.ProtoReflect.Descriptor instead.
 func (*CreditRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreditRound) GetFromShard() uint32 {
@@ -2390,7 +2550,7 @@ type CreditEnd struct {
 
 func (x *CreditEnd) Reset() {
 	*x = CreditEnd{}
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2562,7 @@ func (x *CreditEnd) String() string {
 func (*CreditEnd) ProtoMessage() {}
 
 func (x *CreditEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[23]
+	mi := &file_internal_wire_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2575,7 @@ func (x *CreditEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditEnd.ProtoReflect.Descriptor instead.
 func (*CreditEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreditEnd) GetFromShard() uint32 {
@@ -2479,7 +2639,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2651,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[24]
+	mi := &file_internal_wire_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2664,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2596,7 +2756,7 @@ type StagedNetChangeReport struct {
 
 func (x *StagedNetChangeReport) Reset() {
 	*x = StagedNetChangeReport{}
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2768,7 @@ func (x *StagedNetChangeReport) String() string {
 func (*StagedNetChangeReport) ProtoMessage() {}
 
 func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[25]
+	mi := &file_internal_wire_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2781,7 @@ func (x *StagedNetChangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChangeReport.ProtoReflect.Descriptor instead.
 func (*StagedNetChangeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StagedNetChangeReport) GetOrigin() uint32 {
@@ -2655,7 +2815,7 @@ type CutBatch struct {
 
 func (x *CutBatch) Reset() {
 	*x = CutBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2827,7 @@ func (x *CutBatch) String() string {
 func (*CutBatch) ProtoMessage() {}
 
 func (x *CutBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[26]
+	mi := &file_internal_wire_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2840,7 @@ func (x *CutBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutBatch.ProtoReflect.Descriptor instead.
 func (*CutBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CutBatch) GetShard() uint32 {
@@ -2727,7 +2887,7 @@ type RegionMessage struct {
 
 func (x *RegionMessage) Reset() {
 	*x = RegionMessage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2899,7 @@ func (x *RegionMessage) String() string {
 func (*RegionMessage) ProtoMessage() {}
 
 func (x *RegionMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[27]
+	mi := &file_internal_wire_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2912,7 @@ func (x *RegionMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionMessage.ProtoReflect.Descriptor instead.
 func (*RegionMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegionMessage) GetShard() uint32 {
@@ -2872,7 +3032,7 @@ type BalanceQuery struct {
 
 func (x *BalanceQuery) Reset() {
 	*x = BalanceQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3044,7 @@ func (x *BalanceQuery) String() string {
 func (*BalanceQuery) ProtoMessage() {}
 
 func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[28]
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3057,7 @@ func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
 func (*BalanceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BalanceQuery) GetId() uint64 {
@@ -2934,7 +3094,7 @@ type BalanceAnswer struct {
 
 func (x *BalanceAnswer) Reset() {
 	*x = BalanceAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3106,7 @@ func (x *BalanceAnswer) String() string {
 func (*BalanceAnswer) ProtoMessage() {}
 
 func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[29]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3119,7 @@ func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
 func (*BalanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BalanceAnswer) GetId() uint64 {
@@ -3023,7 +3183,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3195,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3208,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -3171,7 +3331,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3343,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3356,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -3281,7 +3441,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3453,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3466,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3368,7 +3528,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3540,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3553,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -3456,7 +3616,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3628,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3641,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -3512,7 +3672,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3684,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3697,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -3580,7 +3740,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3752,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3765,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -3637,7 +3797,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3809,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3822,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -3709,7 +3869,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3881,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3894,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -3769,13 +3929,15 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xf9\x14\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x8b\x16\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
 	"\x05clock\x18\x1a \x01(\v2\x1c.escrowdb.wire.ClockExchangeR\x05clock\x12\x19\n" +
 	"\bcan_lead\x18\x03 \x01(\bR\acanLead\x124\n" +
-	"\blateness\x18\xa0\x01 \x01(\v2\x17.escrowdb.wire.LatenessR\blateness\x12?\n" +
+	"\blateness\x18\xa0\x01 \x01(\v2\x17.escrowdb.wire.LatenessR\blateness\x12D\n" +
+	"\x0egateway_report\x18\xaa\x01 \x01(\v2\x1c.escrowdb.wire.GatewayReportR\rgatewayReport\x12J\n" +
+	"\x10withdrawal_lease\x18\xab\x01 \x01(\v2\x1e.escrowdb.wire.WithdrawalLeaseR\x0fwithdrawalLease\x12?\n" +
 	"\rraft_messages\x18\x04 \x03(\v2\x1a.escrowdb.wire.RaftMessageR\fraftMessages\x12)\n" +
 	"\x05calls\x18\x05 \x03(\v2\x13.escrowdb.wire.CallR\x05calls\x12.\n" +
 	"\areplies\x18\x06 \x03(\v2\x14.escrowdb.wire.ReplyR\areplies\x12(\n" +
@@ -3824,7 +3986,21 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x11proxied_envelopes\x18\x1b \x03(\v2\x1e.escrowdb.wire.ProxiedEnvelopeR\x10proxiedEnvelopes\x12:\n" +
 	"\vrelay_frame\x18x \x01(\v2\x19.escrowdb.wire.RelayFrameR\n" +
 	"relayFrame\x12*\n" +
-	"\x11batch_interval_us\x18\x1d \x01(\rR\x0fbatchIntervalUs\"\x8f\x01\n" +
+	"\x11batch_interval_us\x18\x1d \x01(\rR\x0fbatchIntervalUs\"\x80\x01\n" +
+	"\rGatewayReport\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
+	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x1d\n" +
+	"\n" +
+	"lost_share\x18\x03 \x01(\x02R\tlostShare\x12\x1d\n" +
+	"\n" +
+	"work_share\x18\x04 \x01(\x02R\tworkShare\"\x8a\x01\n" +
+	"\x0fWithdrawalLease\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1f\n" +
+	"\vreport_time\x18\x02 \x01(\x03R\n" +
+	"reportTime\x12\x1d\n" +
+	"\n" +
+	"lost_share\x18\x03 \x01(\x02R\tlostShare\x12!\n" +
+	"\fmedian_share\x18\x04 \x01(\x02R\vmedianShare\"\x8f\x01\n" +
 	"\n" +
 	"RelayFrame\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\rR\x04path\x12\x18\n" +
@@ -4136,144 +4312,148 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
-	(*RelayFrame)(nil),            // 2: escrowdb.wire.RelayFrame
-	(*ProxiedEnvelope)(nil),       // 3: escrowdb.wire.ProxiedEnvelope
-	(*RouteStatus)(nil),           // 4: escrowdb.wire.RouteStatus
-	(*ClockExchange)(nil),         // 5: escrowdb.wire.ClockExchange
-	(*Fragment)(nil),              // 6: escrowdb.wire.Fragment
-	(*Fingerprint)(nil),           // 7: escrowdb.wire.Fingerprint
-	(*RaftMessage)(nil),           // 8: escrowdb.wire.RaftMessage
-	(*LogEndReport)(nil),          // 9: escrowdb.wire.LogEndReport
-	(*FollowerReport)(nil),        // 10: escrowdb.wire.FollowerReport
-	(*LogChunk)(nil),              // 11: escrowdb.wire.LogChunk
-	(*SegmentUpload)(nil),         // 12: escrowdb.wire.SegmentUpload
-	(*MirrorChunk)(nil),           // 13: escrowdb.wire.MirrorChunk
-	(*FilterChunk)(nil),           // 14: escrowdb.wire.FilterChunk
-	(*StreamChunk)(nil),           // 15: escrowdb.wire.StreamChunk
-	(*BlockRange)(nil),            // 16: escrowdb.wire.BlockRange
-	(*Call)(nil),                  // 17: escrowdb.wire.Call
-	(*CallTimes)(nil),             // 18: escrowdb.wire.CallTimes
-	(*Reply)(nil),                 // 19: escrowdb.wire.Reply
-	(*LeaderNotice)(nil),          // 20: escrowdb.wire.LeaderNotice
-	(*CreditBatch)(nil),           // 21: escrowdb.wire.CreditBatch
-	(*CreditAck)(nil),             // 22: escrowdb.wire.CreditAck
-	(*CreditRound)(nil),           // 23: escrowdb.wire.CreditRound
-	(*CreditEnd)(nil),             // 24: escrowdb.wire.CreditEnd
-	(*ShardReport)(nil),           // 25: escrowdb.wire.ShardReport
-	(*StagedNetChangeReport)(nil), // 26: escrowdb.wire.StagedNetChangeReport
-	(*CutBatch)(nil),              // 27: escrowdb.wire.CutBatch
-	(*RegionMessage)(nil),         // 28: escrowdb.wire.RegionMessage
-	(*BalanceQuery)(nil),          // 29: escrowdb.wire.BalanceQuery
-	(*BalanceAnswer)(nil),         // 30: escrowdb.wire.BalanceAnswer
-	(*LinkStatus)(nil),            // 31: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 32: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 33: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 34: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 35: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 36: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 37: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 38: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 39: escrowdb.wire.RollbackNotice
-	(*DiskPosition)(nil),          // 40: escrowdb.wire.DiskPosition
-	(*Lateness)(nil),              // 41: escrowdb.wire.Lateness
-	(*PlacementSummary)(nil),      // 42: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 43: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 44: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 45: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 46: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 47: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 48: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 49: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 50: escrowdb.wire.Request
-	(*Response)(nil),              // 51: escrowdb.wire.Response
-	(*Cursor)(nil),                // 52: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 53: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 54: escrowdb.wire.WitnessRecord
+	(*GatewayReport)(nil),         // 2: escrowdb.wire.GatewayReport
+	(*WithdrawalLease)(nil),       // 3: escrowdb.wire.WithdrawalLease
+	(*RelayFrame)(nil),            // 4: escrowdb.wire.RelayFrame
+	(*ProxiedEnvelope)(nil),       // 5: escrowdb.wire.ProxiedEnvelope
+	(*RouteStatus)(nil),           // 6: escrowdb.wire.RouteStatus
+	(*ClockExchange)(nil),         // 7: escrowdb.wire.ClockExchange
+	(*Fragment)(nil),              // 8: escrowdb.wire.Fragment
+	(*Fingerprint)(nil),           // 9: escrowdb.wire.Fingerprint
+	(*RaftMessage)(nil),           // 10: escrowdb.wire.RaftMessage
+	(*LogEndReport)(nil),          // 11: escrowdb.wire.LogEndReport
+	(*FollowerReport)(nil),        // 12: escrowdb.wire.FollowerReport
+	(*LogChunk)(nil),              // 13: escrowdb.wire.LogChunk
+	(*SegmentUpload)(nil),         // 14: escrowdb.wire.SegmentUpload
+	(*MirrorChunk)(nil),           // 15: escrowdb.wire.MirrorChunk
+	(*FilterChunk)(nil),           // 16: escrowdb.wire.FilterChunk
+	(*StreamChunk)(nil),           // 17: escrowdb.wire.StreamChunk
+	(*BlockRange)(nil),            // 18: escrowdb.wire.BlockRange
+	(*Call)(nil),                  // 19: escrowdb.wire.Call
+	(*CallTimes)(nil),             // 20: escrowdb.wire.CallTimes
+	(*Reply)(nil),                 // 21: escrowdb.wire.Reply
+	(*LeaderNotice)(nil),          // 22: escrowdb.wire.LeaderNotice
+	(*CreditBatch)(nil),           // 23: escrowdb.wire.CreditBatch
+	(*CreditAck)(nil),             // 24: escrowdb.wire.CreditAck
+	(*CreditRound)(nil),           // 25: escrowdb.wire.CreditRound
+	(*CreditEnd)(nil),             // 26: escrowdb.wire.CreditEnd
+	(*ShardReport)(nil),           // 27: escrowdb.wire.ShardReport
+	(*StagedNetChangeReport)(nil), // 28: escrowdb.wire.StagedNetChangeReport
+	(*CutBatch)(nil),              // 29: escrowdb.wire.CutBatch
+	(*RegionMessage)(nil),         // 30: escrowdb.wire.RegionMessage
+	(*BalanceQuery)(nil),          // 31: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 32: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 33: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 34: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 35: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 36: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 37: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 38: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 39: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 40: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 41: escrowdb.wire.RollbackNotice
+	(*DiskPosition)(nil),          // 42: escrowdb.wire.DiskPosition
+	(*Lateness)(nil),              // 43: escrowdb.wire.Lateness
+	(*PlacementSummary)(nil),      // 44: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 45: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 46: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 47: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 48: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 49: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 50: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 51: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 52: escrowdb.wire.Request
+	(*Response)(nil),              // 53: escrowdb.wire.Response
+	(*Cursor)(nil),                // 54: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 55: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 56: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	40, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
-	5,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	41, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
-	8,  // 3: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
-	17, // 4: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
-	19, // 5: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
-	20, // 6: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
-	21, // 7: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
-	22, // 8: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
-	23, // 9: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
-	24, // 10: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
-	25, // 11: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
-	27, // 12: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	28, // 13: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	11, // 14: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	11, // 15: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	37, // 16: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	38, // 17: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	39, // 18: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	7,  // 19: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	42, // 20: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	42, // 21: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	43, // 22: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	44, // 23: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	6,  // 24: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	16, // 25: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	16, // 26: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	12, // 27: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	33, // 28: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	45, // 29: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	46, // 30: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	4,  // 31: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	3,  // 32: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	2,  // 33: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	47, // 34: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	48, // 35: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	10, // 36: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
-	9,  // 37: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	49, // 38: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	15, // 39: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	49, // 40: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	14, // 41: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	13, // 42: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
-	0,  // 43: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	50, // 44: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	18, // 45: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	51, // 46: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	18, // 47: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	52, // 48: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	52, // 49: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	53, // 50: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	26, // 51: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	53, // 52: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	53, // 53: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	31, // 54: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	34, // 55: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	35, // 56: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	36, // 57: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	17, // 58: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	19, // 59: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	29, // 60: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	30, // 61: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	34, // 62: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	52, // 63: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	32, // 64: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	52, // 65: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	52, // 66: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	52, // 67: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	52, // 68: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	32, // 69: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	52, // 70: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	40, // 71: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	54, // 72: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	54, // 73: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	42, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	7,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
+	43, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	2,  // 3: escrowdb.wire.Envelope.gateway_report:type_name -> escrowdb.wire.GatewayReport
+	3,  // 4: escrowdb.wire.Envelope.withdrawal_lease:type_name -> escrowdb.wire.WithdrawalLease
+	10, // 5: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
+	19, // 6: escrowdb.wire.Envelope.calls:type_name -> escrowdb.wire.Call
+	21, // 7: escrowdb.wire.Envelope.replies:type_name -> escrowdb.wire.Reply
+	22, // 8: escrowdb.wire.Envelope.leader_notices:type_name -> escrowdb.wire.LeaderNotice
+	23, // 9: escrowdb.wire.Envelope.credit_batches:type_name -> escrowdb.wire.CreditBatch
+	24, // 10: escrowdb.wire.Envelope.credit_acks:type_name -> escrowdb.wire.CreditAck
+	25, // 11: escrowdb.wire.Envelope.credit_rounds:type_name -> escrowdb.wire.CreditRound
+	26, // 12: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
+	27, // 13: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
+	29, // 14: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
+	30, // 15: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	13, // 16: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	13, // 17: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	39, // 18: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	40, // 19: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	41, // 20: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	9,  // 21: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	44, // 22: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	44, // 23: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	45, // 24: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	46, // 25: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	8,  // 26: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	18, // 27: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	18, // 28: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	14, // 29: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	35, // 30: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	47, // 31: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	48, // 32: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	6,  // 33: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	5,  // 34: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	4,  // 35: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	49, // 36: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	50, // 37: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	12, // 38: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
+	11, // 39: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	51, // 40: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	17, // 41: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	51, // 42: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	16, // 43: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	15, // 44: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 45: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	52, // 46: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	20, // 47: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	53, // 48: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	20, // 49: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	54, // 50: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	54, // 51: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	55, // 52: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	28, // 53: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	55, // 54: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	55, // 55: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	33, // 56: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	36, // 57: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	37, // 58: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	38, // 59: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	19, // 60: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	21, // 61: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	31, // 62: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	32, // 63: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	36, // 64: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	54, // 65: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	34, // 66: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	54, // 67: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	54, // 68: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	54, // 69: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	54, // 70: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	34, // 71: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	54, // 72: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	42, // 73: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	56, // 74: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	56, // 75: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4285,14 +4465,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

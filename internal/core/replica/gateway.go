@@ -4,6 +4,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/core/withdrawal"
 	"woodhaven.example/escrowdb/internal/core/witness"
 )
 
@@ -21,6 +22,7 @@ func (h *Host) beginGateway() error {
 	h.directory.StartExchange(h.outbox)
 	h.startup = startup{beginTime: h.Now, running: true, isLoaded: true}
 	h.verifier.beginWithoutDisk()
+	h.withdrawal.gateway = withdrawal.NewGateway(h.Tuning.LatenessPeriod, h.Random.Uint64())
 	return h.adoptCluster()
 }
 

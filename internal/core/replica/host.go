@@ -38,6 +38,7 @@ type Host struct {
 	noticeTimer timing.Timer
 
 	disk       *disk
+	withdrawal withdrawalState
 	startup    startup
 	membership membership
 	verifier   *diskVerifier
@@ -204,6 +205,7 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 		if envelope.Lateness != nil {
 			h.groupNode.received[from] = envelope.Lateness
 		}
+		h.exchangeWithdrawals(from, envelope)
 	}
 	h.outbox.ObserveEnvelope(from, envelope)
 	h.dispatchEnvelope(from, envelope)

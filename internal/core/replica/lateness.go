@@ -39,7 +39,9 @@ func (h *Host) measureLateness() {
 		tick.CPUTime = h.options.ReadCPUTime()
 	}
 	if h.groupNode.meter.ObserveTick(h.Now, tick) {
-		h.groupNode.updateReport()
+		if h.groupNode.updateReport(); h.isGateway {
+			h.reportGatewayLoad()
+		}
 	}
 	if stall := h.groupNode.meter.GetTickStall(); stall > 0 {
 		if h.Counters["stall_microseconds"] += uint64(stall.Microseconds()); h.options.OnStall != nil {

@@ -61,6 +61,8 @@ type Options struct {
 	// SampleUtilization returns the busy fraction of the CPU before its previous call, and must not block. Without it, backfill
 	// gets no idle time.
 	SampleUtilization func() float64
+	// GetStolenShare, which may be nil, returns the part of that fraction which the machine's host has taken.
+	GetStolenShare func() float64
 	// ReadCPUTime returns what the process has used, and is called at every tick. Without it, the node's own work counts as a stall.
 	ReadCPUTime func() time.Duration
 	// OnStall, if set, is called at a tick that is overdue by duration because the process did not run.

@@ -36,14 +36,14 @@ func (h *Host) getStatus() *pb.NodeStatus {
 	status.Counters["recreating_groups"] = uint64(recreation.CountRecreatingGroups(h.membership.groups))
 	status.Counters["configuration_digest"] = h.membership.digest >> 32 // A metric is a float64.
 	if status.Gateway = h.isGateway; h.isGateway {
-		status.Counters["gateway_requests"] = h.requestCount
+		status.Counters["gateway_requests"], status.WithdrawalCause = h.requestCount, h.describeWithdrawal()
 	} else {
 		status.Counters["pending_repairs"] = uint64(h.repairer.countPendingRepairs())
 		status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
 	}
 	for group, placement := range h.Placement[h.Region] {
 		status.Ready = status.Ready && h.HasLeader(group)
-		status.Serving = status.Serving || isOperational && h.HasLeader(group)
+		status.Serving = status.Serving || isOperational && h.HasLeader(group) && !h.isWithdrawn()
 		if h.IsShardGroup(group) {
 			status.ShardLeaders = append(status.ShardLeaders, h.getLeaderName(group))
 		}

@@ -26,6 +26,9 @@ func (s *service) checkReadiness(ctx context.Context) error {
 		return errors.New("the node is stopping")
 	}
 	nodeStatus, err := s.probeStatus(ctx)
+	if cause := nodeStatus.GetWithdrawalCause(); cause != "" {
+		return errors.New("the gateway is withdrawn, and still answers requests: " + cause)
+	}
 	if err == nil && !nodeStatus.GetServing() {
 		return errors.New("the node is loading its shards, has a failed disk, or knows no leader in its region")
 	}
@@ -37,10 +40,18 @@ type healthService struct {
 	healthpb.UnimplementedHealthServer
 	service *service
 
-	// All Watch streams share one probe per interval.
-	mutex         sync.Mutex
-	watchedStatus healthpb.HealthCheckResponse_ServingStatus
-	lastProbeTime time.Time
+	// All Watch streams share one goroutine that probes. watched is nil while it does not run.
+	mutex        sync.Mutex
+	watcherCount int
+	watched      *watchedStatus
+}
+
+// watchedStatus is an element of the list of changes. Its status is UNKNOWN before the first probe.
+type watchedStatus struct {
+	status healthpb.HealthCheckResponse_ServingStatus
+	// replaced is closed once next is set.
+	replaced chan struct{}
+	next     *watchedStatus
 }
 
 func (h *healthService) probeHealth(ctx context.Context) *healthpb.HealthCheckResponse {
@@ -65,34 +76,61 @@ func (h *healthService) List(ctx context.Context, _ *healthpb.HealthListRequest)
 	return &healthpb.HealthListResponse{Statuses: statuses}, nil
 }
 
-func (h *healthService) getWatchedStatus(serviceName string) healthpb.HealthCheckResponse_ServingStatus {
-	if !slices.Contains(healthServiceNames, serviceName) {
-		return healthpb.HealthCheckResponse_SERVICE_UNKNOWN
-	}
+// addWatcher returns the current status. The caller must call removeWatcher.
+func (h *healthService) addWatcher() *watchedStatus {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if time.Since(h.lastProbeTime) >= healthWatchInterval || h.service.stopping.Err() != nil {
-		h.watchedStatus, h.lastProbeTime = h.probeHealth(h.service.stopping).GetStatus(), time.Now()
+	if h.watcherCount++; h.watched == nil {
+		h.watched = &watchedStatus{replaced: make(chan struct{})}
+		go h.probeWhileWatched(h.watched)
 	}
-	return h.watchedStatus
+	return h.watched
+}
+
+func (h *healthService) removeWatcher() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.watcherCount--
+}
+
+// probeWhileWatched wakes the streams only when the status changes.
+func (h *healthService) probeWhileWatched(current *watchedStatus) {
+	for ticks := time.Tick(healthWatchInterval); current != nil; <-ticks {
+		probed := h.probeHealth(h.service.stopping).GetStatus()
+		h.mutex.Lock()
+		if h.watcherCount == 0 {
+			h.watched = nil
+		} else if probed != current.status {
+			h.watched = &watchedStatus{status: probed, replaced: make(chan struct{})}
+			current.next = h.watched
+			close(current.replaced)
+		}
+		current = h.watched
+		h.mutex.Unlock()
+	}
 }
 
 // Watch ends when the node stops, so that it does not delay a graceful stop.
 func (h *healthService) Watch(request *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {
-	for sent := healthpb.HealthCheckResponse_UNKNOWN; ; {
-		isStopping := h.service.stopping.Err() != nil
-		if current := h.getWatchedStatus(request.GetService()); current != sent {
-			if err := stream.Send(&healthpb.HealthCheckResponse{Status: current}); err != nil {
+	current, finalStatus := &watchedStatus{status: healthpb.HealthCheckResponse_SERVICE_UNKNOWN}, healthpb.HealthCheckResponse_SERVICE_UNKNOWN
+	if slices.Contains(healthServiceNames, request.GetService()) {
+		current, finalStatus = h.addWatcher(), healthpb.HealthCheckResponse_NOT_SERVING
+		defer h.removeWatcher()
+	}
+	for {
+		if current.status != healthpb.HealthCheckResponse_UNKNOWN {
+			if err := stream.Send(&healthpb.HealthCheckResponse{Status: current.status}); err != nil {
 				return err
 			}
-			sent = current
-		}
-		if isStopping {
-			return status.Error(codes.Unavailable, "the node is stopping")
 		}
 		select {
-		case <-time.After(healthWatchInterval):
+		case <-current.replaced:
+			current = current.next
 		case <-h.service.stopping.Done():
+			if current.status != finalStatus {
+				_ = stream.Send(&healthpb.HealthCheckResponse{Status: finalStatus}) // The stream fails either way.
+			}
+			return status.Error(codes.Unavailable, "the node is stopping")
 		case <-stream.Context().Done():
 			return status.FromContextError(stream.Context().Err()).Err()
 		}

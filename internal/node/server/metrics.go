@@ -91,6 +91,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge("closed", "1 while the region is closed after a restore.", convertBoolToFloat(nodeStatus.GetClosed()), nil)
 	sendGauge("slow", "1 while the node's machine stalls repeatedly, and late_ratio is at least 0.1.", convertBoolToFloat(nodeStatus.GetSlow()), nil)
+	sendGauge("gateway_withdrawn", "1 while the node is a slow gateway that fails its health checks.", convertBoolToFloat(nodeStatus.GetWithdrawalCause() != ""), nil)
 	sendGauge("late_ratio", "Share of the last 6 s in which the node's timers or syncs were overdue.", nodeStatus.GetLateShare(), nil)
 	sendGauge("alarms", "Number of active alarms.", float64(len(nodeStatus.GetAlarms())), nil)
 	sendGauge("configuration_version", "Version of the running configuration.", float64(nodeStatus.GetConfigurationVersion()), nil)

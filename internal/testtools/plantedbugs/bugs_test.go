@@ -35,6 +35,15 @@ var scenarioBugs = []plantedBug{
 	{"token_of_released_hold_stays_valid", "", []substitution{
 		{"base/config/consistency_token.go", "{ return period.HasSummaries }", "{ return false }"},
 	}},
+	{"withdraw_while_leases_run", "", []substitution{
+		{"core/withdrawal/planner.go", "} else if occupiedCount < limit {", "} else {"},
+	}},
+	{"withdraw_during_the_last_leaders_leases", "", []substitution{
+		{"core/withdrawal/planner.go", "nextPlanTime: now + leasePeriodCount*period", "nextPlanTime: now"},
+	}},
+	{"withdraw_without_capacity", "", []substitution{
+		{"core/withdrawal/planner.go", "work > utilization*", "work > 100*utilization*"},
+	}},
 	{"hand_back_to_slow_node", "", []substitution{
 		{"core/raftgroup/leader_choice.go", "return g.isAvoided(preferred) && ", "return false && "},
 	}},

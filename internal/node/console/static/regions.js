@@ -40,8 +40,10 @@ export function describeReadiness(nodes) {
 export const listSilentNodes = (report) => report.nodes.filter((node) => !node.report).map((node) => node.name);
 
 /** @type {(nodes: import('./samples.js').NodeRow[]) => string[]} texts such as "us-1 (48% of the time)" */
-export const describeSlowNodes = (nodes) => nodes.flatMap(({name, report}) =>
-  (report?.status.slow ? `${name} (${Math.round(100 * (report.status.late_share ?? 0))}% of the time)` : []));
+export const describeSlowNodes = (nodes) => nodes.flatMap(({name, report}) => {
+  if (report?.status.withdrawal_cause) return `${name} (withdrawn: ${report.status.withdrawal_cause})`;
+  return report?.status.slow ? `${name} (${Math.round(100 * (report.status.late_share ?? 0))}% of the time)` : [];
+});
 
 /**
  * A witness has no API. It has failed if nodes of its region answer, and none of them is connected to it.

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/withdrawal"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// withdrawalState is a node's part in the withdrawal of slow gateways.
+type withdrawalState struct {
+	// gateway is nil unless the node is one.
+	gateway *withdrawal.Gateway
+	// planner is that of plannerTerm, in which this node led the coordinator.
+	planner     *withdrawal.Planner
+	plannerTerm uint64
+}
+
+// reportGatewayLoad runs on a gateway at the end of each period of its lateness.Meter.
+func (h *Host) reportGatewayLoad() {
+	sample := withdrawal.Sample{RequestCount: h.requestCount}
+	if h.groupNode.meter.IsStalling() {
+		sample.StallShare = h.groupNode.meter.GetStallShare()
+	}
+	if h.options.SampleUtilization != nil {
+		sample.Utilization = h.options.SampleUtilization()
+	}
+	if h.options.GetStolenShare != nil {
+		sample.StolenShare = h.options.GetStolenShare()
+	}
+	// The report joins the next batch, if the coordinator's leader also leads a shard.
+	if report := h.withdrawal.gateway.ObservePeriod(h.Now, sample); report != nil && !h.isDraining() && h.HasLeader(h.GetCoordinatorGroup()) {
+		h.outbox.GetBackgroundEnvelope(h.GetCoordinatorGroup()).GatewayReport = report
+	}
+}
+
+// exchangeWithdrawals takes an envelope from this region.
+func (h *Host) exchangeWithdrawals(from config.NodeID, envelope *wire.Envelope) {
+	state := &h.withdrawal
+	if envelope.WithdrawalLease != nil && h.isGateway {
+		wasWithdrawn := h.isWithdrawn()
+		if state.gateway.ReceiveLease(envelope.WithdrawalLease); !wasWithdrawn && h.isWithdrawn() {
+			h.Counters["gateway_withdrawals"]++
+			h.Logger.Warn("this gateway is withdrawn", "cause", h.describeWithdrawal())
+		}
+	}
+	if envelope.GatewayReport == nil {
+		return
+	}
+	group := h.findGroup(h.GetCoordinatorGroup())
+	if !h.startup.running || group == nil || !group.IsRaftLeader() {
+		return
+	}
+	if state.plannerTerm != group.GetTerm() {
+		state.planner, state.plannerTerm = withdrawal.NewPlanner(h.Tuning.LatenessPeriod, h.Now), group.GetTerm()
+	}
+	if lease := state.planner.ReceiveReport(h.Now, from, envelope.GatewayReport); lease != nil {
+		group.ConfirmQuorum(func() { h.outbox.GetEnvelope(from, false).WithdrawalLease = lease })
+	}
+}
+
+func (h *Host) isWithdrawn() bool { return h.isGateway && h.withdrawal.gateway.IsWithdrawn(h.Now) }
+
+// describeWithdrawal returns NodeStatus.withdrawal_cause.
+func (h *Host) describeWithdrawal() string {
+	if !h.isWithdrawn() {
+		return ""
+	}
+	lostShare, medianShare := h.withdrawal.gateway.GetCause()
+	return fmt.Sprintf("its machine lost %.0f%% of its time, and the region's median gateway %.0f%%", 100*lostShare, 100*medianShare)
+}
