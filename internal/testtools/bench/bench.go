@@ -154,6 +154,8 @@ type run struct {
 	part workload.Part
 	// fleet is nil until the accounts are open, and in a part without load.
 	fleet fleet
+	// readinessPollers has the URLs of the nodes of the fleet's JSON clients as keys.
+	readinessPollers map[string]*readinessPoller
 	// payeeCluster sends the workload's reactions, and is nil without any. Its clients share no state with the payers'.
 	payeeCluster *sdkCluster
 
@@ -192,6 +194,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	defer r.cluster.closeConnections()
 	defer func() { r.fleet.closeConnections() }()
+	defer r.stopReadinessPollers()
 	if r.Spec.HasReactions() {
 		if r.payeeCluster, err = dialCluster(ctx, &r.Options); err != nil {
 			return nil, err

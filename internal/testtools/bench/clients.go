@@ -47,6 +47,8 @@ type ClientOptions struct {
 	PoolSize int
 	// ColdStart makes each client connect at its first request, instead of before the load.
 	ColdStart bool
+	// IgnoreHealth makes gRPC and JSON clients also use the nodes that fail their health checks.
+	IgnoreHealth bool
 }
 
 func (o *ClientOptions) validate(api Interface) error {
@@ -57,6 +59,8 @@ func (o *ClientOptions) validate(api Interface) error {
 		return fmt.Errorf("nodes-per-client is %d, expected at least 1", o.NodesPerClient)
 	case o.NodesPerClient > 0 && api == InterfaceSDK:
 		return errors.New("nodes-per-client is set with interface sdk, but applies only to grpc and json")
+	case o.IgnoreHealth && api == InterfaceSDK:
+		return errors.New("ignore-health is set with interface sdk, but applies only to grpc and json")
 	case !slices.Contains([]string{"", HTTP1, HTTP2}, o.HTTPVersion):
 		return fmt.Errorf("http is %q, expected %s or %s", o.HTTPVersion, HTTP1, HTTP2)
 	case o.HTTPVersion != "" && api != InterfaceJSON:
@@ -113,7 +117,7 @@ func (r *run) startFleet(ctx context.Context) error {
 		return nil
 	}
 	r.progress.StartPhase("connecting the clients", progress.UnknownTotal)
-	r.fleet = make(fleet, len(r.regions))
+	r.fleet, r.readinessPollers = make(fleet, len(r.regions)), map[string]*readinessPoller{}
 	for region, name := range r.regions {
 		first, end := getClientRange(r.part, name, max(r.ClientCount, 1))
 		for index := first; index < end; index++ {

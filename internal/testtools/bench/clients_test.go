@@ -44,6 +44,7 @@ func TestEveryClientHasItsOwnConnection(t *testing.T) {
 			options := newTestOptions(t, observer.ledger, "peak")
 			options.Interface, options.ClientOptions, options.Observer = test.api, test.clients, observer
 			options.ClientCount, options.Exclusive = clientCount, true
+			options.IgnoreHealth = test.api == InterfaceJSON // A readinessPoller has a connection too.
 			report, err := Run(t.Context(), options)
 			require.NoError(t, err)
 			require.Empty(t, report.Violations)

@@ -56,6 +56,9 @@ type http2Connection struct {
 	// commonFields follow the codec's fields in every request.
 	commonFields []hpack.HeaderField
 	dialer       pacedDialer
+	// With watchesHealth, each session has a healthWatch. unhealthySession is nil, or the open one whose node is not serving.
+	watchesHealth    bool
+	unhealthySession atomic.Pointer[http2Session]
 
 	// mutex also guards the state of the sessions.
 	mutex sync.Mutex
@@ -102,6 +105,7 @@ type http2Session struct {
 	nextStreamID uint32
 	streamLimit  int
 	sendWindow   int
+	watch        healthWatch
 	// isDraining means that the session takes no more calls, and isClosed that it has failed all of its own.
 	isDraining, isClosed bool
 }
@@ -209,7 +213,11 @@ func (s *http2Session) runWriter() {
 	// A write to a bytes.Buffer fails only for invalid arguments.
 	_ = s.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowSize})
 	_ = s.framer.WriteWindowUpdate(0, receiveWindowSize)
-	go func() { s.closeSession(s.readFrames()) }()
+	s.updateState(s.startWatchLocked)
+	go func() {
+		s.closeSession(s.readFrames())
+		s.unhealthySession.CompareAndSwap(s, nil) // Only a request makes the connection dial again.
+	}()
 	for content := s.takeOutput(nil); err == nil && content != nil; content = s.takeOutput(content) {
 		if _, err = s.socket.Write(content); err != nil {
 			s.closeSession(err)
@@ -222,7 +230,7 @@ func (s *http2Session) takeOutput(buffer []byte) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ; !s.isClosed && (!s.isDraining || len(s.streams) > 0); s.changed.Wait() {
-		for !s.isDraining && len(s.unsent) > 0 && len(s.streams) < s.streamLimit && s.sendWindow >= maxRequestBodySize {
+		for !s.isDraining && len(s.unsent) > 0 && len(s.streams) < s.getCallLimit() && s.sendWindow >= maxRequestBodySize {
 			call := s.unsent[0]
 			s.unsent[0], s.unsent = nil, s.unsent[1:]
 			if !call.isFinished.Load() {
@@ -250,9 +258,23 @@ func (s *http2Session) writeRequestLocked(call *http2Call) {
 	if call.consistencyToken != "" {
 		s.fieldBuffer = append(s.fieldBuffer, hpack.HeaderField{Name: "consistency-token", Value: call.consistencyToken, Sensitive: true})
 	}
+	s.streams[s.nextStreamID], call.sendDelay = call, time.Since(call.startTime)
+	s.writeStreamLocked(s.fieldBuffer, body)
+}
+
+// getCallLimit leaves a stream for the healthWatch.
+func (s *http2Session) getCallLimit() int {
+	if s.watchesHealth {
+		return s.streamLimit - 1
+	}
+	return s.streamLimit
+}
+
+// writeStreamLocked writes a whole request as the stream nextStreamID.
+func (s *http2Session) writeStreamLocked(fields []hpack.HeaderField, body []byte) {
 	s.headerBlock.Reset()
 	for _, isPseudo := range []bool{true, false} {
-		for _, field := range s.fieldBuffer {
+		for _, field := range fields {
 			if field.IsPseudo() == isPseudo {
 				_ = s.encoder.WriteField(field)
 			}
@@ -264,7 +286,7 @@ func (s *http2Session) writeRequestLocked(call *http2Call) {
 	if body != nil {
 		_ = s.framer.WriteData(s.nextStreamID, true, body)
 	}
-	s.streams[s.nextStreamID], s.sendWindow, call.sendDelay = call, s.sendWindow-len(body), time.Since(call.startTime)
+	s.sendWindow -= len(body)
 	if s.nextStreamID += 2; s.nextStreamID > math.MaxInt32 {
 		s.drainLocked()
 	}
@@ -278,6 +300,9 @@ func (s *http2Session) readFrames() error {
 		frame, err := framer.ReadFrame()
 		if err != nil {
 			return err
+		}
+		if streamID := frame.Header().StreamID; streamID != 0 && streamID == s.watch.streamID.Load() {
+			s.receiveWatchFrame(frame)
 		}
 		switch frame := frame.(type) {
 		case *http2.MetaHeadersFrame:

@@ -34,6 +34,8 @@ type unaryNode struct {
 	inFlightCount atomic.Int64
 	// avoidUntil is a time.Duration on the run's clock.
 	avoidUntil atomic.Int64
+	// isUnhealthy returns the result of the node's health check. It is nil with IgnoreHealth.
+	isUnhealthy func() bool
 }
 
 // unaryConnection calls one node through one Interface.
@@ -79,7 +81,16 @@ func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, erro
 			created.closeConnections()
 			return nil, fmt.Errorf("node %s: %w", nodes[index].Name, err)
 		}
-		created.nodes = append(created.nodes, &unaryNode{connection: connection})
+		node := &unaryNode{connection: connection}
+		switch {
+		case r.IgnoreHealth:
+		case r.Interface == InterfaceJSON:
+			node.isUnhealthy = r.getReadinessPoller(nodes[index], tlsConfig.Clone()).hasFailed.Load
+		default:
+			watching := connection.(*http2Connection)
+			watching.watchesHealth, node.isUnhealthy = true, watching.isUnhealthy
+		}
+		created.nodes = append(created.nodes, node)
 	}
 	return created, nil
 }
@@ -103,7 +114,8 @@ func (c *unaryClient) closeConnections() {
 	}
 }
 
-// chooseNode breaks ties at random, and chooses an avoided node only if all are avoided.
+// chooseNode breaks ties at random, and chooses an unhealthy or avoided node only if it has no other. An unhealthy one may still answer, so it
+// precedes an avoided one.
 func (c *unaryClient) chooseNode() (chosen *unaryNode) {
 	first, now, lowestCost := rand.IntN(len(c.nodes)), int64(c.clock.Now()), int64(math.MaxInt64)
 	for offset := range c.nodes {
@@ -111,6 +123,8 @@ func (c *unaryClient) chooseNode() (chosen *unaryNode) {
 		cost := node.inFlightCount.Load()
 		if node.avoidUntil.Load() > now {
 			cost = math.MaxInt32
+		} else if node.isUnhealthy != nil && node.isUnhealthy() {
+			cost += math.MaxInt32 / 2
 		}
 		if cost < lowestCost {
 			chosen, lowestCost = node, cost
