@@ -5732,9 +5732,12 @@ type NodeStatus struct {
 	// The share of the last 6 s in which the node's timers or syncs were overdue.
 	LateShare float64 `protobuf:"fixed64,160,opt,name=late_share,json=lateShare,proto3" json:"late_share,omitempty"`
 	// The node's machine stalls repeatedly, and late_share is at least 0.1.
-	Slow          bool `protobuf:"varint,161,opt,name=slow,proto3" json:"slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slow bool `protobuf:"varint,161,opt,name=slow,proto3" json:"slow,omitempty"`
+	// If the node is a gateway that is withdrawn because it is slower than the region's others, the cause. It is then ready and
+	// answers every request, but is not serving.
+	WithdrawalCause string `protobuf:"bytes,170,opt,name=withdrawal_cause,json=withdrawalCause,proto3" json:"withdrawal_cause,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -5912,6 +5915,13 @@ func (x *NodeStatus) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *NodeStatus) GetWithdrawalCause() string {
+	if x != nil {
+		return x.WithdrawalCause
+	}
+	return ""
 }
 
 type Operation struct {
@@ -7330,7 +7340,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xeb\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x97\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -7356,7 +7366,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\agateway\x18Q \x01(\bR\agateway\x12\x1e\n" +
 	"\n" +
 	"late_share\x18\xa0\x01 \x01(\x01R\tlateShare\x12\x13\n" +
-	"\x04slow\x18\xa1\x01 \x01(\bR\x04slow\x1a;\n" +
+	"\x04slow\x18\xa1\x01 \x01(\bR\x04slow\x12*\n" +
+	"\x10withdrawal_cause\x18\xaa\x01 \x01(\tR\x0fwithdrawalCause\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfd\a\n" +
