@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -299,8 +300,13 @@ func TestRolledBackCutOffRegionDoesNotSpendTwice(t *testing.T) {
 		if isCopiedInPartition {
 			r.changeNodeBlocks(1, r.us, r.eu)
 		}
+		copiedWinners := maps.Clone(r.termWinners)
 		r.withdrawAndRollBack(r.us[0], r.us...)
-		clear(r.termWinners) // No disk remembers the terms after the copies, so they can be won again. That is part of the known bug.
+		// No disk of us has the terms that it won after the copies, so only those can be won again. That is part of the known bug.
+		maps.DeleteFunc(r.termWinners, func(term groupTerm, _ termWinner) bool {
+			_, isCopied := copiedWinners[term]
+			return term.region == regionUS && !isCopied
+		})
 		r.changeNodeBlocks(1, r.us, r.eu)
 		startProcesses(r.us...)
 		r.runFor(3 * time.Second)
