@@ -42,21 +42,36 @@ func (c *Cluster) EncodeVector(timestamps token.Vector) token.Vector {
 	return timestamps
 }
 
-// AddWriteVector returns sent with the token of format 1 for a write of region. A restore below version.V4 has left no gap, so only the
-// configuration shows that a merge would hide a lost write.
+// AddWriteVector returns sent with the token of format 1 for a write of region.
 func (c *Cluster) AddWriteVector(sent token.Token, region int, timestamp uint64) token.Token {
 	var timestamps token.Vector
 	timestamps[region] = timestamp
-	written := c.EncodeVector(timestamps)
+	return c.AddVector(sent, c.EncodeVector(timestamps))
+}
+
+// AddVector is token.Token.AddVector for a node. A restore below version.V4 has left no gap, so only the configuration shows that a merge
+// would hide a lost write.
+func (c *Cluster) AddVector(sent token.Token, added token.Vector) token.Token {
 	for index, vector := range sent.Vectors {
-		_, isLost := c.Regions[region].Restore.DecodeToken(vector[region])
-		if merged, isValid := vector.Merge(written); isValid && !isLost {
+		if merged, isValid := vector.Merge(added); isValid && !c.hidesLostWrite(merged, vector) && !c.hidesLostWrite(merged, added) {
 			sent.Vectors[index] = merged
 			return sent
 		}
 	}
-	sent.Vectors = append(sent.Vectors, written)
+	sent.Vectors = append(sent.Vectors, added)
 	return sent
+}
+
+// hidesLostWrite reports whether merged has a valid component in place of a lost one of vector.
+func (c *Cluster) hidesLostWrite(merged, vector token.Vector) bool {
+	for region := range c.Regions {
+		restore := &c.Regions[region].Restore
+		_, wasLost := restore.DecodeToken(vector[region])
+		if _, isLost := restore.DecodeToken(merged[region]); wasLost && !isLost {
+			return true
+		}
+	}
+	return false
 }
 
 // IsForeignVector reports whether vector has a component that this cluster cannot have issued by now.

@@ -103,7 +103,7 @@ func includesSentToken(request *wire.Request) bool {
 }
 
 // parseSentToken returns the part of a response's token that comes from request.
-func parseSentToken(request *wire.Request, buffer *tokenBuffer) token.Token {
+func (c *Converter) parseSentToken(request *wire.Request, buffer *tokenBuffer) token.Token {
 	merged := token.Token{Positions: buffer[:0]}
 	if !includesSentToken(request) {
 		return merged
@@ -113,8 +113,9 @@ func parseSentToken(request *wire.Request, buffer *tokenBuffer) token.Token {
 	for _, position := range sent.Positions {
 		merged = merged.AddPosition(position)
 	}
-	// Only the configuration shows whether two vectors may be merged.
-	merged.Vectors = append(merged.Vectors, sent.Vectors...)
+	for _, vector := range sent.Vectors {
+		merged = c.getRunningCluster().AddVector(merged, vector)
+	}
 	return merged
 }
 
@@ -132,7 +133,7 @@ func (c *Converter) formatWriteToken(request *wire.Request, response *wire.Respo
 	cluster := c.getRunningCluster()
 	if cluster.GetClusterVersion() < version.V6 || response.Timestamp == 0 {
 		var buffer tokenBuffer
-		merged := parseSentToken(request, &buffer)
+		merged := c.parseSentToken(request, &buffer)
 		if response.Timestamp != 0 {
 			merged = cluster.AddWriteVector(merged, int(response.Origin), response.Timestamp)
 		}
@@ -152,7 +153,7 @@ func (c *Converter) formatWriteToken(request *wire.Request, response *wire.Respo
 		return written.String()
 	}
 	var buffer tokenBuffer
-	merged := parseSentToken(request, &buffer).AddPosition(written)
+	merged := c.parseSentToken(request, &buffer).AddPosition(written)
 	for _, payee := range payees {
 		written.PayeeShard = uint16(ids.GetShard(payee.To, cluster.ShardCount))
 		merged = merged.AddPosition(written)
@@ -163,7 +164,7 @@ func (c *Converter) formatWriteToken(request *wire.Request, response *wire.Respo
 // formatReadToken returns the consistency token for a session read that a replica has answered at state.
 func (c *Converter) formatReadToken(request *wire.Request, state *wire.Position) string {
 	var buffer tokenBuffer
-	merged, shardCount := parseSentToken(request, &buffer), c.getRunningCluster().ShardCount
+	merged, shardCount := c.parseSentToken(request, &buffer), c.getRunningCluster().ShardCount
 	shard := uint16(ids.GetShard(request.Account, shardCount))
 	merged = merged.AddPosition(token.Position{
 		Origin: c.ownOrigin, ShardCount: uint16(shardCount), Shard: shard, PayeeShard: shard,

@@ -15,6 +15,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -61,6 +62,41 @@ func TestTokenFollowsTheRestoreOfAnotherRegionOnly(t *testing.T) {
 		parsed, err := token.Parse(f.server.service.converter.formatWriteToken(new(wire.Request), &wire.Response{Origin: uint32(region), Timestamp: 9}))
 		require.NoError(t, err)
 		require.Equal(t, expected, parsed.Positions[0].RestoreCount)
+	}
+}
+
+// A client cannot merge elements of format 1, so its token would otherwise grow until every request is rejected.
+func TestResponseMergesTheSentTokensOfFormat1(t *testing.T) {
+	const timestamp = 1 << 60
+	request := &wire.Request{Operation: wire.Operation_DEPOSIT, Account: "us.a"}
+	for index := range uint64(token.MaxElements) {
+		request.ConsistencyToken = token.Join(request.ConsistencyToken, token.Vector{timestamp + index, timestamp - index}.String())
+	}
+	for _, clusterVersion := range []version.Number{version.V5, version.V6} {
+		cluster := newTestCluster()
+		cluster.ClusterVersion = clusterVersion
+		converter := NewConverter(cluster, 0)
+		for _, text := range []string{
+			converter.formatWriteToken(request, &wire.Response{Timestamp: timestamp}), converter.formatReadToken(request, new(wire.Position)),
+		} {
+			returned, err := token.Parse(text)
+			require.NoError(t, err)
+			require.Equal(t, []token.Vector{{timestamp + token.MaxElements - 1, timestamp}}, returned.Vectors)
+		}
+	}
+}
+
+func TestResponseKeepsALostTokenOfFormat1Apart(t *testing.T) {
+	const timestamp = 1 << 60
+	cluster := newTestCluster()
+	// A restore at cluster version 3 has no TokenShift.
+	cluster.Regions[1].Restore.LostPeriods = []config.LostPeriod{{After: timestamp, Until: timestamp + 10}}
+	lost, later := token.Vector{1: timestamp + 5}, token.Vector{1: timestamp + 20}
+	for _, sent := range [][]token.Vector{{lost, later}, {later, lost}} {
+		request := &wire.Request{Account: "us.a", ConsistencyToken: token.Token{Vectors: sent}.String()}
+		returned, err := token.Parse(NewConverter(cluster, 0).formatWriteToken(request, &wire.Response{Timestamp: timestamp}))
+		require.NoError(t, err)
+		require.Equal(t, sent, returned.Vectors)
 	}
 }
 
