@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// Handler is called on the connection's goroutine once a request's header has arrived, and must not block. It either ends the request
-// and returns nil, or sets MaxBodySize or IsStreamed. Every request must be ended, by a Response with IsLast or by Abort.
+// Handler is called on the connection's goroutine once a request's header has arrived, and must not block. It either returns nil, which
+// discards the body, or sets MaxBodySize or IsStreamed. Every request must be ended, by a Response with IsLast or by Abort.
 type Handler func(request *Request) Call
 
 // Call receives the events of a request. Its methods must not block.

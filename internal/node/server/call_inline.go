@@ -22,12 +22,8 @@ var inlineMethods = map[string]*inlineMethod{
 	"GetAccount": {wire.Operation_GET_ACCOUNT, false}, "GetPayment": {wire.Operation_GET_PAYMENT, false}, "GetHold": {wire.Operation_GET_HOLD, false},
 }
 
-const (
-	// maxInlineBodySize keeps the decoding of a large request from delaying the others of its connection.
-	maxInlineBodySize = 4 << 10
-	// rejectionGrid aligns the ends of long rejection delays, so that the rejections of a connection share a packet.
-	rejectionGrid = 50 * time.Millisecond
-)
+// maxInlineBodySize keeps the decoding of a large request from delaying the others of its connection.
+const maxInlineBodySize = 4 << 10
 
 // errPending is what an inline method returns if its call will respond by itself.
 var errPending = errors.New("the call has been submitted")
@@ -35,7 +31,6 @@ var errPending = errors.New("the call has been submitted")
 // inlineState is the part of a call that only an inline method uses. The call passes through invokeInline and submitInline, and then the
 // tasks below, of which only resultTask is on the usual path.
 type inlineState struct {
-	// submitted is nil if the call was rejected before it was decoded.
 	submitted [1]*wire.Request
 	response  *wire.Response
 	render    func(*wire.Response) any
@@ -45,14 +40,8 @@ type inlineState struct {
 	isInBackend atomic.Bool
 }
 
-// invokeInline rejects a call that would get no slot before it decodes the body, so that an overload leaves CPU time for the others.
 func (c *call) invokeInline(body []byte) {
-	c.timeout = c.options.selectTimeout(c)
-	if c.service.isRefused(c.method.inline, c.timeout) {
-		c.rejectInline(callLimitFailure)
-		return
-	}
-	c.body = body
+	c.body, c.timeout = body, c.options.selectTimeout(c)
 	if message, err := c.callMethod(c); !errors.Is(err, errPending) {
 		c.protocol.sendResponse(message, err)
 	}
@@ -130,29 +119,15 @@ func (t resultTask) Run() {
 // rejectInline responds after the delay of rejections.
 func (c *call) rejectInline(rejection *wire.Response) {
 	c.response = rejection
-	delay := c.service.beginRejectionDelay(c.receiveTime, c.timeout)
-	if delay <= 0 {
-		rejectionTask{c}.Run()
-		return
-	}
-	if delay > 2*rejectionGrid {
-		delay -= (c.service.getUptime() + delay) % rejectionGrid
-	}
-	time.AfterFunc(delay, func() { c.request.Schedule(rejectionTask{c}) })
+	c.service.scheduleRejection(c.request, rejectionTask{c}, c.receiveTime, c.timeout)
 }
 
 // rejectionTask ends the delay of a rejection.
 type rejectionTask struct{ *call }
 
 func (t rejectionTask) Run() {
-	s := t.service
-	s.delayedRejectionCount.Add(-1)
-	if t.submitted[0] != nil {
-		t.finishInline(t.response, ConvertError(t.response))
-		return
-	}
-	s.metrics.observeRequests(requestClass{operation: t.method.inline.operation, code: wire.Code_OVERLOADED}, time.Since(t.receiveTime), 1)
-	t.protocol.sendResponse(nil, s.getLimitError())
+	t.service.delayedRejectionCount.Add(-1)
+	t.finishInline(t.response, ConvertError(t.response))
 }
 
 func (c *call) finishInline(response *wire.Response, err error) {

@@ -94,22 +94,6 @@ func (s *service) delayRejection(ctx context.Context, startTime time.Time, timeo
 	}
 }
 
-// isRefused reports whether a call of an inline method would get no slot.
-func (s *service) isRefused(method *inlineMethod, timeout time.Duration) bool {
-	return s.queue.isFull(getMaxWait(timeout)) && (!method.isWrite || !s.queue.hasWriteReserve())
-}
-
-// rejectOnArrival returns the error of a call that would get neither a slot nor a delayed rejection, and otherwise nil. It precedes even
-// the authentication: such calls are most of a large overload, and what they cost is lost to the others.
-func (s *service) rejectOnArrival(method *method) *limitError {
-	delayedCount := s.delayedRejectionCount.Load()
-	if delayedCount == 0 || method == nil || method.inline == nil || delayedCount+s.queue.getActiveCount() < maxOpenCalls || !s.isRefused(method.inline, DefaultTimeout) {
-		return nil
-	}
-	s.metrics.observeRequests(requestClass{operation: method.inline.operation, code: wire.Code_OVERLOADED}, 0, 1)
-	return s.getLimitError()
-}
-
 // limitError is the status of callLimitFailure with its encodings, which cost more than the rest of a rejection.
 type limitError struct {
 	status     *status.Status

@@ -35,6 +35,7 @@ const (
 	// maxUnreadStreamSize is the size of unread responses above which a stream receives no further message.
 	maxUnreadStreamSize = 4 << 20
 	grpcContentType     = "application/grpc"
+	grpcTimeoutHeader   = "grpc-timeout"
 )
 
 var (
@@ -86,8 +87,7 @@ func (r *grpcRouter) openCall(request *httpio.Request) httpio.Call {
 		return nil
 	}
 	method := r.methods[request.Target]
-	if rejection := r.service.rejectOnArrival(method); rejection != nil {
-		_ = request.Send(rejection.grpc)
+	if r.service.rejectOnArrival(request, method, true) {
 		return nil
 	}
 	c := new(grpcCall)
@@ -113,17 +113,25 @@ func (r *grpcRouter) openCall(request *httpio.Request) httpio.Call {
 type grpcCall struct{ call }
 
 func (c *grpcCall) parseTimeout() error {
-	const maxDigitCount, maxTimeout = 8, 100 * 365 * 24 * time.Hour
-	for _, text := range c.request.GetHeader("grpc-timeout") {
-		digitCount := len(text) - 1
-		count, err := strconv.ParseUint(text[:max(0, digitCount)], 10, 32)
-		if err != nil || digitCount > maxDigitCount || timeoutUnits[text[digitCount]] == 0 {
-			return newFieldError("grpc-timeout", text, "expected up to %d digits and a unit", maxDigitCount)
+	for _, text := range c.request.GetHeader(grpcTimeoutHeader) {
+		timeout, err := parseGRPCTimeout(text)
+		if err != nil {
+			return err
 		}
-		unit := timeoutUnits[text[digitCount]]
-		c.deadline = time.Now().Add(min(time.Duration(count), maxTimeout/unit) * unit)
+		c.deadline = time.Now().Add(timeout)
 	}
 	return nil
+}
+
+func parseGRPCTimeout(text string) (time.Duration, error) {
+	const maxDigitCount, maxTimeout = 8, 100 * 365 * 24 * time.Hour
+	digitCount := len(text) - 1
+	count, err := strconv.ParseUint(text[:max(0, digitCount)], 10, 32)
+	if err != nil || digitCount > maxDigitCount || timeoutUnits[text[digitCount]] == 0 {
+		return 0, newFieldError(grpcTimeoutHeader, text, "expected up to %d digits and a unit", maxDigitCount)
+	}
+	unit := timeoutUnits[text[digitCount]]
+	return min(time.Duration(count), maxTimeout/unit) * unit, nil
 }
 
 // parseMessagePrefix returns the size of the message that follows.

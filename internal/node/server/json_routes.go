@@ -115,8 +115,7 @@ func (r *jsonRouter) openCall(request *httpio.Request) httpio.Call {
 	if route == nil {
 		return httpio.ServeStandard(request, r.others)
 	}
-	if rejection := r.service.rejectOnArrival(route.method); rejection != nil {
-		_ = request.Send(rejection.json)
+	if r.service.rejectOnArrival(request, route.method, false) {
 		return nil
 	}
 	c := &jsonCall{route: route, segments: buffer, query: query}

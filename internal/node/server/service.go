@@ -38,6 +38,7 @@ type service struct {
 
 	queue                 callQueue
 	delayedRejectionCount atomic.Int64
+	rejections            rejectionSchedule
 	lastLimitError        atomic.Pointer[limitError]
 	slowRequests          slowRequestLog
 }
