@@ -65,6 +65,7 @@ type Index struct {
 	covered      uint64
 	nextRunID    uint64
 	lookupBuffer [lookupBlockCount * runBlockSize]byte
+	prefetched   prefetchedKeys
 
 	obsoleteNames []string // runs that were merged away, but that a durable checkpoint may list
 	removedCount  int      // names removed from the front of obsoleteNames so far
@@ -173,9 +174,12 @@ func (x *Index) findValues(key IndexKey, values []uint64, probeWeight uint64) ([
 	for _, table := range x.flushing {
 		values = table.findValues(key, values)
 	}
+	prefetchedMask := x.prefetched.getMask(key.Hash)
 	for _, r := range x.runs {
 		if r.orders.contains(key.Order) {
-			r.probeCount += probeWeight
+			if r.probeCount += probeWeight; r.excludedKeys&prefetchedMask != 0 {
+				continue
+			}
 			var err error
 			if values, err = r.findValues(key.Hash, values, x.lookupBuffer[:]); err != nil {
 				return values[:start], err

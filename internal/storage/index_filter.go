@@ -44,10 +44,15 @@ func (r *run) mayContain(hash, home uint64, buffer []byte) (bool, error) {
 	if err := readBlocks(r.file, r.name, r.seed, line, home, filterLineSize); err != nil {
 		return false, err
 	}
+	return admitsHash(line, hash), nil
+}
+
+// admitsHash reports whether all probes of hash are set in line. The bits are unpredictable, so it does not branch on them.
+func admitsHash(line []byte, hash uint64) bool {
+	var missingBits byte
 	for probe := range filterProbeCount {
-		if byteIndex, mask := getFilterBit(hash, probe); line[byteIndex]&mask == 0 {
-			return false, nil
-		}
+		byteIndex, mask := getFilterBit(hash, probe)
+		missingBits |= mask &^ line[byteIndex]
 	}
-	return true, nil
+	return missingBits == 0
 }

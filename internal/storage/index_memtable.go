@@ -35,6 +35,10 @@ func (r *orderRange) merge(other orderRange) {
 	}
 }
 
+func (r *orderRange) overlaps(other orderRange) bool {
+	return r.hasZero && other.hasZero || max(r.minimum, other.minimum, 1) <= min(r.maximum, other.maximum)
+}
+
 func (r *orderRange) contains(order uint64) bool {
 	if order == 0 {
 		return r.hasZero

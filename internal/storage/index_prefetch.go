@@ -1,22 +1,74 @@
 package storage
 
-import "runtime"
+import (
+	"runtime"
+	"slices"
+)
 
-// Prefetch loads the memtable slots that Find and Insert will read for hashes, so that their cache misses overlap.
-func (x *Index) Prefetch(hashes []uint64) {
-	x.active.prefetchSlots(hashes)
+// MaxPrefetchKeys is the limit on the keys of one Prefetch: the width of run.excludedKeys.
+const MaxPrefetchKeys = 32
+
+// prefetchedKeys holds the hashes of the last Prefetch, and its scratch space.
+type prefetchedKeys struct {
+	hashes [MaxPrefetchKeys]uint64
+	count  int
+	homes  [MaxPrefetchKeys]uint64
+	lines  [MaxPrefetchKeys][filterLineSize]byte
+}
+
+// getMask returns the bit of run.excludedKeys for hash, or 0 if the last Prefetch did not have it.
+func (p *prefetchedKeys) getMask(hash uint64) uint32 {
+	if index := slices.Index(p.hashes[:p.count], hash); index >= 0 {
+		return 1 << index
+	}
+	return 0
+}
+
+// Prefetch prepares Find and Insert for up to MaxPrefetchKeys keys, so that their cache misses overlap. It loads their memtable
+// slots, and probes the mapped filters. It changes no result.
+func (x *Index) Prefetch(keys []IndexKey) {
+	prefetched := &x.prefetched
+	prefetched.count = len(keys)
+	var orders orderRange
+	for index, key := range keys {
+		prefetched.hashes[index] = key.Hash
+		orders.add(key.Order)
+	}
+	x.active.prefetchSlots(keys)
 	for _, table := range x.flushing {
-		table.prefetchSlots(hashes)
+		table.prefetchSlots(keys)
+	}
+	for _, r := range x.runs {
+		if r.excludedKeys = 0; !r.isCompact && r.orders.overlaps(orders) {
+			r.excludeKeys(prefetched)
+		}
 	}
 }
 
-func (m *memtable) prefetchSlots(hashes []uint64) {
+// excludeKeys sets r.excludedKeys. It leaves a line that is damaged, unreadable or not mapped to Find.
+func (r *run) excludeKeys(prefetched *prefetchedKeys) {
+	homes, homeBlockCount := prefetched.homes[:prefetched.count], r.getHomeBlockCount()
+	for index := range homes {
+		homes[index] = getHomeBlock(prefetched.hashes[index]&storedHashMask, homeBlockCount)
+	}
+	if mapper, canMap := r.file.(prefixMapper); !canMap || !mapper.gatherLines(prefetched.lines[:], homes) {
+		return
+	}
+	for index, home := range homes {
+		line := prefetched.lines[index][:]
+		if !admitsHash(line, prefetched.hashes[index]) && verifyTrailer(line, r.seed+uint32(home)) == nil {
+			r.excludedKeys |= 1 << index
+		}
+	}
+}
+
+func (m *memtable) prefetchSlots(keys []IndexKey) {
 	if len(m.slots) == 0 {
 		return
 	}
 	var touched uint32
-	for _, hash := range hashes {
-		touched |= m.slots[m.getHomeSlot(hash)]
+	for _, key := range keys {
+		touched |= m.slots[m.getHomeSlot(key.Hash)]
 	}
 	runtime.KeepAlive(touched)
 }

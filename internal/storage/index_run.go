@@ -45,6 +45,8 @@ type run struct {
 	limit uint64
 	// probeCount is the number of lookups in the run since it was written or opened.
 	probeCount uint64
+	// excludedKeys has a bit for each key of the last Index.Prefetch that the filter does not admit.
+	excludedKeys uint32
 }
 
 func (r *run) getHomeBlockCount() uint64 {

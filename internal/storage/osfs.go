@@ -234,7 +234,7 @@ func (file *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	file.mutex.RLock()
 	defer file.mutex.RUnlock()
 	isMapped := offset >= 0 && offset < int64(len(file.mapping)) && len(buffer) <= len(file.mapping[offset:])
-	if isMapped && copyMapped(buffer, file.mapping[offset:]) {
+	if isMapped && readMapped(func() { copy(buffer, file.mapping[offset:]) }) {
 		return len(buffer), nil
 	}
 	return file.File.ReadAt(buffer, offset) // After a fault, the system call returns its cause.

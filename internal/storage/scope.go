@@ -127,6 +127,11 @@ func (f *scopedFile) Close() error {
 	return f.File.Close()
 }
 
+func (f *scopedFile) gatherLines(lines [][filterLineSize]byte, lineNumbers []uint64) bool {
+	mapper, ok := f.File.(prefixMapper)
+	return ok && mapper.gatherLines(lines, lineNumbers)
+}
+
 func (f *scopedFile) mapPrefix(length int64) error {
 	if mapper, ok := f.File.(prefixMapper); ok {
 		return mapper.mapPrefix(length)

@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage"
 )
 
 // applyWrite decides a write: it loads, checks every refusal, and only then changes state.
@@ -216,12 +217,12 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 // prefetchWrites loads the accounts and index slots of writes.
 func (l *Ledger) prefetchWrites(writes []Write) {
 	var prefetcher accounts.Prefetcher
-	var indexHashes [accounts.PrefetchBatchSize]uint64
+	var indexKeys [accounts.PrefetchBatchSize]storage.IndexKey
 	for index := range writes {
 		prefetcher.Add(&l.Accounts, writes[index].AccountID)
-		indexHashes[index] = lookup.NewPaymentKey(prefetcher.GetIDHash(index), l.options.Region, &writes[index].PaymentName).Hash
+		indexKeys[index] = lookup.NewPaymentKey(prefetcher.GetIDHash(index), l.options.Region, &writes[index].PaymentName).IndexKey
 	}
-	l.Index.Keys.Prefetch(indexHashes[:len(writes)])
+	l.Index.Keys.Prefetch(indexKeys[:len(writes)])
 	prefetcher.Load()
 }
 
