@@ -169,10 +169,16 @@ func (f *splitFile) getLastPart() *osFile {
 	return f.getKnownPart(len(f.later))
 }
 
-func (f *splitFile) GetID() FileID   { return f.getLastPart().GetID() }
-func (f *splitFile) isDeleted() bool { return f.getLastPart().isDeleted() }
-func (f *splitFile) Sync() error     { return f.visitParts((*osFile).Sync) }
-func (f *splitFile) Close() error    { return f.visitParts((*osFile).Close) }
+// isDeleted requires that of every part. A copy to the file's name shares the remaining ones, so freeing those would damage it.
+func (f *splitFile) isDeleted() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.osFile.isDeleted() && !slices.ContainsFunc(f.later, func(part *osFile) bool { return !part.isDeleted() })
+}
+
+func (f *splitFile) GetID() FileID { return f.getLastPart().GetID() }
+func (f *splitFile) Sync() error   { return f.visitParts((*osFile).Sync) }
+func (f *splitFile) Close() error  { return f.visitParts((*osFile).Close) }
 
 // visitParts does not hold f.mutex during visit, which may block.
 func (f *splitFile) visitParts(visit func(*osFile) error) error {
