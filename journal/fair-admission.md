@@ -36,12 +36,13 @@ Real processes: one region of three one-core nodes, 5,000 transfers/s beside the
 | Before | 0.141, 0.261 | 318, 271 |
 | 1 ms | 0.976 | 158 |
 | 2 ms | 0.982, 0.966 | 205, 184 |
-| **3 ms** | 0.984, 0.966 | 285, 163 (with a gateway in the cluster) |
+| **3 ms** | 0.984, 0.966, 0.991, 0.971, 0.981 | 285, 163, 184, 166, 205 |
 | 4 ms | 0.963, 0.965, 0.929, 0.969 | 204, 226, 236, 244 |
 | 8 ms | 0.786 | 247 |
 | Before, with a second region | 0.604 | 281 |
 | **3 ms**, with a second region | 0.985 | 289 |
 
+Alone, the payroll confirmed 350,000, 286,000 and 318,000/s before, and 262,000, 293,000 and 312,000/s after, in alternation.
 An import of 2,000,000 accounts took 7.6 s before and 7.2 s after, alone. Beside the transfers it took 9.3 and 11.2 s, and they had 0.595 and 0.969.
 
 ## What failed

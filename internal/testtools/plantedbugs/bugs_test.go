@@ -17,6 +17,9 @@ var ignoreStaleDisk = substitution{
 
 // scenarioBugs need orders of events that the simulator rarely draws. Scenario files and scripted runs catch them.
 var scenarioBugs = []plantedBug{
+	{"oldest_debit_takes_every_credit", "", []substitution{
+		{"core/shard/borrow/recent_debits.go", "maxRecentDebits = 32", "maxRecentDebits = 0"},
+	}},
 	{"backlog_delays_other_clients", "", []substitution{
 		{"core/shard/admission/queue.go", "client{operation.Caller, operation.Client, ", "client{call.Caller{}, 0, "},
 	}},

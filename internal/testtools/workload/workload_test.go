@@ -228,7 +228,7 @@ func TestErrorsNameTheFieldAndValue(t *testing.T) {
 	_, err = New(spec, Options{Regions: testRegions, AccountCount: 1})
 	require.ErrorContains(t, err, "accounts is 1")
 	_, err = Load("missing")
-	require.ErrorContains(t, err, "bulk, card, circular, hot, merchant, payee, peak, retail")
+	require.ErrorContains(t, err, "bulk, card, circular, clearing, dry-payer, hot, merchant, payday, payee, payroll, peak, retail")
 }
 
 func FuzzParse(f *testing.F) {

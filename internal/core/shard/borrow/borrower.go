@@ -111,8 +111,10 @@ type debitQueue struct {
 	reviewState
 	// reserve is the sum of the debits that wait for rights, and largestBorrow the largest of those that have responsive lenders.
 	reserve, largestBorrow int64
-	isDue                  bool
-	requestTime            time.Duration
+	// executingAmount is the sum of the debits in debitExecuting. It may wrap around.
+	executingAmount int64
+	isDue           bool
+	requestTime     time.Duration
 	// arrivalTime is that of the last new debit.
 	arrivalTime time.Duration
 	// requests is indexed by donor.
@@ -231,6 +233,7 @@ func (b *Borrower) isBorrowing(key postings.AccountKey) bool {
 func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountKey, amount int64) {
 	if operation.IsQueued {
 		debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
+		debit.finishExecution()
 		debit.state, debit.amount = debitUncovered, amount
 		b.markDue(debit.queue)
 		return
@@ -278,6 +281,7 @@ func (b *Borrower) DequeueDebit(operation *call.Operation) {
 		return
 	}
 	debit := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
+	debit.finishExecution()
 	if debit.state, operation.IsQueued = debitEnded, false; debit.releaseWatch != nil {
 		debit.releaseWatch()
 	}

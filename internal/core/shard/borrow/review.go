@@ -56,6 +56,7 @@ func (q *debitQueue) appendDebit(debit *waitingDebit) {
 // covers, refuses those that nothing covers, and asks for the rights that the rest need.
 func (b *Borrower) reviewQueue(queue *debitQueue) {
 	pass := b.startReview(queue)
+	pass.local -= b.payRecentDebits(queue, pass.local)
 	if len(queue.debits) <= shortQueueLength+visitsPerArrival*queue.arrivalCount+int((b.turn.Now-queue.completeReviewTime)/visitInterval) {
 		b.reviewAllDebits(queue, &pass)
 	} else {
@@ -146,9 +147,7 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 	}
 	if debit.state == debitExecuting || debit.amount <= pass.local-queue.getReserve(debit.amount) {
 		if debit.state != debitExecuting {
-			debit.state = debitExecuting
-			debit.proposalCount++
-			b.proposeWrite(debit.operation, pb.Reason_none, 0)
+			b.executeDebit(debit)
 		}
 		pass.local, pass.obtainable = max(0, pass.local-debit.amount), max(0, pass.obtainable-debit.amount)
 		return
