@@ -2,7 +2,7 @@
 // a wire.Request, and passes it to a Backend.
 //
 // To add a route: declare it in ledger.proto and api/openapi.yaml, add a Convert method in convert.go and a method in
-// service.go. For the Execute stream, add a case to ConvertOperation too.
+// service.go. For the Execute stream, add a case to ConvertOperation too. A frequent method belongs in inlineMethods.
 package server
 
 import (

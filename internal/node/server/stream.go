@@ -48,8 +48,8 @@ type completion struct {
 // waits that long after a message, unless every operation is complete: results then take no more messages than the
 // requests did. On a stream that the node paces, only results that are not urgent wait (pace.Advice.IsUrgent).
 //
-// An operation counts as in flight until its result is sent. At the limit the receiver stops reading, and HTTP/2 flow
-// control blocks the client, which also bounds the memory held for a client that does not read its results.
+// An operation counts as in flight until its result is sent. At the limit, and while the client leaves its results unread, the
+// receiver stops reading, and HTTP/2 flow control blocks the client.
 type executeStream struct {
 	service *service
 	stream  pb.Ledger_ExecuteServer
