@@ -8,14 +8,7 @@ func addMachineCounters(counters map[string]uint64, procPath string) {
 	if err != nil {
 		return
 	}
-	if statistics, err := proc.Stat(); err == nil {
-		cpu := statistics.CPUTotal
-		counters["machine_cpu_microseconds"] = uint64((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ) * 1e6)
-		counters["machine_stolen_microseconds"] = uint64(cpu.Steal * 1e6)
-		counters["machine_disk_wait_microseconds"] = uint64(cpu.Iowait * 1e6)
-		counters["machine_cpus"] = uint64(len(statistics.CPU))
-		counters["machine_context_switches"] = statistics.ContextSwitches
-	}
+	addMachineCPUCounters(counters, proc)
 	devices, err := proc.NetDev()
 	if err != nil {
 		return
@@ -28,4 +21,18 @@ func addMachineCounters(counters map[string]uint64, procPath string) {
 		}
 	}
 	counters["machine_packets_sent"], counters["machine_packets_received"] = busiest.TxPackets, busiest.RxPackets
+}
+
+// addMachineCPUCounters sets the machine_* counters of /proc/stat, or none if that is unreadable.
+func addMachineCPUCounters(counters map[string]uint64, proc procfs.FS) {
+	statistics, err := proc.Stat()
+	if err != nil {
+		return
+	}
+	cpu := statistics.CPUTotal
+	counters["machine_cpu_microseconds"] = uint64((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ) * 1e6)
+	counters["machine_stolen_microseconds"] = uint64(cpu.Steal * 1e6)
+	counters["machine_disk_wait_microseconds"] = uint64(cpu.Iowait * 1e6)
+	counters["machine_cpus"] = uint64(len(statistics.CPU))
+	counters["machine_context_switches"] = statistics.ContextSwitches
 }

@@ -20,22 +20,27 @@ func watchUtilization(ctx context.Context, stages *stageTimes) (sampleUtilizatio
 	requests := make(chan struct{}, 1)
 	go func() {
 		previous, previousTime := map[string]uint64{}, time.Now()
+		proc, err := procfs.NewDefaultFS()
+		ownsMachine := err == nil
 		for {
 			select {
 			case <-ctx.Done():
 				return
 			case <-requests:
 			}
-			counters, now := map[string]uint64{}, time.Now()
+			now := time.Now()
 			if now.Sub(previousTime) < minUtilizationPeriod {
 				continue
 			}
-			addProcessCounters(counters, nil)
-			addMachineCounters(counters, procfs.DefaultMountPoint)
-			if counters["machine_cpus"] > uint64(runtime.NumCPU()) { // The process is pinned, and the other cores are not its own.
-				counters["machine_cpu_microseconds"], counters["machine_stolen_microseconds"] = 0, 0
+			counters := map[string]uint64{
+				"cpu_microseconds": uint64(readCPUTime().Microseconds()), "stage_turn_microseconds": stages.turn.nanoseconds.Load() / 1000,
 			}
-			stages.addCounters(counters)
+			if ownsMachine {
+				addMachineCPUCounters(counters, proc)
+			}
+			if counters["machine_cpus"] > uint64(runtime.NumCPU()) { // The process is pinned, and the other cores are not its own.
+				ownsMachine, counters["machine_cpu_microseconds"], counters["machine_stolen_microseconds"] = false, 0, 0
+			}
 			latestBits.Store(math.Float64bits(computeUtilization(previous, counters, now.Sub(previousTime))))
 			stolenBits.Store(math.Float64bits(computeStolenShare(previous, counters, now.Sub(previousTime))))
 			previous, previousTime = counters, now
