@@ -25,6 +25,8 @@ const (
 	// delay the other shards of its node (journal/failover.md).
 	resendsPerStep = 8
 	slotBits       = 24
+	// The slots are sparse if they exceed minTrimmedSlotCount, and maxSlotsPerCall for each pending call.
+	minTrimmedSlotCount, maxSlotsPerCall = 64, 8
 )
 
 // responseHandler receives the response to the request with the given index.
@@ -222,6 +224,24 @@ func (r *Router) Tick() {
 			r.markCallBlocked(call)
 		}
 	}
+	r.trimSlots()
+}
+
+// trimSlots shortens a sparse r.slots, so that the sweeps after a burst take time for the pending calls only. It removes the free slots
+// at the end, and makes the next calls take the lowest ones.
+func (r *Router) trimSlots() {
+	if len(r.slots) <= max(minTrimmedSlotCount, maxSlotsPerCall*r.countPending()) {
+		return
+	}
+	for len(r.slots) > 0 && r.slots[len(r.slots)-1].id == 0 {
+		r.slots = r.slots[:len(r.slots)-1]
+	}
+	r.freeSlots = r.freeSlots[:0]
+	for slot := len(r.slots) - 1; slot >= 0; slot-- {
+		if r.slots[slot].id == 0 {
+			r.freeSlots = append(r.freeSlots, slot)
+		}
+	}
 }
 
 // markCallBlocked stops counting call toward the admission limits.
@@ -265,8 +285,8 @@ func (r *Router) OfferResends() {
 func (r *Router) resendCalls() (hasMore bool) {
 	count := min(len(r.resendIDs), resendsPerStep)
 	for _, id := range r.resendIDs[:count] {
-		if call := &r.slots[getCallSlot(id)]; call.id == id {
-			r.sendCall(call)
+		if slot := getCallSlot(id); slot < len(r.slots) && r.slots[slot].id == id {
+			r.sendCall(&r.slots[slot])
 		}
 	}
 	r.resendIDs = r.resendIDs[count:]

@@ -63,3 +63,36 @@ func TestPaymentLookupWithALostTokenFails(t *testing.T) {
 	response := submitAndAnswer(r, request, map[wire.Operation]*wire.Response{wire.Operation_GET_PAYMENT: {Code: wire.Code_NOT_FOUND}})
 	require.Equal(t, wire.Code_RESTORED, response.Code)
 }
+
+func TestSlotsShrinkAfterABurst(t *testing.T) {
+	const burstSize = 1000
+	r, answerCounts := newLeaderlessRouter(), map[int]int{}
+	startCall := func(index int) uint64 {
+		return r.addCall(0, new(wire.Request), time.Hour, index, func(index int, _ *wire.Response) { answerCounts[index]++ }).id
+	}
+	answerCalls := func(ids ...uint64) {
+		for _, id := range ids {
+			r.ReceiveReplies([]*wire.Reply{{Id: id, Response: new(wire.Response)}})
+		}
+		r.turn.Now += SweepInterval
+		r.Tick()
+	}
+	var ids []uint64
+	for index := range burstSize {
+		ids = append(ids, startCall(index))
+	}
+	answerCalls(ids[:burstSize-1]...)
+	require.Len(t, r.slots, burstSize)
+	laterID := startCall(burstSize)
+	answerCalls(ids[burstSize-1])
+	require.Len(t, r.slots, 1)
+
+	// Repeated replies and resends may name the removed slots.
+	r.resendIDs = ids[burstSize-1:]
+	require.False(t, r.resendCalls())
+	answerCalls(append(ids, laterID)...)
+	require.Zero(t, r.countPending())
+	for index := range burstSize + 1 {
+		require.Equal(t, 1, answerCounts[index], "call %d", index)
+	}
+}
