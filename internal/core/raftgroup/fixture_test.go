@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -144,6 +145,7 @@ func (n *testNode) GetEnvelope(to config.NodeID, _ bool) *wire.Envelope {
 }
 
 func (n *testNode) AppendRecord(_ uint32, base bool, record []byte) {
+	record = slices.Clone(record)
 	n.AfterSync(func() {
 		if base {
 			n.records = nil

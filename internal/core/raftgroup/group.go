@@ -45,7 +45,7 @@ type StateMachine interface {
 type Node interface {
 	// GetEnvelope returns the envelope that goes to a node at the end of this turn of the event loop.
 	GetEnvelope(to config.NodeID, bulk bool) *wire.Envelope
-	// AppendRecord adds a record to the write-ahead log. A base record supersedes the group's earlier ones.
+	// AppendRecord copies a record to the write-ahead log. A base record supersedes the group's earlier ones.
 	AppendRecord(group uint32, base bool, record []byte)
 	// AfterSync calls done once all appended records are durable.
 	AfterSync(done func())
@@ -114,6 +114,8 @@ type Group struct {
 	// pendingApplies wait for machine.CanApply, and for the end of applyDelay.
 	pendingApplies []*raftpb.Message
 	applyDelay     applyDelay
+	// recordBuffer holds the last record of entries, and is reused for the next.
+	recordBuffer []byte
 
 	now           time.Duration
 	timers        timers
@@ -321,7 +323,8 @@ func (g *Group) persistAppend(message *raftpb.Message) {
 	} else if mustSync {
 		// The commit index is stored only along with entries. That is enough to recover the membership they were
 		// proposed under.
-		g.Node.AppendRecord(g.Group, false, wire.Marshal(g.log.newRecord(message.Entries)))
+		g.recordBuffer = wire.MarshalInto(g.recordBuffer, g.log.newRecord(message.Entries))
+		g.Node.AppendRecord(g.Group, false, g.recordBuffer)
 	}
 	// Raft applies only entries that it has been told are in the log store. They are readable from it now, so an entry
 	// that the other replicas have committed need not wait for this disk. Every vote and acknowledgement does wait,
