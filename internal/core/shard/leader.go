@@ -49,6 +49,8 @@ type Leader struct {
 	group     leaderGroup
 	deferred  *deferredWrites
 	reply     call.ReplyFunc
+	// serveGetAccount is bound once, which saves two closures per read.
+	serveGetAccount continuation
 
 	admission     *admission.Queue
 	proposer      *proposal.Proposer
@@ -94,6 +96,8 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 		shard: state.GetShard(), ledger: state, group: group, deferred: deferred,
 	}
 	l.reply, l.hintFences = l.replyToCaller, newHintFences(state.GetClock())
+	replyWithAccount := l.replyWithAccount
+	l.serveGetAccount = func(operation *call.Operation) { l.serveAccountRead(operation, replyWithAccount) }
 	l.admission = admission.NewQueue(&context.Clock)
 	l.proposer = proposal.New(proposal.NewEnvironment(context), state, group, clock)
 	l.credits = credit.NewExchange(credit.NewEnvironment(context), l.outbox, state, l.proposer, group, l.reply)

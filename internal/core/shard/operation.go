@@ -65,8 +65,8 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	case wire.Operation_GET_PAYMENT:
 		l.servePaymentLookup(operation)
 	case wire.Operation_GET_ACCOUNT:
-		if serve := func(operation *call.Operation) { l.serveAccountRead(operation, l.replyWithAccount) }; !l.reader.DeferAccountRead(operation, serve) {
-			serve(operation)
+		if !l.reader.DeferAccountRead(operation, l.serveGetAccount) {
+			l.serveGetAccount(operation)
 		}
 	case wire.Operation_LIST_ENTRIES:
 		l.serveAccountRead(operation, l.reader.ReplyWithEntries)

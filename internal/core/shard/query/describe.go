@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,8 +70,8 @@ func (r *Reader) getPaymentID(record *postings.Record) string {
 	}
 }
 
-func (r *Reader) describeAccount(accountID string, account *accounts.Account) (_ *wire.AccountState, err error) {
-	// The sums are substrings of one allocation.
+func (r *Reader) describeAccount(state *wire.AccountState, accountID string, account *accounts.Account) (err error) {
+	// The currency and the sums are substrings of one allocation.
 	const typicalSumLength = 8
 	var text strings.Builder
 	text.Grow(typicalSumLength * (r.turn.RegionCount + 1))
@@ -80,10 +81,9 @@ func (r *Reader) describeAccount(accountID string, account *accounts.Account) (_
 		text.Write(sum.AppendDecimal(buffer[:0]))
 		return text.String()[start:]
 	}
-	state := &wire.AccountState{
-		Id: accountID, Currency: account.Currency.String(), Balance: formatSum(account.GetBalance()), Held: "0",
-		Frozen: account.Frozen, Shares: make([]string, r.turn.RegionCount),
-	}
+	text.WriteString(account.Currency.String())
+	state.Id, state.Currency, state.Held, state.Frozen = accountID, text.String(), "0", account.Frozen
+	state.Balance, state.Shares = formatSum(account.GetBalance()), slices.Grow(state.Shares, r.turn.RegionCount)[:r.turn.RegionCount]
 	if state.Available = state.Balance; account.Held.Clamp() != 0 {
 		state.Held, state.Available = formatSum(account.Held), formatSum(account.GetAvailable())
 	}
@@ -101,7 +101,7 @@ func (r *Reader) describeAccount(accountID string, account *accounts.Account) (_
 		_, err = r.ledger.Index.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
 		state.Annotation = opening.Annotation
 	}
-	return state, err
+	return err
 }
 
 // DescribePayment converts a requested posting or an expiry.

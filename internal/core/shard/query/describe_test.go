@@ -25,6 +25,9 @@ func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
 		[]string{state.Id, state.Currency, state.Balance, state.Held, state.Available})
 }
 
+// lastResponse makes the benchmark's responses escape to the heap, as a leader's do.
+var lastResponse *wire.Response
+
 func BenchmarkNewAccountResponse(b *testing.B) {
 	reader := Reader{turn: Environment{Topology: &turn.Topology{RegionCount: 5}}}
 	account, operation := accounts.Account{}, &call.Operation{Request: &wire.Request{Account: "us.account1"}}
@@ -32,6 +35,6 @@ func BenchmarkNewAccountResponse(b *testing.B) {
 		account.Shares[region] = money.NewSum(25000)
 	}
 	for b.Loop() {
-		_, _ = reader.NewAccountResponse(operation, &account)
+		lastResponse, _ = reader.NewAccountResponse(operation, &account)
 	}
 }

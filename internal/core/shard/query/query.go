@@ -47,8 +47,16 @@ func (r *Reader) StartAudit(operation *call.Operation) { r.auditor.StartAudit(op
 
 // NewAccountResponse returns the answer to GET_ACCOUNT for account.
 func (r *Reader) NewAccountResponse(operation *call.Operation, account *accounts.Account) (*wire.Response, error) {
-	state, err := r.describeAccount(operation.Account, account)
-	return &wire.Response{Accounts: []*wire.AccountState{state}}, err
+	// One allocation holds the response and its parts, unless the regions outnumber typicalRegionCount.
+	const typicalRegionCount = 5
+	parts := new(struct {
+		response wire.Response
+		accounts [1]*wire.AccountState
+		state    wire.AccountState
+		shares   [typicalRegionCount]string
+	})
+	parts.response.Accounts, parts.accounts[0], parts.state.Shares = parts.accounts[:], &parts.state, parts.shares[:0]
+	return &parts.response, r.describeAccount(&parts.state, operation.Account, account)
 }
 
 // ReplyWithPosition answers with the shard's applied cut and the end of its history.
@@ -139,7 +147,8 @@ func (r *Reader) describeAccountAt(accountID string, snapshot *audit.Snapshot) (
 		return nil, wire.NewFailure(wire.Code_UNAVAILABLE,
 			fmt.Sprintf("the freezes, rights regions or hints of account %q changed during the snapshot", accountID)), err
 	}
-	state, err := r.describeAccount(accountID, &account)
+	state := new(wire.AccountState)
+	err = r.describeAccount(state, accountID, &account)
 	if hintCount > 0 {
 		state.PlacementHints = r.describeHints(accountID, hints)
 	}
