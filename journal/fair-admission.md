@@ -29,7 +29,10 @@ wait for it. It now rejects only the clients that have an equal part of it, and 
 | 8 ms | 0.913, 44 | 0.981, 48 | 0.961, 59 |
 | Unlimited | 0.454, 60 | 0.440, 72 | 0.439, 72 |
 
-Real processes: one region of three one-core nodes, 5,000 transfers/s beside the payroll. The other cores of the machine were saturated, and the speed of a core varied by a third between runs.
+The delay was then at least half the base latency. Once gateways sent [unaligned batches](gateway-batches.md), their route had 0.983 at 45,000/s, and 0.985 with 2 ms. With a quarter of the base latency, the three
+routes have 1.000, 1.000 and 0.995, at 29,000, 26,000 and 43,000/s.
+
+Real processes, before that change: one region of three one-core nodes, 5,000 transfers/s beside the payroll. The other cores of the machine were saturated, and the speed of a core varied by a third between runs.
 
 | Code | Others on time | Batch, thousands/s |
 | --- | --- | --- |

@@ -109,7 +109,7 @@ func TestWindowAddsAFixedDelayToTheBaseLatency(t *testing.T) {
 			l.sendWrites(2, wire.Operation_DEPOSIT, 10)
 			l.commitEntry(baseLatency)
 		}
-		require.InEpsilon(t, baseLatency+max(sharedQueueDelay, baseLatency/2), l.runBatch(baseLatency, writeCost, 10), 0.35, "beside a light client")
+		require.InEpsilon(t, baseLatency+max(sharedQueueDelay, baseLatency/4), l.runBatch(baseLatency, writeCost, 10), 0.35, "beside a light client")
 		require.InEpsilon(t, baseLatency+exclusiveQueueDelay, l.runBatch(baseLatency, writeCost, 0), 0.35, "alone")
 		require.Greater(t, l.window.size, initialWindowSize)
 	}

@@ -9,10 +9,10 @@ const (
 	initialWindowSize = 1 << 9
 	maxWindowSize     = 1 << 14
 	windowPeriod      = 50 * time.Millisecond
-	// sharedQueueDelay is what a client with a backlog may add to the commits of the others, unless half the base latency is more.
+	// sharedQueueDelay is what a client with a backlog may add to the commits of the others, unless a quarter of the base latency is more.
 	sharedQueueDelay = 3 * time.Millisecond
 	// exclusiveQueueDelay applies instead once every client has had a backlog for sharingLifetime. A cut takes a dozen commits,
-	// so a longer delay would hold up replication.
+	// so a longer delay would hold up replication. Half the base latency applies if that is more.
 	exclusiveQueueDelay = 30 * time.Millisecond
 	sharingLifetime     = time.Second
 	// baseLatencyPeriods is the length of the moving average that gives the base latency.
@@ -46,12 +46,12 @@ func (w *window) observeCommit(now, latency time.Duration) {
 	if w.size == minWindowSize || w.peakCount <= minWindowSize {
 		w.baseLatency += (meanLatency - w.baseLatency) / baseLatencyPeriods
 	}
-	delay := exclusiveQueueDelay
+	delay := max(exclusiveQueueDelay, w.baseLatency/2)
 	if now < w.sharedUntil {
-		delay = sharedQueueDelay
+		delay = max(sharedQueueDelay, w.baseLatency/4)
 	}
 	if w.wasFull {
-		factor := float64(w.baseLatency+max(delay, w.baseLatency/2)) / float64(meanLatency+1)
+		factor := float64(w.baseLatency+delay) / float64(meanLatency+1)
 		w.size = min(max(int(float64(w.size)*min(max(factor, 0.5), 1.25)), minWindowSize), maxWindowSize)
 	} else {
 		w.size += (initialWindowSize - w.size) / 2
