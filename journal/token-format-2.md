@@ -28,7 +28,8 @@ beside a later one until a read reports it, and every mechanism above is unneces
 | Progress | An offset in the credit stream, or a timestamp | A timestamp. Offsets restart after a doubling or a restore, and mean nothing in another region. |
 | Size | Widen the oldest positions to their region | Only as the last step. A region-wide position needs a cut, and cuts stop while any shard has no quorum. One payer's positions are widened to "all payees" instead, so its own account never needs one. |
 
-Below cluster version 6, nodes still return format 1. The new code treats a vector as one more element, and merges two only if no restore can lie between them. So it issues no marks, and only reads those of earlier releases.
+Below cluster version 6, nodes still return format 1. The new code treats a vector as one more element, and merges two only if no restore can lie between them. A write still joins its own vector with the sent one, under a loss mark if needed, since the previous release [reads only one element](bugs/previous-release-rejects-joined-token.md).
+A node also merges the vectors that a request sends, which no client can do: at first it returned them all, until a token passed the limit of 128 elements.
 
 The SDK sets `separate_tokens` on its batches. A result's token then covers only its own operation, so the SDK needs no second lookup to separate a payment's token from the call's, and no token can fail a write.
 

@@ -72,7 +72,9 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 		if regionName != "" {
 			lostName, rejected.Vectors = regionName, append(rejected.Vectors, vector)
 		}
-		replacement.Vectors = append(replacement.Vectors, c.EncodeVector(timestamps))
+		// The SDK of the previous release merges the replacement by the maximum, so only a higher loss mark ends a pending one.
+		lossMark := c.getLossMark(vector)
+		replacement.Vectors = append(replacement.Vectors, c.encodeMarkedVector(timestamps, lossMark+lossMark%2))
 	}
 	if lostName == "" {
 		return resolved, nil

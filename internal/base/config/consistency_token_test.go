@@ -9,6 +9,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
@@ -38,12 +39,47 @@ func TestLaterWriteKeepsTheLossOfItsToken(t *testing.T) {
 				sent, err := token.Parse(lostText)
 				require.NoError(t, err)
 				written := restored.AddWriteVector(restored.AddWriteVector(sent, 0, getTimestamp(110)), 0, getTimestamp(120))
-				require.Equal(t, 2, written.CountElements())
 				requireReplacement(t, restored, written.String(), 120)
 				requireReplacement(t, restored, token.Join(formatWriteTokens(restored, 120)[1], lostText), 120)
 			}
 		}
 	}
+}
+
+// The nodes and the SDK of the previous release reject a token with two elements.
+func TestWriteBelowVersion6ReturnsOneElement(t *testing.T) {
+	for _, regionCount := range []int{2, 14, 15, config.MaxRegions} {
+		for _, restoresAll := range []bool{false, true} {
+			atBackup := newClusterWithRegions(regionCount)
+			restored := restoreRegions(atBackup, restoresAll, 1, 100)
+			kept := restored.AddWriteVector(atBackup.AddWriteVector(token.Token{}, 0, getTimestamp(0)), 0, getTimestamp(120))
+			require.Equal(t, restored.AddWriteVector(token.Token{}, 0, getTimestamp(120)), kept)
+
+			lost := restored.AddWriteVector(atBackup.AddWriteVector(token.Token{}, 0, getTimestamp(50)), 0, getTimestamp(120))
+			requireOneElement := func(t require.TestingT) { require.Equal(t, 1, lost.CountElements()) }
+			if regionCount <= 14 {
+				requireOneElement(t)
+			} else {
+				knownbugs.ExpectFailure(t, "previous-release-rejects-joined-token", requireOneElement)
+			}
+		}
+	}
+}
+
+// The SDK of the previous release merges a replacement by the maximum, so a lower loss mark would fail all of its later reads.
+func TestReplacementRaisesThePendingLossMark(t *testing.T) {
+	restored := restoreRegions(newClusterWithRegions(2), false, 1, 100)
+	vector := restored.EncodeVector(token.Vector{getTimestamp(120)})
+	vector[3] = 3
+	_, err := resolveToken(t, restored, vector.String())
+	lost, isLost := errors.AsType[*config.LostTokenError](err)
+	require.True(t, isLost, "%v", err)
+	vector[3] = 4
+	require.Equal(t, vector.String(), lost.Replacement)
+
+	// The mark of a second loss must exceed that, also in a token that lacks it.
+	written := restoreRegions(restored, false, 110, 200).AddWriteVector(restored.AddWriteVector(token.Token{}, 0, getTimestamp(120)), 0, getTimestamp(210))
+	require.EqualValues(t, 5, written.Vectors[0][3])
 }
 
 func TestTokenFromAfterAnUnknownRestoreIsRetryable(t *testing.T) {

@@ -42,11 +42,39 @@ func (c *Cluster) EncodeVector(timestamps token.Vector) token.Vector {
 	return timestamps
 }
 
-// AddWriteVector returns sent with the token of format 1 for a write of region.
+// AddWriteVector returns sent with the token of format 1 for a write of region. The previous release reads only tokens of one element, so
+// the write joins the last vector of sent even across a restore, and a loss mark keeps the report of a lost write.
 func (c *Cluster) AddWriteVector(sent token.Token, region int, timestamp uint64) token.Token {
 	var timestamps token.Vector
-	timestamps[region] = timestamp
-	return c.AddVector(sent, c.EncodeVector(timestamps))
+	var lossMark uint64
+	if last := len(sent.Vectors) - 1; last >= 0 {
+		surviving, lostName := c.decodeVector(sent.Vectors[last], timestamp)
+		if lostName == "" || hasRoomForLossMark(len(c.Regions)) {
+			if lossMark = c.getLossMark(sent.Vectors[last]); lostName != "" {
+				// It must exceed every mark that was reported before the last restore.
+				lossMark = max(lossMark, 2*uint64(c.CountRestores())) | 1
+			}
+			timestamps, sent.Vectors = surviving, sent.Vectors[:last]
+		}
+	}
+	timestamps[region] = max(timestamps[region], timestamp)
+	return c.AddVector(sent, c.encodeMarkedVector(timestamps, lossMark))
+}
+
+func (c *Cluster) getLossMark(vector token.Vector) uint64 {
+	if !hasRoomForLossMark(len(c.Regions)) {
+		return 0
+	}
+	return vector[len(c.Regions)+1]
+}
+
+// encodeMarkedVector is EncodeVector with a lossMark, which is 0 unless the vector has room for one.
+func (c *Cluster) encodeMarkedVector(timestamps token.Vector, lossMark uint64) token.Vector {
+	vector := c.EncodeVector(timestamps)
+	if lossMark != 0 {
+		vector[len(c.Regions)+1] = lossMark
+	}
+	return vector
 }
 
 // AddVector is token.Token.AddVector for a node. A restore below version.V4 has left no gap, so only the configuration shows that a merge
@@ -102,7 +130,7 @@ func (c *Cluster) IsForeignVector(vector token.Vector, now time.Time) bool {
 // decodeVector returns the timestamps, by region, that cover all that survives of vector. lostName names a region that may have lost a write of it.
 func (c *Cluster) decodeVector(vector token.Vector, now uint64) (timestamps token.Vector, lostName string) {
 	historyID := vector[len(c.Regions)]
-	hasLossMark := hasRoomForLossMark(len(c.Regions)) && vector[len(c.Regions)+1]%2 == 1
+	hasLossMark := c.getLossMark(vector)%2 == 1
 	for index := range c.Regions {
 		region := &c.Regions[index]
 		timestamp, isLost := c.decodeComponent(&region.Restore, vector[index], historyID, now)

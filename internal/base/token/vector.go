@@ -11,8 +11,8 @@ import (
 )
 
 // Vector is a token of format 1, which clusters issue below version 6. It has a component per region, where 0 means no constraint. A
-// restore adds at least MinRestoreShift to the later timestamps of its region. The history ID, if any, follows the regions. Nodes of earlier
-// releases appended a loss mark, which is odd if a write has replaced a lost component.
+// restore adds at least MinRestoreShift to the later timestamps of its region. The history ID, if any, follows the regions. Then comes
+// a loss mark, which is odd if a write has replaced a lost component, and no read has reported that.
 //
 // The text is unpadded URL-safe base64 of: a version byte, a little-endian 16-bit mask of the nonzero components, those components as 8
 // little-endian bytes each, and a CRC-32 of the preceding bytes. The zero vector is "".
