@@ -5,14 +5,13 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/gatewayset"
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // nodeAdvice is what a node has said about itself in its last message.
 type nodeAdvice struct {
 	paceMicroseconds, loadPercent, stallPercent, streamCount atomic.Uint32
-	isNotServing                               atomic.Bool
+	isNotServing                                             atomic.Bool
 	// These belong to the stream's receiver.
 	leaderVersion, settingsDigest uint32
 }
@@ -42,9 +41,9 @@ func (n *node) adoptAdvice(batch *pb.ResultBatch) {
 // maxStreamCount bounds the delays that the client derives from a node's count.
 const maxStreamCount = 2000
 
-func (a *nodeAdvice) getLoad() int { return int(a.loadPercent.Load()) }
-
-func (a *nodeAdvice) isSlow() bool { return a.stallPercent.Load() >= gatewayset.SlowStallPercent }
+func (a *nodeAdvice) GetLoad() int         { return int(a.loadPercent.Load()) }
+func (a *nodeAdvice) GetStallPercent() int { return int(a.stallPercent.Load()) }
+func (a *nodeAdvice) GetStreamCount() int  { return int(a.streamCount.Load()) }
 
 func (a *nodeAdvice) getPace() time.Duration {
 	return min(time.Duration(a.paceMicroseconds.Load())*time.Microsecond, MaxBatchInterval)

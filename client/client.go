@@ -151,7 +151,7 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 			return nil, errors.Join(fmt.Errorf("node %s: %w", endpoint.Name, err), c.Close())
 		}
 	}
-	c.route.start(c, time.Now())
+	c.route.start(c, rand.Uint64(), time.Now())
 	c.monitor.ticker = time.NewTicker(tickInterval)
 	for _, node := range c.getNodes() {
 		c.goroutines.Go(node.maintainStream)

@@ -11,6 +11,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/gatewayset"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/pace"
 )
 
 const fleetStep = 100 * time.Millisecond
@@ -27,17 +28,15 @@ type modelFleet struct {
 	stallPercents, streamCounts, handshakeCounts, probeCounts []int
 	isDown                                                    []bool
 	loads                                                     []float64
-	// gatewaysByShard has the gateways that got operations in the last step. moveCount counts the changes of routes.
+	// gatewaysByShard has the gateways that got operations in the last step.
 	gatewaysByShard []map[int]bool
-	routes          map[[2]int]*node
-	moveCount       int
 }
 
 // newModelFleet returns a fleet that has run for 2 s, with four shards and gateways that are 55% busy on average.
 func newModelFleet(gatewayCount, clientCount int) *modelFleet {
 	const shardCount = 4
 	f := &modelFleet{
-		now: time.Now(), layout: gatewayset.Layout{GatewayCount: gatewayCount, ShardCount: shardCount}, routes: map[[2]int]*node{},
+		now: time.Now(), layout: gatewayset.Layout{GatewayCount: gatewayCount, ShardCount: shardCount},
 		shardLoads: slices.Repeat([]float64{55 * float64(gatewayCount) / shardCount}, shardCount), accountIDs: make([]string, shardCount),
 		stallPercents: make([]int, gatewayCount), streamCounts: make([]int, gatewayCount), handshakeCounts: make([]int, gatewayCount),
 		probeCounts: make([]int, gatewayCount), isDown: make([]bool, gatewayCount), loads: make([]float64, gatewayCount),
@@ -46,8 +45,8 @@ func newModelFleet(gatewayCount, clientCount int) *modelFleet {
 		accountID := fmt.Sprint("us.", number)
 		f.accountIDs[ids.GetShard(accountID, shardCount)] = accountID
 	}
-	for range clientCount {
-		c, status := newGatewayClient(gatewayCount, f.now), &pb.NodeStatus{ShardLeaders: make([]string, shardCount)}
+	for seed := range clientCount {
+		c, status := newSeededGatewayClient(gatewayCount, seed, f.now), &pb.NodeStatus{ShardLeaders: make([]string, shardCount)}
 		for index, gateway := range c.getNodes() {
 			gateway.name = fmt.Sprintf("us-gateway-%02d", index)
 			status.Nodes = slices.Insert(status.Nodes, 0, &pb.NodeAddress{Name: gateway.name, Gateway: true})
@@ -73,7 +72,7 @@ func (f *modelFleet) runFor(duration time.Duration) {
 // answerClient sends the advice of the client's primaries, and of the gateways that it has probed or connected to.
 func (f *modelFleet) answerClient(c *Client) {
 	for index, gateway := range c.getNodes() {
-		isPrimary := slices.ContainsFunc(c.route.table.Load().sets, func(set *gatewaySet) bool { return set.primary.Load() == gateway })
+		isPrimary := slices.ContainsFunc(f.accountIDs, func(accountID string) bool { return c.route.selectGateway(accountID, nil, 0) == gateway })
 		switch {
 		case !gateway.isSelected.Load():
 			continue
@@ -82,13 +81,15 @@ func (f *modelFleet) answerClient(c *Client) {
 			continue
 		case !gateway.isResponsive():
 			f.handshakeCounts[index]++
-		case gateway.isProbing():
+		case gateway.IsProbing():
 			f.probeCounts[index]++
 		case !isPrimary:
 			continue
 		}
+		stallShare := float64(f.stallPercents[index]) / 100
+		advice := pace.Advice{NodeState: pace.NodeState{Utilization: f.loads[index]/100 + stallShare, StallShare: stallShare}}
 		gateway.adoptAdvice(&pb.ResultBatch{
-			LoadPercent: uint32(int(f.loads[index]) + 3*f.stallPercents[index]), StallPercent: uint32(f.stallPercents[index]), StreamCount: uint32(f.streamCounts[index]),
+			LoadPercent: advice.GetLoadPercent(), StallPercent: advice.GetStallPercent(), StreamCount: uint32(f.streamCounts[index]),
 		})
 		gateway.takeAnswered(nil, nil)
 	}
@@ -102,14 +103,9 @@ func (f *modelFleet) measureLoads() {
 		f.loads[index] *= 1 - smoothingFactor
 	}
 	f.gatewaysByShard = []map[int]bool{{}, {}, {}, {}}
-	for clientIndex, c := range f.clients {
+	for _, c := range f.clients {
 		for shard, accountID := range f.accountIDs {
-			gateway, key := c.route.selectGateway(accountID, nil, 0), [2]int{clientIndex, shard}
-			if gateway != f.routes[key] {
-				f.routes[key] = gateway
-				f.moveCount++
-			}
-			if gateway != nil {
+			if gateway := c.route.selectGateway(accountID, nil, 0); gateway != nil {
 				f.loads[gateway.index] += smoothingFactor * f.shardLoads[shard] / float64(len(f.clients))
 				f.gatewaysByShard[shard][gateway.index] = true
 			}
@@ -120,10 +116,6 @@ func (f *modelFleet) measureLoads() {
 			}
 		}
 	}
-}
-
-func (f *modelFleet) isUsed(gateway int) bool {
-	return slices.ContainsFunc(f.gatewaysByShard, func(gateways map[int]bool) bool { return gateways[gateway] })
 }
 
 func (f *modelFleet) requireOnlyMembers(t *testing.T) {
@@ -147,12 +139,11 @@ func TestClientsUseOnlyTheSetOfAShardWithEqualLoads(t *testing.T) {
 func TestClientsLeaveASlowGatewayAndReturnAfterItsRecovery(t *testing.T) {
 	const slowIndex = 6
 	f := newModelFleet(17, 200)
-	f.stallPercents[slowIndex] = 15
-	f.runFor(3 * fleetStep)
-	require.False(t, f.isUsed(slowIndex))
+	f.stallPercents[slowIndex] = 30
+	f.runFor(2 * time.Second)
 	for range 45 {
 		f.runFor(time.Second)
-		require.Less(t, f.loads[slowIndex], 5.0)
+		require.Less(t, f.loads[slowIndex], 15.0)
 	}
 	require.Less(t, slices.Max(f.loads), 80.0, "loads %.0f", f.loads)
 	f.stallPercents[slowIndex] = 0
@@ -165,6 +156,7 @@ func TestClientsKeepTheirSetsIfAllGatewaysAreSlow(t *testing.T) {
 	for index := range f.stallPercents {
 		f.stallPercents[index] = 15
 	}
+	f.shardLoads = []float64{100, 100, 100, 100}
 	f.runFor(50 * time.Second)
 	f.requireOnlyMembers(t)
 }
@@ -175,12 +167,25 @@ func TestClientsLeaveASetThatIsLostOrSlow(t *testing.T) {
 		for index := range 3 {
 			f.isDown[index], f.stallPercents[index] = isDown, 30
 		}
-		f.runFor(time.Second)
+		f.shardLoads = []float64{120, 120, 120, 120}
+		f.runFor(5 * time.Second)
 		require.NotEmpty(t, f.gatewaysByShard[0])
-		require.False(t, f.isUsed(0) || f.isUsed(1) || f.isUsed(2))
-		f.runFor(15 * time.Second)
-		require.Less(t, slices.Max(f.loads), 92.0, "loads %.0f", f.loads) // The mean is 73.
+		require.Less(t, slices.Max(f.loads[:3]), 10.0, "loads %.0f", f.loads)
+		require.Less(t, slices.Max(f.loads), 80.0, "loads %.0f", f.loads)
 	}
+}
+
+func TestClientsReturnToSlowGatewaysBeforeTheOthersAreSaturated(t *testing.T) {
+	f := newModelFleet(16, 100)
+	for index := 0; index < len(f.stallPercents); index += 2 {
+		f.stallPercents[index] = 25
+	}
+	f.shardLoads = []float64{80, 80, 80, 80}
+	f.runFor(5 * time.Second)
+	require.Less(t, f.loads[0], 10.0, "loads %.0f", f.loads)
+	f.shardLoads = []float64{210, 210, 210, 210} // The healthy gateways alone would have 105%.
+	f.runFor(8 * time.Second)
+	require.Less(t, slices.Max(f.loads), 92.0, "loads %.0f", f.loads)
 }
 
 func TestBusyShardOverflowsToOtherSets(t *testing.T) {

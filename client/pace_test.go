@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/gatewayset"
 )
 
 func TestBatchIntervalFollowsTheNodeWithinItsLimits(t *testing.T) {
@@ -21,6 +23,10 @@ func TestBatchIntervalFollowsTheNodeWithinItsLimits(t *testing.T) {
 
 // newGatewayClient returns a client without goroutines or sockets, whose gateways have all answered.
 func newGatewayClient(gatewayCount int, now time.Time) *Client {
+	return newSeededGatewayClient(gatewayCount, 1, now)
+}
+
+func newSeededGatewayClient(gatewayCount, seed int, now time.Time) *Client {
 	c := &Client{options: Options{SilenceTimeout: DefaultSilenceTimeout, AttemptTimeout: DefaultAttemptTimeout, DisableLeaderRouting: true}}
 	nodes := make([]*node, gatewayCount)
 	for index := range nodes {
@@ -28,7 +34,7 @@ func newGatewayClient(gatewayCount int, now time.Time) *Client {
 		nodes[index].isGateway = true
 	}
 	c.nodes.Store(&nodes)
-	c.route.start(c, now)
+	c.route.start(c, uint64(seed), now)
 	for _, gateway := range nodes {
 		gateway.handleStreamStart()
 		gateway.takeAnswered(nil, nil)
@@ -37,24 +43,28 @@ func newGatewayClient(gatewayCount int, now time.Time) *Client {
 	return c
 }
 
-func (r *gatewayRoute) getFirstSet() *gatewaySet { return r.table.Load().sets[0] }
+// getPair returns the primary and the standby of a client with one set.
+func (r *gatewayRoute) getPair() (primary, standby *node) {
+	primary = r.selectGateway("", nil, 0)
+	return primary, r.selectGateway("", primary, 0)
+}
 
 func TestEarlyRepeatsAreBounded(t *testing.T) {
 	now := time.Now()
 	route := &newGatewayClient(3, now).route
-	primary, standby := route.getFirstSet().primary.Load(), route.getFirstSet().standby.Load()
-	standby.loadPercent.Store(maxRepeatLoadPercent)
+	primary, standby := route.getPair()
+	standby.loadPercent.Store(gatewayset.SaturatedPercent)
 	require.False(t, route.admitEarlyRepeat(primary, now), "at a saturated standby")
-	standby.loadPercent.Store(maxRepeatLoadPercent - 1)
+	standby.loadPercent.Store(gatewayset.SaturatedPercent - 1)
 	require.True(t, route.admitEarlyRepeat(primary, now))
-	require.False(t, route.admitEarlyRepeat(primary, now.Add(earlyRepeatInterval-1)))
-	require.True(t, route.admitEarlyRepeat(primary, now.Add(earlyRepeatInterval)))
+	require.False(t, route.admitEarlyRepeat(primary, now.Add(gatewayset.EarlyRepeatInterval-1)))
+	require.True(t, route.admitEarlyRepeat(primary, now.Add(gatewayset.EarlyRepeatInterval)))
 }
 
 func TestGatewayThatAnswersProbesKeepsItsSlowOperations(t *testing.T) {
 	for writeID, expectedProbeCount := range map[string]int{"": 10, "us.borrowing": 11} {
 		c := newGatewayClient(2, time.Now())
-		primary, probeCount := c.route.getFirstSet().primary.Load(), 0
+		primary, probeCount := c.route.selectGateway("", nil, 0), 0
 		primary.roundTrip, primary.isProbeUnsent = 0, false
 		require.True(t, primary.enqueueOperations([]*operation{{writeID: writeID, call: &call{ctx: t.Context(), startTime: time.Now()}}}, time.Now()))
 		for range 105 {
@@ -75,21 +85,22 @@ func TestClientsEvenOutTheLoadsOfGateways(t *testing.T) {
 	const gatewayCount, clientCount, slowIndex = 12, 240, 0
 	now, clients := time.Now(), make([]*Client, clientCount)
 	for index := range clients {
-		clients[index] = newGatewayClient(gatewayCount, now)
+		clients[index] = newSeededGatewayClient(gatewayCount, index, now)
 	}
 	var loads [gatewayCount]uint32
 	for range 600 {
 		clear(loads[:])
 		for _, c := range clients {
-			if loads[c.route.getFirstSet().primary.Load().index] += 3; c.route.getFirstSet().primary.Load().index == slowIndex {
+			if loads[c.route.selectGateway("", nil, 0).index] += 3; c.route.selectGateway("", nil, 0).index == slowIndex {
 				loads[slowIndex] += 3
 			}
 		}
 		now = now.Add(100 * time.Millisecond)
 		for _, c := range clients {
+			primary, standby := c.route.getPair()
 			// A client learns its standby's load only from a probe.
-			for _, gateway := range []*node{c.route.getFirstSet().primary.Load(), c.route.getFirstSet().standby.Load()} {
-				if gateway == c.route.getFirstSet().primary.Load() || gateway.isProbing() {
+			for _, gateway := range []*node{primary, standby} {
+				if gateway == c.route.selectGateway("", nil, 0) || gateway.IsProbing() {
 					gateway.loadPercent.Store(loads[gateway.index])
 					gateway.takeAnswered(nil, nil)
 				}

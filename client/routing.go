@@ -48,7 +48,7 @@ func (c *Client) selectNode(accountID string, previous *node, rotation uint32) *
 		case !candidate.isAvailable():
 		case !candidate.isGateway && candidate != previous:
 			return candidate
-		case fallback == nil || !fallback.isUsable():
+		case fallback == nil || !fallback.IsUsable():
 			fallback = candidate
 		}
 	}

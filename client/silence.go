@@ -42,7 +42,7 @@ func (s *silenceState) countTick() {
 	}
 }
 
-func (n *node) requestProbe() {
+func (n *node) RequestProbe() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if !n.isProbeActive {
@@ -56,7 +56,7 @@ func (n *node) requestProbeLocked() {
 	n.hasWork.notify()
 }
 
-func (n *node) isProbing() bool {
+func (n *node) IsProbing() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.isProbeActive

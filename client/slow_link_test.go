@@ -18,7 +18,7 @@ func newResponsiveNode() *node {
 	c := &Client{options: Options{SilenceTimeout: DefaultSilenceTimeout, AttemptTimeout: DefaultAttemptTimeout}}
 	n := newNode(c, 0, "us-1", new(connection))
 	c.nodes.Store(&[]*node{n})
-	n.setSelected(true)
+	n.SetSelected(true)
 	n.handleStreamStart()
 	n.takeAnswered(nil, nil)
 	n.roundTrip = time.Millisecond

@@ -29,8 +29,14 @@ const (
 	// A stream is busy if it sends busyBatchCount batches in one period, which timing.MaxBatchInterval still allows.
 	period         = 200 * time.Millisecond
 	busyBatchCount = 6
-	// With stallWeight, an idle gateway that loses a fifth of its time seems as loaded as a healthy one at peak.
-	stallWeight = 3
+	// With stallWeight, a gateway that loses a tenth of its time gets half the clients of a healthy one at peak. With maxStallLoad, a
+	// slow gateway still gets clients before the others are saturated. Its utilization includes the stolen time already.
+	stallWeight, maxStallLoad = 3, 0.25
+	// From quotaUtilization, a node's own work may exhaust its machine's CPU quota. It does not call itself slow for the stalls of the
+	// next quotaPeriodCount periods, or its clients would overload one gateway after another.
+	quotaUtilization, quotaPeriodCount = 0.75, 10
+	// maxQuotaStallShare is more than a quota takes.
+	maxQuotaStallShare = 0.22
 	// maxDirectStreamCount is the number of equally busy streams that a loaded leader serves itself.
 	maxDirectStreamCount = 8
 )
@@ -61,16 +67,23 @@ type Advice struct {
 	IsNotServing bool
 	// PrefersGateways means that the node is a loaded leader, and that the stream has a small share of its clients' operations.
 	PrefersGateways bool
+	// mayCauseStalls means that the node was recently above quotaUtilization.
+	mayCauseStalls bool
 }
 
 // GetLoadPercent returns the number by which clients compare gateways. A stall makes every payment in it late, so it counts for more
 // than the same time of work.
 func (a *Advice) GetLoadPercent() uint32 {
-	return uint32(100 * min(a.Utilization+stallWeight*a.StallShare, 1))
+	return uint32(100 * min(a.Utilization+min(stallWeight*a.StallShare, maxStallLoad), 1))
 }
 
 // GetStallPercent returns the number by which clients recognize a slow gateway.
-func (a *Advice) GetStallPercent() uint32 { return uint32(100 * a.StallShare) }
+func (a *Advice) GetStallPercent() uint32 {
+	if a.mayCauseStalls && a.StallShare < maxQuotaStallShare {
+		return 0
+	}
+	return uint32(100 * a.StallShare)
+}
 
 // Pacer advises the clients of a node's Execute streams. It is safe for concurrent use, and asks for nothing until SetNodeState.
 //
@@ -87,6 +100,8 @@ type Pacer struct {
 	// measured with about measuredStreamCount busy streams. More streams would overload the node before a sample shows it, so
 	// they reset the relief.
 	relief, measuredStreamCount float64
+	// quotaCountdown is the number of periods for which Advice.mayCauseStalls still holds.
+	quotaCountdown int
 }
 
 // Stream is a Pacer's state for one stream.
@@ -114,7 +129,9 @@ func (p *Pacer) SetNodeState(state NodeState) {
 	defer p.mutex.Unlock()
 	p.relief = min(p.relief+reliefStep, 1-getPressure(state.Utilization, relaxedUtilization, loadedUtilization))
 	state.Utilization = p.state.Utilization + smoothingFactor*(min(state.Utilization, 1)-p.state.Utilization)
-	p.state = state
+	if p.state, p.quotaCountdown = state, max(0, p.quotaCountdown-1); state.Utilization-state.StallShare >= quotaUtilization {
+		p.quotaCountdown = quotaPeriodCount
+	}
 	p.measuredStreamCount = max(float64(p.busyStreams.previous), (1-reliefStep)*p.measuredStreamCount)
 }
 
@@ -148,7 +165,7 @@ func (p *Pacer) ObserveBatch(stream *Stream, operationCount int, now time.Durati
 	isMinor := maxDirectStreamCount*(stream.operations.current+stream.operations.previous) < p.operations.current+p.operations.previous
 	return Advice{
 		NodeState: p.state, BatchInterval: p.getBatchInterval(), StreamCount: p.streamCount, IsNotServing: p.isNotServing,
-		PrefersGateways: p.state.IsLeader && p.state.Utilization > relaxedUtilization && operationCount > 0 && isMinor,
+		PrefersGateways: p.state.IsLeader && p.state.Utilization > relaxedUtilization && operationCount > 0 && isMinor, mayCauseStalls: p.quotaCountdown > 0,
 	}
 }
 

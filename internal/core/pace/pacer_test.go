@@ -70,7 +70,9 @@ func TestNewStreamsGetTheLoadedIntervalUntilTheLoadIsMeasured(t *testing.T) {
 
 func TestStallsRaiseTheLoadButNotTheInterval(t *testing.T) {
 	advice := sendBatches(new(Pacer), NodeState{IsGateway: true, Utilization: 0.2, StallShare: 0.2}, 1)[0]
-	require.InDelta(t, 80, advice.GetLoadPercent(), 1)
+	require.InDelta(t, 45, advice.GetLoadPercent(), 1, "at maxStallLoad")
+	advice.StallShare = 0.05
+	require.InDelta(t, 35, advice.GetLoadPercent(), 1)
 	require.Zero(t, advice.BatchInterval)
 }
 

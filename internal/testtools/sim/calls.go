@@ -115,12 +115,10 @@ func (s *simulation) drawServer(region int) *node {
 }
 
 func (s *simulation) selectServer(region int, accountID string) *node {
-	home := s.regions[region]
-	if !s.options.RouteToLeaders && s.options.ClientCount > 0 && len(home.gateways) > 0 {
-		return s.drawSetGateway(home, accountID)
-	} else if !s.options.RouteToLeaders {
+	if !s.options.RouteToLeaders {
 		return s.drawEntryNode(region)
 	}
+	home := s.regions[region]
 	return home.nodes[home.placement[ids.GetShard(accountID, s.cluster.ShardCount)][0].Index()]
 }
 
@@ -131,7 +129,11 @@ func (s *simulation) sendOperation(
 	converter, request := s.regions[region].converter, s.newRequest(token)
 	requireValid(converter.ConvertOperation(operation, request))
 	s.authenticateRequest(request)
-	s.sendRequest(s.selectServer(region, request.Account), request, timeout, func(attempt checker.Attempt, response *wire.Response) {
+	target := s.selectClientGateway(s.regions[region], request)
+	if target == nil {
+		target = s.selectServer(region, request.Account)
+	}
+	s.sendRequest(target, request, timeout, func(attempt checker.Attempt, response *wire.Response) {
 		result := new(pb.Result)
 		switch err := server.ConvertError(response); {
 		case err != nil:

@@ -38,6 +38,8 @@ type processor struct {
 	// utilization is the busy fraction before sampleTime, when totalTime was sampledTotal.
 	utilization              float64
 	sampleTime, sampledTotal time.Duration
+	// stolenTime is the sum of a gateway's stalls. It counts as utilization, by which clients compare gateways.
+	stolenTime time.Duration
 	// freezes lists the times from the end of a quota to the end of its period, in order.
 	freezes []timeRange
 }
@@ -94,7 +96,8 @@ func (n *node) sampleUtilization() float64 {
 	}
 	previous := p.utilization
 	if elapsed := n.s.now - p.sampleTime; elapsed >= quotaPeriod {
-		p.utilization, p.sampleTime, p.sampledTotal = float64(p.totalTime-p.sampledTotal)/float64(elapsed), n.s.now, p.totalTime
+		total := p.totalTime + p.stolenTime
+		p.utilization, p.sampleTime, p.sampledTotal = float64(total-p.sampledTotal)/float64(elapsed), n.s.now, total
 	}
 	return previous
 }

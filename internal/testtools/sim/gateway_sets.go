@@ -1,44 +1,106 @@
 package sim
 
 import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
 	"woodhaven.example/escrowdb/internal/base/gatewayset"
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/pace"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
-func (s *simulation) getGatewayLayout(home *region) gatewayset.Layout {
-	return gatewayset.Layout{GatewayCount: len(home.gateways), ShardCount: s.cluster.ShardCount}
+const (
+	// selectorInterval is the time between two updates of a client's gatewayset.Selector, as in the SDK.
+	selectorInterval = 40 * time.Millisecond
+	// handshakeCost is what a new connection costs a gateway.
+	handshakeCost = 3 * time.Millisecond
+)
+
+// selectClientGateway assigns request to a random SDK client, and returns that client's gateway for it. It returns nil if the run
+// has no such clients, or the client has no usable gateway. The clients do not repeat the requests of a stalled gateway.
+func (s *simulation) selectClientGateway(home *region, request *wire.Request) *node {
+	if s.options.RouteToLeaders || s.options.ClientCount == 0 || len(home.gateways) == 0 {
+		return nil
+	}
+	for len(home.selectors) < s.options.ClientCount {
+		home.selectors = append(home.selectors, s.startSelector(home, len(home.selectors)))
+	}
+	request.Client = uint32(s.random.IntN(len(home.selectors)))
+	if link, isSelected := home.selectors[request.Client].SelectGateway(request.Account, nil, 0).(*gatewayLink); isSelected {
+		return link.target
+	}
+	return nil
 }
 
-// drawSetGateway returns the gateway of a random SDK client for accountID: a member of the account's set that is not slow, or else
-// the nearest other gateway. It leaves out the SDK's comparison of loads.
-func (s *simulation) drawSetGateway(home *region, accountID string) *node {
-	layout := s.getGatewayLayout(home)
-	set := layout.GetSet(ids.GetShard(accountID, layout.ShardCount))
-	var selected *node
-	totalOverlap, nearestOverlap := 0.0, 0.0
-	for index, gateway := range home.gateways {
-		switch overlap := layout.GetOverlap(set, index); {
-		case gateway.isAvoidedGateway():
-		case overlap > 0:
-			if totalOverlap += overlap; s.random.Float64()*totalOverlap <= overlap {
-				selected = gateway
-			}
-		case totalOverlap == 0 && (selected == nil || overlap > nearestOverlap):
-			selected, nearestOverlap = gateway, overlap
-		}
+func (s *simulation) startSelector(home *region, clientIndex int) *gatewayset.Selector {
+	selector, listing := gatewayset.NewSelector(rand.New(rand.NewPCG(s.random.Uint64(), 0))), gatewayset.Listing{ShardCount: s.cluster.ShardCount}
+	var links []gatewayset.Link
+	for _, target := range home.gateways {
+		links, listing.SortedNames = append(links, &gatewayLink{target: target, clientIndex: clientIndex}), append(listing.SortedNames, target.name)
 	}
-	if selected == nil {
-		return drawElement(s.random, home.gateways...)
+	slices.Sort(listing.SortedNames)
+	selector.SetGateways(links, listing)
+	var update func()
+	update = func() {
+		selector.Update(time.Unix(0, int64(s.now)), true)
+		s.scheduleAfter(selectorInterval, update)
 	}
-	return selected
+	s.scheduleAfter(s.random.drawUniform(selectorInterval), update)
+	return selector
 }
 
-// isAvoidedGateway reports whether the gateway is down, or would answer a probe with stalls.
-func (n *node) isAvoidedGateway() bool {
-	if n.process == nil {
-		return true
+// gatewayLink implements gatewayset.Link.
+type gatewayLink struct {
+	target      *node
+	clientIndex int
+	// stream is nil while the link is not selected, or its gateway is down.
+	stream     *executeStream
+	isSelected bool
+}
+
+func (l *gatewayLink) SetSelected(isSelected bool) {
+	p := l.target.process
+	if l.isSelected = isSelected; l.stream != nil && (!isSelected || l.stream.process != p) {
+		l.stream.pacer.AddStreams(-1)
+		l.stream.hasAnswer, l.stream = false, nil
 	}
-	advice := n.process.pacer.ObserveBatch(new(pace.Stream), 0, n.s.now)
-	return advice.GetStallPercent() >= gatewayset.SlowStallPercent
+	if isSelected && l.stream == nil && p != nil {
+		l.stream = p.getStream(l.clientIndex)
+		p.pacer.AddStreams(1)
+		l.stream.sendProbe(handshakeCost)
+	}
+}
+
+func (l *gatewayLink) GetName() string  { return l.target.name }
+func (l *gatewayLink) IsSelected() bool { return l.isSelected }
+func (l *gatewayLink) IsAwaited() bool  { return l.target.process != nil }
+func (l *gatewayLink) IsProbing() bool  { return l.stream != nil && l.stream.isProbing }
+func (l *gatewayLink) RequestProbe()    { l.stream.sendProbe(0) }
+
+func (l *gatewayLink) IsUsable() bool {
+	return l.stream != nil && l.stream.hasAnswer && l.stream.process == l.target.process && !l.getAdvice().IsNotServing
+}
+
+func (l *gatewayLink) GetLoad() int         { return int(l.getAdvice().GetLoadPercent()) }
+func (l *gatewayLink) GetStallPercent() int { return int(l.getAdvice().GetStallPercent()) }
+func (l *gatewayLink) GetStreamCount() int  { return l.getAdvice().StreamCount }
+
+func (l *gatewayLink) getAdvice() *pace.Advice {
+	if l.stream == nil {
+		return new(pace.Advice)
+	}
+	return &l.stream.receivedAdvice
+}
+
+// sendProbe exchanges an empty batch, which costs the node extraCost besides its packets.
+func (e *executeStream) sendProbe(extraCost time.Duration) {
+	s := e.s
+	e.isProbing = true
+	s.scheduleAfter(s.drawHopDelay(), func() {
+		e.runAfterWork(2*packetCost+extraCost, func() {
+			advice := e.pacer.ObserveBatch(&e.activity, 0, s.now)
+			s.scheduleAfter(s.drawHopDelay(), func() { e.receivedAdvice, e.hasAnswer, e.isProbing = advice, true, false })
+		})
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/gatewayset"
 	"woodhaven.example/escrowdb/internal/core/pace"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -29,8 +30,10 @@ type region struct {
 	nodes []*node
 	// servers lists the nodes that are neither witnesses nor gateways.
 	servers, gateways []*node
-	converter         *server.Converter
-	converterCluster  *config.Cluster
+	// selectors has one element per SDK client, from the first request through gateways.
+	selectors        []*gatewayset.Selector
+	converter        *server.Converter
+	converterCluster *config.Cluster
 	// placement is that of the initial configuration.
 	placement [][]config.NodeID
 	// damagedNode lost data, and has not been seen to recover since.

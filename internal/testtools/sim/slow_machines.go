@@ -24,7 +24,9 @@ func drawLostShare(random source) float64 {
 func (n *node) stallMachine(duration time.Duration) {
 	n.pausedUntil = max(n.pausedUntil, n.s.now+duration)
 	if core := n.processor; core != nil {
-		core.busyUntil = max(core.busyUntil, n.s.now) + duration
+		if core.busyUntil = max(core.busyUntil, n.s.now) + duration; n.isGateway() {
+			core.stolenTime += duration
+		}
 	}
 }
 

@@ -33,8 +33,10 @@ type executeStream struct {
 	*process
 
 	// The client's end.
-	unsent        []streamOperation
-	batchInterval time.Duration
+	unsent []streamOperation
+	// receivedAdvice is that of the last answer, if hasAnswer.
+	receivedAdvice       pace.Advice
+	hasAnswer, isProbing bool
 	// A write may be sent from nextSendTime, and a batch of reads from nextReadTime. sendCount counts the batches.
 	nextSendTime, nextReadTime time.Duration
 	sendCount                  int
@@ -59,14 +61,13 @@ func (p *process) getStream(clientIndex int) *executeStream {
 	return p.streams[clientIndex]
 }
 
-// sendOnStream sends request through a random client. Each has one gateway per set, and they are spread evenly over those.
+// sendOnStream sends request through a random client or, to a gateway, through the one that has selected it.
 func (p *process) sendOnStream(request *wire.Request, done responseHandler) {
-	s, clientCount := p.s, p.s.options.ClientCount
-	if p.isGateway() {
-		layout := s.getGatewayLayout(s.regions[p.id.Region()])
-		clientCount = max(1, clientCount*layout.CountSets()/layout.GatewayCount)
+	clientIndex := int(request.Client)
+	if !p.isGateway() {
+		clientIndex = p.s.random.IntN(p.s.options.ClientCount)
 	}
-	p.sendAsClient(s.random.IntN(clientCount), request, done)
+	p.sendAsClient(clientIndex%p.s.options.ClientCount, request, done)
 }
 
 func (p *process) sendAsClient(clientIndex int, request *wire.Request, done responseHandler) {
@@ -88,8 +89,8 @@ func (p *process) sendAsClient(clientIndex int, request *wire.Request, done resp
 
 func (e *executeStream) sendBatch() {
 	batch := e.unsent
-	if e.unsent, e.nextSendTime, e.sendCount = nil, e.s.now+max(e.batchInterval, sdk.DefaultBatchInterval), e.sendCount+1; e.isGateway() {
-		e.nextReadTime = e.s.now + timing.GetGatewayReadInterval(e.batchInterval)
+	if e.unsent, e.nextSendTime, e.sendCount = nil, e.s.now+max(e.receivedAdvice.BatchInterval, sdk.DefaultBatchInterval), e.sendCount+1; e.isGateway() {
+		e.nextReadTime = e.s.now + timing.GetGatewayReadInterval(e.receivedAdvice.BatchInterval)
 	}
 	e.s.scheduleAfter(e.s.drawHopDelay(), func() {
 		e.runAfterWork(packetCost+time.Duration(len(batch))*streamOperationCost, func() { e.receiveBatch(batch) })
@@ -124,7 +125,7 @@ func (e *executeStream) scheduleAnswer(sendTime time.Duration) {
 		completed, advice := e.completed, e.advice
 		e.completed, e.inFlightCount, e.answerTime = nil, e.inFlightCount-len(completed), s.now
 		s.scheduleAfter(e.processor.addWork(s.now, packetCost)+s.drawHopDelay(), func() {
-			e.batchInterval = advice.BatchInterval
+			e.receivedAdvice = advice
 			for _, deliver := range completed {
 				deliver()
 			}

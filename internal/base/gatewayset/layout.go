@@ -1,5 +1,6 @@
 // Package gatewayset divides the shards among sets of gateways, so that a leader exchanges batches with few gateways, and a gateway
-// with few leaders. The SDK and the simulator's clients both use it. docs/sdk.md states the rule, and journal/gateway-sets.md the reasons.
+// with few leaders. It has no clock and no sockets, so the SDK and the simulator's clients both choose their gateways with it.
+// docs/sdk.md states the rule, and journal/gateway-sets.md the reasons.
 package gatewayset
 
 const (
@@ -7,8 +8,6 @@ const (
 	minSetSize = 3
 	// maxSetCount bounds a client's streams, of which it has two per set.
 	maxSetCount = 8
-	// SlowStallPercent is the reported share of stalls from which clients avoid a gateway.
-	SlowStallPercent = 10
 )
 
 // Layout lays the shards, and the gateways in the order of their names, side by side on one line, each with an equal length. A set is
