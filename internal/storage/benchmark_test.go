@@ -149,4 +149,18 @@ func benchmarkIndex(b *testing.B, isOrdered bool) {
 			}
 		}
 	})
+	measurePhase(b, "prefetched", lookupCount, func() {
+		keys := make([]storage.IndexKey, storage.MaxPrefetchKeys)
+		for first := uint64(keyCount + lookupCount); first < keyCount+2*lookupCount; first += storage.MaxPrefetchKeys {
+			for position := range keys {
+				keys[position] = getKey(first+uint64(position), isOrdered)
+			}
+			index.Prefetch(keys)
+			for _, key := range keys {
+				if values, err := index.Find(key, nil); err != nil || len(values) > 0 {
+					b.Fatalf("absent key has values %v; error: %v", values, err)
+				}
+			}
+		}
+	})
 }
