@@ -13,5 +13,7 @@
   | A missing file of the credentials, such as a web identity token, whose error wraps `os.ErrNotExist` | A missing object | An outage |
   | `ObjectNotInActiveTierError` | A missing object | An outage |
   | A 404 for the `HEAD` that precedes a deletion | A deleted object | A `GET` must confirm it |
+- **The first fix missed a page for a later range.** `GetRange` recognized a page only once it failed authentication. For an offset beyond the page's length it authenticated nothing, and returned no bytes and no error,
+  which the cache takes for damage. With a mock that answered `200` and a page for one second, to the reads above offset 0, `restore` again exited with 0 and kept 1,500 of 6,000 deposits. Such a response is now checked too.
 - **Cost.** One more request to delete a missing object. A server that omits `NoSuchKey`, which the S3 API prescribes, counts as down for a missing object.
-- **Tests.** `TestResponseOfAProxyIsAnOutage` (7 of its 10 cases failed before), `TestMissingCredentialFileIsAnOutage` and `TestStoreProvesAMissingOrDamagedObject`.
+- **Tests.** `TestResponseOfAProxyIsAnOutage` (7 of its 10 cases failed before, and one more at a later offset), `TestMissingCredentialFileIsAnOutage` and `TestStoreProvesAMissingOrDamagedObject`.

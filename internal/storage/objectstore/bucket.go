@@ -159,7 +159,11 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	if reader.Size() == 0 {
 		return nil, newDamageError(name, reader, fmt.Errorf("it has no page: %w", storage.ErrCorrupt))
 	}
-	stored := make([]byte, max(0, min(storedLength, reader.Size()-storedOffset)))
+	if storedOffset >= reader.Size() {
+		// No page would be authenticated, and a caller takes a short object for a damaged one.
+		return nil, checkRangeResponse(name, reader)
+	}
+	stored := make([]byte, min(storedLength, reader.Size()-storedOffset))
 	if _, err := io.ReadFull(reader, stored); err != nil {
 		return nil, fmt.Errorf("read object %s: %w", name, err)
 	}
@@ -200,14 +204,19 @@ func newOutageError(err error) error {
 	return err
 }
 
-// newDamageError wraps err, which wraps storage.ErrCorrupt, unless reader has a proxy's own page instead of a range of the object name.
+// newDamageError wraps err, which wraps storage.ErrCorrupt, unless checkRangeResponse fails.
 func newDamageError(name string, reader *blob.Reader, err error) error {
+	return cmp.Or(checkRangeResponse(name, reader), fmt.Errorf("object %s: %w", name, err))
+}
+
+// checkRangeResponse returns an error if reader has a proxy's own page instead of a range of the object name.
+func checkRangeResponse(name string, reader *blob.Reader) error {
 	var response s3.GetObjectOutput
 	if reader.As(&response) && (response.ContentRange == nil || strings.HasPrefix(reader.ContentType(), "text/")) {
 		return fmt.Errorf("the response for object %s has Content-Type %q and Content-Range %q, expected a range of binary data; check the store's endpoint",
 			name, reader.ContentType(), aws.ToString(response.ContentRange))
 	}
-	return fmt.Errorf("object %s: %w", name, err)
+	return nil
 }
 
 // Close releases the bucket.

@@ -61,8 +61,10 @@ func TestResponseOfAProxyIsAnOutage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bucket := openBucket(t, startMockStore(t, handler), testKey)
-			_, err := bucket.GetRange(t.Context(), testName, 0, archive.PageSize)
-			requireOutageError(t, err)
+			for _, offset := range []int{0, archive.PageSize} {
+				_, err := bucket.GetRange(t.Context(), testName, offset, archive.PageSize)
+				requireOutageError(t, err)
+			}
 			if !strings.HasPrefix(name, "20") {
 				requireOutageError(t, bucket.DeleteObject(t.Context(), testName))
 			}
