@@ -24,6 +24,10 @@ These were decided by reading the code, and not built.
 
 In a restricted region, a hold whose capture or adjustment is `lost` is reserved again, so that the client can repeat it. One whose void is `lost` stays released.
 
+At first the mark only advanced. After a clean replay of one client's file, `open` then succeeded without `--accept-data-loss`, although a replay of all files had listed `unfunded` writes or was interrupted. Its exit
+code is no guard, since it is also 1 for `unanswered` writes alone. `restore.replay_round` now counts the withdrawals, and a merge keeps `replayed` only from the highest round. A further state after `replayed` would need no counter,
+but no corrected record could leave it.
+
 ## The ordinary write path
 
 `shard/write.go`, and `write.go`, `hold.go` and `amount_limit.go` of the ledger, had 24 lines that asked whether a write is a replay. They have 8, all in the leader: they route it, reject other writes while closed,
@@ -34,7 +38,7 @@ and look it up in the history. The ledger's shared functions take parameters ins
 - A script that opens without a replay needs a flag, and a record that turns up after the opening can no longer be applied. Its writes can be retried, and are then decided anew.
 - A write that an unanswered one has funded used to be replayed after the opening and that one's retry. The operator now adds a line that confirms the funding.
 - A `conflict` that no record can resolve also needs `--accept-data-loss`.
-- The mark only advances. If a later replay with more lines lists a write, it exits with 1, but `open` is not refused again.
+- Each replay withdraws the mark before it reads its files, so an interrupted one must be repeated, even after a complete one.
 
 ## Size
 

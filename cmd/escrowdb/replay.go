@@ -71,6 +71,11 @@ func replayFiles(ctx context.Context, flags *apiFlags, paths []string, logger *l
 	if err := version.Require(operator.Cluster.GetClusterVersion(), version.V6, "this release's replay"); err != nil {
 		return nil, fmt.Errorf("%w. If a node that is down prevents that, replay and open with the release that has restored the region", err)
 	}
+	startContext, cancel := context.WithTimeout(ctx, flags.timeout)
+	defer cancel()
+	if err := operator.StartReplay(startContext, regions); err != nil {
+		return nil, fmt.Errorf("withdraw the mark of the previous replay: %w; nothing was replayed", err)
+	}
 	writes, err := readRecords(operator.Cluster, paths)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was replayed:\n%w", err)

@@ -156,7 +156,7 @@ func describeRegionChanges(previous, next *Region, record changeRecorder) {
 	case !previous.hasSameRestore(next):
 		record(next.Restore.Version, "restore region %s", next.Name)
 	case previous.Restore.State != next.Restore.State:
-		record(next.Restore.Version, "mark region %s as %s", next.Name, next.Restore.State)
+		record(next.Restore.Version+next.Restore.ReplayRound<<48, "mark region %s as %s", next.Name, next.Restore.State)
 	}
 	if previous.hasSameRestore(next) && !previous.HasSameMembership(next) {
 		record(0, "propose membership version %d of region %s: %s", next.Version, next.Name, cmp.Or(strings.Join(steps, ", "), "move replicas"))

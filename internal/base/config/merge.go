@@ -96,7 +96,7 @@ func compareMemberships(a, b *Region) int {
 
 func (r *Region) hashMembership() uint64 {
 	restore := r.Restore
-	restore.State = ""
+	restore.State, restore.ReplayRound = "", 0
 	values := []any{restore}
 	for _, group := range r.Groups {
 		values = append(values, group)

@@ -23,6 +23,8 @@ type Restore struct {
 	AuthoritySHA256 string `json:"authority_sha256,omitempty"`
 	// State is empty after a restore below version.V4. It is not part of the membership.
 	State RestoreState `json:"state,omitempty"`
+	// ReplayRound counts the returns of State from RestoreReplayed to RestoreClosed. It needs version.V6, and is not part of the membership.
+	ReplayRound uint64 `json:"replay_round,omitempty"`
 }
 
 // GetID distinguishes the restores of a region, even two from one configuration. It is 0 before the first.
@@ -33,13 +35,13 @@ func (r *Restore) GetID() uint64 {
 	return r.Count + r.LostPeriods[len(r.LostPeriods)-1].Until
 }
 
-// RestoreState says whether a restored region accepts writes. For one restore, it only advances in restoreStates.
+// RestoreState says whether a restored region accepts writes. For one restore and ReplayRound, it only advances in restoreStates.
 type RestoreState string
 
 const (
 	// RestoreClosed means that the region accepts no write but a replay.
 	RestoreClosed RestoreState = "closed"
-	// RestoreReplayed is RestoreClosed after a replay that has left no confirmed write unreplayed. It needs version.V6.
+	// RestoreReplayed is RestoreClosed if the last replay has left no confirmed write unreplayed. It needs version.V6.
 	RestoreReplayed RestoreState = "replayed"
 	// RestoreRepaying is RestoreClosed during the opening, while the region grants the rights that repay other regions' advances.
 	RestoreRepaying RestoreState = "repaying"
@@ -86,9 +88,28 @@ func (r *Restore) advanceState(state RestoreState) {
 	}
 }
 
+// StartReplayRound modifies a result of NewSuccessor: it withdraws RestoreReplayed, and reports whether that was the state.
+func (r *Restore) StartReplayRound() bool {
+	if r.State != RestoreReplayed {
+		return false
+	}
+	r.State, r.ReplayRound = RestoreClosed, r.ReplayRound+1
+	return true
+}
+
+// getStateInRound returns State, except that RestoreReplayed holds only in its own ReplayRound.
+func (r *Restore) getStateInRound(round uint64) RestoreState {
+	if r.State == RestoreReplayed && r.ReplayRound < round {
+		return RestoreClosed
+	}
+	return r.State
+}
+
 func (r *Region) mergeRestoreState(other *Region) {
 	if r.hasSameRestore(other) {
-		r.Restore.advanceState(other.Restore.State)
+		round := max(r.Restore.ReplayRound, other.Restore.ReplayRound)
+		r.Restore.State, r.Restore.ReplayRound = r.Restore.getStateInRound(round), round
+		r.Restore.advanceState(other.Restore.getStateInRound(round))
 	}
 }
 
@@ -98,7 +119,7 @@ func (c *Cluster) MarkRestored(region int) {
 	restored := &c.Regions[region]
 	restored.Groups, restored.Version, restored.Restore.Version = c.GetGroups(region), c.Version, c.Version
 	restored.Restore.Count++
-	restored.Restore.State = RestoreClosed
+	restored.Restore.State, restored.Restore.ReplayRound = RestoreClosed, 0
 }
 
 // compareRestores starts with the versions, since a restore of all regions can have a lower count than one that it has discarded.

@@ -35,6 +35,26 @@ func TestOpeningAppliesToOneRestoreAndSurvivesMembershipChanges(t *testing.T) {
 	require.False(t, needsCommit)
 }
 
+func TestOnlyTheLastReplayMarksARegion(t *testing.T) {
+	closed := newRestoredCluster(configtest.NewCluster(1, 3, 3, "us", "eu"))
+	replayed := closed.NewRestoreSuccessor(config.RestoreReplayed, 0)
+	withdrawn := replayed.NewSuccessor()
+	require.True(t, withdrawn.Regions[0].Restore.StartReplayRound())
+	require.False(t, withdrawn.Regions[0].Restore.StartReplayRound())
+	require.NoError(t, withdrawn.Validate())
+	require.True(t, withdrawn.Regions[0].HasSameMembership(&closed.Regions[0]))
+	// The opening is concurrent with the second replay.
+	steps := []*config.Cluster{
+		closed, replayed, withdrawn, withdrawn.NewRestoreSuccessor(config.RestoreReplayed, 0), replayed.NewRestoreSuccessor(config.RestoreOpen, 0),
+	}
+	for index, later := range steps {
+		for _, earlier := range steps[:index] {
+			require.Equal(t, later.Regions[0].Restore.State, earlier.Merge(later).Regions[0].Restore.State)
+			require.Equal(t, earlier.Merge(later).ComputeDigest(), later.Merge(earlier).ComputeDigest())
+		}
+	}
+}
+
 func TestEditThatDropsTheRestoreStateOpensNothing(t *testing.T) {
 	closed := newRestoredCluster(configtest.NewCluster(1, 3, 3, "us", "eu"))
 	require.True(t, closed.Merge(editFile(t, closed, func(map[string]any) {}, `"state": "closed"`, `"state": ""`)).IsClosed(0))

@@ -106,8 +106,8 @@ func (c *Cluster) validateRegion(index int) error {
 	if state := region.Restore.State; state != "" && (!slices.Contains(restoreStates, state) || region.Restore.Count == 0) {
 		return fmt.Errorf("restore.state is %q, expected one of %q, and only in a restored region", state, restoreStates[1:])
 	}
-	if region.Restore.State == RestoreReplayed && c.GetClusterVersion() < version.V6 {
-		return fmt.Errorf("restore.state %q needs cluster version %d", RestoreReplayed, version.V6)
+	if (region.Restore.State == RestoreReplayed || region.Restore.ReplayRound > 0) && c.GetClusterVersion() < version.V6 {
+		return fmt.Errorf("restore.state %q and restore.replay_round need cluster version %d", RestoreReplayed, version.V6)
 	}
 	zones := region.groupByZone()
 	nodeCount := 0

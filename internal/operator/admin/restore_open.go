@@ -148,6 +148,18 @@ func (o *Operator) SelectReplayRegions(ctx context.Context, name string) ([]int,
 	return restricted, o.AdvanceRestores(ctx, config.RestoreRestricted, restricted)
 }
 
+// StartReplay withdraws config.RestoreReplayed from regions, since this replay may have further lines, and list them or be interrupted.
+func (o *Operator) StartReplay(ctx context.Context, regions []int) error {
+	next, isChanged := o.Cluster.NewSuccessor(), false
+	for _, region := range regions {
+		isChanged = next.Regions[region].Restore.StartReplayRound() || isChanged
+	}
+	if !isChanged {
+		return nil
+	}
+	return o.Apply(ctx, next)
+}
+
 // AdvanceRestores applies config.Cluster.NewRestoreSuccessor, unless that changes no state.
 func (o *Operator) AdvanceRestores(ctx context.Context, state config.RestoreState, regions []int) error {
 	next := o.Cluster.NewRestoreSuccessor(state, regions...)

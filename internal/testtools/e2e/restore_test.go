@@ -72,8 +72,8 @@ func TestRestoreReplayAndOpen(t *testing.T) {
 	require.Contains(t, cluster.requireFailure(t, "replay", recordPath), "record.jsonl:2: ")
 	cluster.requireBalances(t, map[string]int64{payer: 100})
 	unanswered := `{"request": {"deposit": {"account_id": "` + payer + `", "id": "us.unanswered", "amount": 5}}, "answer": null}`
-	cluster.writeRecord(t, unanswered,
-		`{"request": {"deposit": {"account_id": "us.absent", "id": "us.orphan", "amount": 5}}, "answer": {"status": "confirmed", "timestamp": 1}}`)
+	const orphan = `{"request": {"deposit": {"account_id": "us.absent", "id": "us.orphan", "amount": 5}}, "answer": {"status": "confirmed", "timestamp": 1}}`
+	cluster.writeRecord(t, unanswered, orphan)
 	output := cluster.requireFailure(t, "replay", recordPath)
 	for _, pattern := range []string{`applied +4\n`, `recorded +1\n`, `skipped +1\n`, `record.jsonl:1 .* us.unanswered +unanswered`, `us.orphan +unfunded`} {
 		require.Regexp(t, pattern, output)
@@ -83,6 +83,10 @@ func TestRestoreReplayAndOpen(t *testing.T) {
 	cluster.requireFailure(t, "replay", recordPath)
 	require.Contains(t, string(cluster.fetchAnswer(t, "status --region us")), `"closed": true`)
 	require.Contains(t, string(cluster.fetchAnswer(t, "cluster history")), "mark region us as replayed")
+	// Only the last replay counts, since it may have had further lines.
+	cluster.writeRecord(t, orphan)
+	cluster.requireFailure(t, "replay", recordPath)
+	require.Contains(t, cluster.requireFailure(t, "open", "us"), notReplayed)
 	cluster.writeRecord(t)
 	require.JSONEq(t, `{"counts": {"skipped": 6}, "problems": []}`, string(cluster.fetchAnswer(t, "replay "+recordPath)))
 	cluster.requireBalances(t, map[string]int64{payer: 300, payee: 500})
