@@ -59,6 +59,13 @@ func (f fixture) recordPayment(write Write, attempt Attempt, outcome Outcome) Wr
 	return index
 }
 
+// recordSumAfterAdvance records an advance of 5 to account, and only the sum of a snapshot of alice and bob.
+func (f fixture) recordSumAfterAdvance(account AccountIndex, restoreTime time.Duration, sum int64) {
+	f.DeclareAccountSet([]AccountIndex{alice, bob})
+	f.RecordAdvance(getTestAccountID(account), 5, restoreTime)
+	f.accountSets[0].sums = append(f.accountSets[0].sums, newReadRecord(SnapshotRead, 0, newAttempt(1, time.Minute, time.Minute), sum))
+}
+
 func getRules(report Report) []Rule {
 	var rules []Rule
 	for _, violation := range report.Violations {
@@ -167,6 +174,11 @@ func TestCheck(t *testing.T) {
 			f.DeclareAccountSet(pair)
 			f.RecordSnapshot(pair, laterInEU, []*pb.Account{newState(70), newState(0)})
 		}, RuleConservation},
+		{"advance in snapshot", func(f fixture) { f.recordSumAfterAdvance(alice, 0, 105) }, ""},
+		{"more than the advance in snapshot", func(f fixture) { f.recordSumAfterAdvance(alice, 0, 106) }, RuleConservation},
+		{"loss despite an advance", func(f fixture) { f.recordSumAfterAdvance(alice, 0, 99) }, RuleConservation},
+		{"advance of another account in snapshot", func(f fixture) { f.recordSumAfterAdvance(missing, 0, 105) }, RuleConservation},
+		{"advance in snapshot before its restore", func(f fixture) { f.recordSumAfterAdvance(alice, time.Hour, 105) }, RuleConservation},
 		{"short snapshot", func(f fixture) { f.RecordSnapshot(pair, later, nil) }, RuleValidAnswer},
 		{"unbalanced audit", func(f fixture) {
 			f.RecordAudit(laterInEU, &pb.Audit{Totals: []*pb.CurrencyTotal{{BalanceSum: "70", NetInflow: "100"}}})

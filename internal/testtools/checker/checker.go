@@ -63,6 +63,7 @@ type Checker struct {
 
 	reads          chunkedList[readRecord]
 	accountSets    []accountSet
+	advances       []advanceRecord
 	listings       []listingRecord
 	audits         []auditRecord
 	healthyPeriods []period

@@ -55,6 +55,12 @@ type accountSet struct {
 	sums    []readRecord
 }
 
+type advanceRecord struct {
+	accountID   string
+	amount      int64
+	restoreTime time.Duration
+}
+
 type listingRecord struct {
 	attempt Attempt
 	account AccountIndex
@@ -162,6 +168,12 @@ func (c *Checker) DeclareAccountSet(accounts []AccountIndex) {
 		c.reserveAccount(account)
 	}
 	c.accountSets = append(c.accountSets, accountSet{members: slices.Clone(accounts)})
+}
+
+// RecordAdvance states that a restore has deposited amount into an account at restoreTime, which the ledger may withdraw again. Only
+// the sums of account sets allow for it.
+func (c *Checker) RecordAdvance(accountID string, amount int64, restoreTime time.Duration) {
+	c.advances = append(c.advances, advanceRecord{accountID, amount, restoreTime})
 }
 
 // RecordSnapshot records a successful BatchGetAccounts.

@@ -199,6 +199,13 @@ func (p *checkPass) checkAccountSet(set *accountSet) {
 			netAmount = 0
 		}
 	}
+	for _, advance := range p.advances {
+		if slices.ContainsFunc(set.members, func(member AccountIndex) bool { return p.options.GetAccountID(member) == advance.accountID }) {
+			// Like a deposit without an answer, it raises only the upper bound.
+			p.timeline.events = append(p.timeline.events, event{advance.restoreTime, uint32(len(p.timeline.postings)), 0, eventSent})
+			p.timeline.postings = append(p.timeline.postings, posting{amount: advance.amount, write: math.MaxUint32})
+		}
+	}
 	for index := range set.sums {
 		read := &set.sums[index]
 		p.timeline.addQuery(query{read: read, region: read.region}, read.sentAt, read.answeredAt)

@@ -49,21 +49,23 @@ func TestRestoreOfTwoRegionsConservesMoney(t *testing.T) {
 	test := func(r restoreRun) {
 		r.loseTwoRegions()
 		repairs, err := r.rebuildTwoRegions()
-		if errors.Is(err, rebuild.ErrLostCause) {
-			// The error advises a repetition with a disk of either region, and the rest of the test holds for that.
+		usesDisks := errors.Is(err, rebuild.ErrLostCause)
+		if usesDisks {
+			// The error advises a repetition with the regions' disks. Those have every commit, so the checker must then find every promise kept.
 			knownbugs.ExpectFailure(r.t, "lost-region-applied-lost-postings", func(t require.TestingT) { require.NoError(t, err) })
 			repairs, err = r.rebuildTwoRegions(r.salvageDisks(slices.Concat(r.regions[0].servers, r.regions[1].servers))...)
 		}
 		require.NoError(r.t, err)
+		r.recordAdvances(repairs)
 		r.openRegion(0)
 		r.openRegion(1)
 		r.waitUntilRecovered()
 		r.runFor(time.Second)
 		r.client.isLoading = false
 		r.client.waitForCalls()
-		r.countAdvances(repairs)
-		for _, violation := range r.checker.Check().Violations {
-			require.NotContains(r.t, r.listStrictRules(), violation.Rule, violation.String())
+		if r.requireConservation(); usesDisks {
+			r.verifyCluster()
+			require.Empty(r.t, r.checker.Check().Violations)
 		}
 		r.checker = checker.New(checker.Options{Regions: r.scenario.topology.Regions})
 		r.requireConsistency()

@@ -101,25 +101,25 @@ func (r restoreRun) salvageDisks(survivors []*node) (sources []*backup.Archive) 
 func (r restoreRun) restoreRegion(survivors []*node) *backup.RegionReport {
 	report, warnings := r.simulation.restoreRegion(0, r.salvageDisks(survivors))
 	require.Empty(r.t, warnings)
-	r.countAdvances(report.Repairs)
+	r.recordAdvances(report.Repairs)
 	r.openRegion(0)
 	return report
 }
 
-func (r restoreRun) countAdvances(repairs []rebuild.Repair) {
+// recordAdvances lets the sum of a closed set of accounts exceed its expected value by the advances to its members, since no replay follows.
+func (r restoreRun) recordAdvances(repairs []rebuild.Repair) {
 	for _, repair := range repairs {
 		if repair.Kind == rebuild.RepairAdvance {
-			r.counters["sim_unreplayed_advances"]++
+			r.checker.RecordAdvance(repair.AccountID, repair.Amount, r.now)
 		}
 	}
 }
 
-// listStrictRules returns the rules that hold without a replay. Until that, an advance adds to the sum of a closed set of accounts.
-func (r restoreRun) listStrictRules() []checker.Rule {
-	if r.counters["sim_unreplayed_advances"] > 0 {
-		return []checker.Rule{checker.RuleNegative}
+// requireConservation checks the rules that hold without a replay.
+func (r restoreRun) requireConservation() {
+	for _, violation := range r.checker.Check().Violations {
+		require.NotContains(r.t, []checker.Rule{checker.RuleNegative, checker.RuleConservation, checker.RuleConvergence}, violation.Rule, violation.String())
 	}
-	return []checker.Rule{checker.RuleNegative, checker.RuleConservation}
 }
 
 // requireConsistency ends the load, and requires equal audits that conserve money. It allows lost payments.
@@ -131,9 +131,7 @@ func (r restoreRun) requireConsistency() {
 	for _, total := range r.waitForConvergence().GetTotals() {
 		require.Equal(r.t, total.GetNetInflow(), total.GetBalanceSum())
 	}
-	for _, violation := range r.checker.Check().Violations {
-		require.NotContains(r.t, append(r.listStrictRules(), checker.RuleConvergence), violation.Rule, violation.String())
-	}
+	r.requireConservation()
 }
 
 func TestRestoreFromPeersConservesMoney(t *testing.T) {
