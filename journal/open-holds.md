@@ -63,4 +63,20 @@ hold postings had the same defect, and no pacing could hide it. The budget's idl
 6,300/s cost as much as 11,000/s, and the late payments come in bursts. Neither is the machine: the same cluster without holds had 0.9998 for two minutes. A profile during one such run shows the upload of an archive segment at a tenth
 of a follower's CPU time, and expiry at under a tenth of a leader's. So the archive's work on the new history is the likely cause, which was not confirmed.
 
-**Cost.** An overdue hold keeps its funds until its turn, which took up to 330 s instead of 42 s. Expiring an account's holds first when a debit lacks funds would need an index by account, and a wait of the other regions' refusals. It was not built.
+## Overdue holds ahead of the queue
+
+With pacing alone, an overdue hold kept its funds until its turn, for up to 330 s instead of 42 s. A debit that needed them was refused, finally.
+
+| Option | Result |
+| --- | --- |
+| No refusal while any hold of the shard is overdue | Not built. Every refusal of an account with a hold would time out for minutes. |
+| The barrier names the accounts of all waiting debits, and its answer waits for their expiries | Not built. It costs bytes without a backlog, and one account with many holds would delay all refusals of the shard. |
+| The barrier's answer has the oldest overdue deadline, and only then does a debit ask for its account | Chosen. Without a backlog it adds no message. With one, a true refusal of an account with holds in that region takes three round trips instead of one. |
+
+A second tree orders the open holds by account, at 24 bytes each plus the free room of its nodes. A debit expires 64 of them per commit until it is covered, so an account with a million
+overdue holds does not undo the pacing for a small debit. A read expires one such batch. In another region it does not wait, since that would add a round trip to every read of an account with holds. It learns
+of the backlog from the link status. Once the holds are gone, the debit discards its barrier and its bound, which may both be older than the expiries.
+
+The query needs cluster version 6. So version 5 no longer paces, and expires as 74d0812 did.
+
+`TestOverdueHoldsBehindABacklogKeepNoFunds` had three false refusals and two stale reads before.

@@ -2881,8 +2881,11 @@ type RegionMessage struct {
 	// Cluster version 5.
 	BalanceQueries []*BalanceQuery  `protobuf:"bytes,21,rep,name=balance_queries,json=balanceQueries,proto3" json:"balance_queries,omitempty"`
 	BalanceAnswers []*BalanceAnswer `protobuf:"bytes,22,rep,name=balance_answers,json=balanceAnswers,proto3" json:"balance_answers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Cluster version 6. An answer is its query, and says that no such hold is left.
+	ExpiryQueries []*ExpiryQuery `protobuf:"bytes,30,rep,name=expiry_queries,json=expiryQueries,proto3" json:"expiry_queries,omitempty"`
+	ExpiryAnswers []*ExpiryQuery `protobuf:"bytes,31,rep,name=expiry_answers,json=expiryAnswers,proto3" json:"expiry_answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionMessage) Reset() {
@@ -3020,6 +3023,82 @@ func (x *RegionMessage) GetBalanceAnswers() []*BalanceAnswer {
 	return nil
 }
 
+func (x *RegionMessage) GetExpiryQueries() []*ExpiryQuery {
+	if x != nil {
+		return x.ExpiryQueries
+	}
+	return nil
+}
+
+func (x *RegionMessage) GetExpiryAnswers() []*ExpiryQuery {
+	if x != nil {
+		return x.ExpiryAnswers
+	}
+	return nil
+}
+
+// ExpiryQuery asks the receiver to expire an account's overdue holds with a deadline up to cutoff, ahead of its paced expiry.
+type ExpiryQuery struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Cutoff  uint64                 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// The receiver stops after the first batch that leaves it a share of this amount.
+	Amount        int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryQuery) Reset() {
+	*x = ExpiryQuery{}
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryQuery) ProtoMessage() {}
+
+func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryQuery.ProtoReflect.Descriptor instead.
+func (*ExpiryQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ExpiryQuery) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ExpiryQuery) GetCutoff() uint64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *ExpiryQuery) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // BalanceQuery asks by how much the receiver's postings after seen_timestamp can have raised an account's balance when it was sent.
 type BalanceQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3032,7 +3111,7 @@ type BalanceQuery struct {
 
 func (x *BalanceQuery) Reset() {
 	*x = BalanceQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3123,7 @@ func (x *BalanceQuery) String() string {
 func (*BalanceQuery) ProtoMessage() {}
 
 func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3136,7 @@ func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
 func (*BalanceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BalanceQuery) GetId() uint64 {
@@ -3094,7 +3173,7 @@ type BalanceAnswer struct {
 
 func (x *BalanceAnswer) Reset() {
 	*x = BalanceAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3185,7 @@ func (x *BalanceAnswer) String() string {
 func (*BalanceAnswer) ProtoMessage() {}
 
 func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3198,7 @@ func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
 func (*BalanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BalanceAnswer) GetId() uint64 {
@@ -3177,13 +3256,15 @@ type LinkStatus struct {
 	OutgoingNetChangeIds []uint64 `protobuf:"fixed64,12,rep,packed,name=outgoing_net_change_ids,json=outgoingNetChangeIds,proto3" json:"outgoing_net_change_ids,omitempty"`
 	// Regions in which a node other than the shard's leader has recently answered the sender. Cluster version 5.
 	AnsweringMask uint32 `protobuf:"varint,13,opt,name=answering_mask,json=answeringMask,proto3" json:"answering_mask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Cluster version 6. The sender has had an overdue hold for longer than the interval of statuses.
+	HasExpiryBacklog bool `protobuf:"varint,30,opt,name=has_expiry_backlog,json=hasExpiryBacklog,proto3" json:"has_expiry_backlog,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3276,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3289,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -3309,6 +3390,13 @@ func (x *LinkStatus) GetAnsweringMask() uint32 {
 	return 0
 }
 
+func (x *LinkStatus) GetHasExpiryBacklog() bool {
+	if x != nil {
+		return x.HasExpiryBacklog
+	}
+	return false
+}
+
 type CatchUpStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Origin uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -3331,7 +3419,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3431,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3444,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -3441,7 +3529,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3541,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3554,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3528,7 +3616,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3628,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3641,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -3609,14 +3697,16 @@ type BarrierAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The highest timestamp of the answering region's own postings on the shard.
-	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Cluster version 6. No overdue hold of the answering region has an earlier deadline. 0 if it has none.
+	OverdueDeadline uint64 `protobuf:"fixed64,4,opt,name=overdue_deadline,json=overdueDeadline,proto3" json:"overdue_deadline,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3718,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3731,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -3654,6 +3744,13 @@ func (x *BarrierAnswer) GetNonce() uint64 {
 func (x *BarrierAnswer) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *BarrierAnswer) GetOverdueDeadline() uint64 {
+	if x != nil {
+		return x.OverdueDeadline
 	}
 	return 0
 }
@@ -3672,7 +3769,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3781,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3794,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -3740,7 +3837,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3849,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3862,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -3797,7 +3894,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3906,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3919,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -3869,7 +3966,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3978,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3991,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -4198,7 +4295,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xe3\x05\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xe9\x06\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -4216,7 +4313,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0fis_follower_ack\x18\x0e \x01(\bR\risFollowerAck\x12'\n" +
 	"\x0frestore_version\x18\x14 \x01(\x04R\x0erestoreVersion\x12D\n" +
 	"\x0fbalance_queries\x18\x15 \x03(\v2\x1b.escrowdb.wire.BalanceQueryR\x0ebalanceQueries\x12E\n" +
-	"\x0fbalance_answers\x18\x16 \x03(\v2\x1c.escrowdb.wire.BalanceAnswerR\x0ebalanceAnswersJ\x04\b\x0f\x10\x10\"_\n" +
+	"\x0fbalance_answers\x18\x16 \x03(\v2\x1c.escrowdb.wire.BalanceAnswerR\x0ebalanceAnswers\x12A\n" +
+	"\x0eexpiry_queries\x18\x1e \x03(\v2\x1a.escrowdb.wire.ExpiryQueryR\rexpiryQueries\x12A\n" +
+	"\x0eexpiry_answers\x18\x1f \x03(\v2\x1a.escrowdb.wire.ExpiryQueryR\rexpiryAnswersJ\x04\b\x0f\x10\x10\"W\n" +
+	"\vExpiryQuery\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
+	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"_\n" +
 	"\fBalanceQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12%\n" +
@@ -4225,7 +4328,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xd4\x04\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x82\x05\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -4244,7 +4347,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"sendTimeMs\x125\n" +
 	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIds\x12%\n" +
-	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMaskJ\x04\b\v\x10\fJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
+	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMask\x12,\n" +
+	"\x12has_expiry_backlog\x18\x1e \x01(\bR\x10hasExpiryBacklogJ\x04\b\v\x10\fJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
@@ -4273,10 +4377,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rnet_change_id\x18\x05 \x01(\x06R\vnetChangeId\x12\x12\n" +
 	"\x04pass\x18\x06 \x01(\rR\x04pass\x12 \n" +
 	"\fsend_time_ms\x18\a \x01(\x04R\n" +
-	"sendTimeMs\"I\n" +
+	"sendTimeMs\"t\n" +
 	"\rBarrierAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestampJ\x04\b\x03\x10\x04\"\x7f\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12)\n" +
+	"\x10overdue_deadline\x18\x04 \x01(\x06R\x0foverdueDeadlineJ\x04\b\x03\x10\x04\"\x7f\n" +
 	"\rBorrowRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1a\n" +
@@ -4312,7 +4417,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
@@ -4345,37 +4450,38 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*StagedNetChangeReport)(nil), // 28: escrowdb.wire.StagedNetChangeReport
 	(*CutBatch)(nil),              // 29: escrowdb.wire.CutBatch
 	(*RegionMessage)(nil),         // 30: escrowdb.wire.RegionMessage
-	(*BalanceQuery)(nil),          // 31: escrowdb.wire.BalanceQuery
-	(*BalanceAnswer)(nil),         // 32: escrowdb.wire.BalanceAnswer
-	(*LinkStatus)(nil),            // 33: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 34: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 35: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 36: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 37: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 38: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 39: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 40: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 41: escrowdb.wire.RollbackNotice
-	(*DiskPosition)(nil),          // 42: escrowdb.wire.DiskPosition
-	(*Lateness)(nil),              // 43: escrowdb.wire.Lateness
-	(*PlacementSummary)(nil),      // 44: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 45: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 46: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 47: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 48: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 49: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 50: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 51: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 52: escrowdb.wire.Request
-	(*Response)(nil),              // 53: escrowdb.wire.Response
-	(*Cursor)(nil),                // 54: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 55: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 56: escrowdb.wire.WitnessRecord
+	(*ExpiryQuery)(nil),           // 31: escrowdb.wire.ExpiryQuery
+	(*BalanceQuery)(nil),          // 32: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 33: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 34: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 35: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 36: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 37: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 38: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 39: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 40: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 41: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 42: escrowdb.wire.RollbackNotice
+	(*DiskPosition)(nil),          // 43: escrowdb.wire.DiskPosition
+	(*Lateness)(nil),              // 44: escrowdb.wire.Lateness
+	(*PlacementSummary)(nil),      // 45: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 46: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 47: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 48: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 49: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 50: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 51: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 52: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 53: escrowdb.wire.Request
+	(*Response)(nil),              // 54: escrowdb.wire.Response
+	(*Cursor)(nil),                // 55: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 56: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 57: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	42, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	43, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	7,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	43, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	44, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
 	2,  // 3: escrowdb.wire.Envelope.gateway_report:type_name -> escrowdb.wire.GatewayReport
 	3,  // 4: escrowdb.wire.Envelope.withdrawal_lease:type_name -> escrowdb.wire.WithdrawalLease
 	10, // 5: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
@@ -4391,69 +4497,71 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	30, // 15: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	13, // 16: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	13, // 17: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	39, // 18: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	40, // 19: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	41, // 20: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	40, // 18: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	41, // 19: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	42, // 20: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
 	9,  // 21: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	44, // 22: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	44, // 23: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	45, // 24: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	46, // 25: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	45, // 22: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	45, // 23: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	46, // 24: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	47, // 25: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
 	8,  // 26: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
 	18, // 27: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
 	18, // 28: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	14, // 29: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	35, // 30: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	47, // 31: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	48, // 32: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	36, // 30: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	48, // 31: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	49, // 32: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
 	6,  // 33: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
 	5,  // 34: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
 	4,  // 35: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	49, // 36: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	50, // 37: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	50, // 36: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	51, // 37: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
 	12, // 38: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
 	11, // 39: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	51, // 40: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	52, // 40: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
 	17, // 41: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	51, // 42: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	52, // 42: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
 	16, // 43: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
 	15, // 44: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
 	0,  // 45: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	52, // 46: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	53, // 46: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
 	20, // 47: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	53, // 48: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	54, // 48: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
 	20, // 49: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	54, // 50: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	54, // 51: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	55, // 52: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	55, // 50: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	55, // 51: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	56, // 52: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
 	28, // 53: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	55, // 54: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	55, // 55: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	33, // 56: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	36, // 57: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	37, // 58: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	38, // 59: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	56, // 54: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	56, // 55: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	34, // 56: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	37, // 57: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	38, // 58: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	39, // 59: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
 	19, // 60: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
 	21, // 61: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	31, // 62: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	32, // 63: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	36, // 64: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	54, // 65: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	34, // 66: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	54, // 67: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	54, // 68: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	54, // 69: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	54, // 70: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	34, // 71: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	54, // 72: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	42, // 73: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	56, // 74: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	56, // 75: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	32, // 62: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	33, // 63: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	31, // 64: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
+	31, // 65: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
+	37, // 66: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	55, // 67: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	35, // 68: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	55, // 69: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	55, // 70: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	55, // 71: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	55, // 72: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	35, // 73: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	55, // 74: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	43, // 75: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	57, // 76: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	57, // 77: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4465,14 +4573,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
-	file_internal_wire_peer_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

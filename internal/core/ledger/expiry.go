@@ -27,7 +27,7 @@ func AppendTime(entry []byte, reading walltime.Reading) []byte {
 
 // PredictExpiryTime returns the time by which an entry with reading would expire holds.
 func (l *Ledger) PredictExpiryTime(reading walltime.Reading) cut.Timestamp {
-	return cmp.Or(reading.Agreed, l.Holds.Clock.GetTime(l.clock)+uint64(reading.Elapsed))
+	return cmp.Or(reading.Agreed, l.GetExpiryTime()+uint64(reading.Elapsed))
 }
 
 // AppendDueExpiries appends the commands to expire the holds of this region that are due at the expiry time now, at most limit of them,
@@ -37,17 +37,37 @@ func (l *Ledger) AppendDueExpiries(entry []byte, now cut.Timestamp, limit, horiz
 	if l.version < version.V6 {
 		return l.appendExpiriesOfV5(entry, now, limit, horizon)
 	}
-	var list []byte
-	var previous postings.OpenHold
+	var due []postings.OpenHold
 	l.Holds.VisitDueHolds(now, l.clock, limit, func(hold postings.OpenHold) bool {
-		list = binary.AppendVarint(binary.AppendVarint(list, int64(hold.Deadline-previous.Deadline)), int64(hold.Offset-previous.Offset))
-		previous, count = hold, count+1
+		due = append(due, hold)
 		return true
 	})
-	if count > 0 {
-		entry = append(binary.AppendUvarint(append(entry, commandExpireHolds), uint64(count)), list...)
+	if len(due) > 0 {
+		entry = AppendExpireHolds(entry, due)
 	}
-	return entry, count, nil
+	return entry, len(due), nil
+}
+
+// AppendExpireHolds appends the command that expires those of due that are still open and due. It needs version.V6.
+func AppendExpireHolds(entry []byte, due []postings.OpenHold) []byte {
+	entry = binary.AppendUvarint(append(entry, commandExpireHolds), uint64(len(due)))
+	var previous postings.OpenHold
+	for _, hold := range due {
+		entry = binary.AppendVarint(binary.AppendVarint(entry, int64(hold.Deadline-previous.Deadline)), int64(hold.Offset-previous.Offset))
+		previous = hold
+	}
+	return entry
+}
+
+// GetExpiryTime returns the time by which the last entry has expired holds.
+func (l *Ledger) GetExpiryTime() cut.Timestamp { return l.Holds.Clock.GetTime(l.clock) }
+
+// GetOverdueDeadline is holds.Schedule.GetOverdueDeadline at GetExpiryTime. It returns 0 below version.V6, where no expiry is paced.
+func (l *Ledger) GetOverdueDeadline() cut.Timestamp {
+	if l.version < version.V6 {
+		return 0
+	}
+	return l.Holds.GetOverdueDeadline(l.GetExpiryTime())
 }
 
 // applyExpireHolds reads nothing but memory.
@@ -74,7 +94,7 @@ func (l *Ledger) applyExpireHolds(reader *codec.Reader) error {
 }
 
 func (l *Ledger) isHoldDue(hold postings.OpenHold) bool {
-	return l.Holds.Clock.GetTime(l.clock) >= l.Holds.Clock.GetDeadline(hold)
+	return l.GetExpiryTime() >= l.Holds.Clock.GetDeadline(hold)
 }
 
 // maxExpiryBytes is the size from which an entry takes no further commandExpire.

@@ -302,3 +302,13 @@ func (t *Table) ReceiveStatus(region int, status *wire.LinkStatus) (Update, bool
 	}
 	return Update{previous, isNewLink}, true
 }
+
+// GetExpiryBacklogMask returns the regions whose recent status has HasExpiryBacklog.
+func (t *Table) GetExpiryBacklogMask() (mask uint32) {
+	for region := range t.peers {
+		if t.peers[region].status.GetHasExpiryBacklog() && t.IsReceiving(region) {
+			mask |= 1 << region
+		}
+	}
+	return mask
+}

@@ -28,8 +28,8 @@ const (
 // holdExpiry proposes the expiry of this region's holds, one bounded batch at a time.
 //
 // Every replica of every region applies each expiry, so a mass expiry is paced by the budget of backfill, beside the rate at which
-// open holds are added. A write to an overdue hold does not wait for it: it expires that hold itself. journal/open-holds.md has the
-// measurements.
+// open holds are added. A write to an overdue hold does not wait for it: it expires that hold itself. Nor does a request that needs an
+// account's funds (accountExpiry). That needs version.V6, so nothing is paced below it. journal/open-holds.md has the measurements.
 type holdExpiry struct {
 	turn     *turn.Context
 	ledger   *ledger.Ledger
@@ -50,7 +50,7 @@ func (e *holdExpiry) handleTick(horizon int) {
 	if e.pendingEntries == 0 && !e.isBlocked {
 		e.proposeBatch(horizon)
 	}
-	if e.turn.Now-e.turn.LastWriteTime >= unpacedExpiryDelay {
+	if e.turn.Now-e.turn.LastWriteTime >= unpacedExpiryDelay || e.ledger.GetVersion() < version.V6 {
 		e.unpaidCount = 0
 	} else if e.unpaidCount >= expiriesPerStep {
 		e.turn.Backfill.OfferStep(e.chargeStep)

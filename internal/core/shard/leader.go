@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
+	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/proposal"
@@ -67,6 +68,7 @@ type Leader struct {
 	reader        *query.Reader
 	archiving     *archiving.Planner
 	expiry        holdExpiry
+	accountExpiry accountExpiry
 	freezes       freezeTracker
 	clockLag      clockLag
 	hintFences    hintFences
@@ -107,12 +109,13 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.barrier = barrier.New(barrier.NewEnvironment(context), state, l.links, l.reply)
 	l.borrower, l.lender, l.placer = borrow.New(borrow.Options{
 		Turn: borrow.NewEnvironment(context), Ledger: state, Links: l.links, Barrier: l.barrier, Proposer: l.proposer,
-		Reply: l.reply, ProposeWrite: l.proposeWrite, WatchAccount: l.creditBarrier.WatchAccount,
+		Reply: l.reply, ProposeWrite: l.proposeWrite, WatchAccount: l.creditBarrier.WatchAccount, ExpireHolds: l.accountExpiry.expireBatch,
 	})
 	l.forwarder = forward.New(forward.NewEnvironment(context), l.links, l.reply)
 	l.reader = query.NewReader(query.NewEnvironment(context), state, l.replyToRead)
 	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
 	l.expiry = holdExpiry{turn: context, ledger: state, proposer: l.proposer}
+	l.accountExpiry = accountExpiry{turn: context, ledger: state, proposer: l.proposer, batchesByAccount: map[postings.AccountKey]*expiryBatch{}}
 	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
@@ -126,6 +129,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 func (l *Leader) observeApplied() {
 	proposeTime := l.proposer.GetProposeTime()
 	commitLatency := l.proposer.FinishEntry()
+	l.accountExpiry.appliedCount++
 	l.turn.Counters["stage_commit_microseconds"] += uint64(commitLatency.Microseconds())
 	l.turn.Counters["stage_commit_count"]++
 	isLate := commitLatency > l.turn.GetRoundInterval()+lateCommitMargin
@@ -145,6 +149,7 @@ func (l *Leader) observeApplied() {
 	l.lender.FinishGrants(grantResults)
 	l.resumeHintWaiters()
 	l.expiry.observeApplied(isLate)
+	l.accountExpiry.resumeWaiters()
 	l.credits.ObserveApplied()
 	l.creditBarrier.ObserveApplied()
 	l.replication.ObserveApplied()
@@ -169,7 +174,7 @@ func (l *Leader) handleTick() {
 	if l.sweepTimer.TryFire(l.turn.Now, router.SweepInterval) {
 		l.sweepWaiters()
 	}
-	l.links.Tick(l.replication.FillStatus)
+	l.links.Tick(l.fillStatus)
 	replicated := l.replication.Tick()
 	if l.cuts.isDirty = l.cuts.isDirty || replicated.NeedsReport; replicated.IsTransferring {
 		l.group.PostponeHandback()
@@ -184,6 +189,11 @@ func (l *Leader) handleTick() {
 	l.expiry.handleTick(l.archiving.GetHorizon())
 	l.freezes.handleTick()
 	l.reader.Tick()
+}
+
+func (l *Leader) fillStatus(region int, status *wire.LinkStatus) {
+	l.replication.FillStatus(region, status)
+	status.HasExpiryBacklog = l.accountExpiry.hasBacklog()
 }
 
 // sweepWaiters expires or repeats the work for which no event has arrived.
@@ -258,6 +268,12 @@ func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
 	}
 	for _, answer := range message.BalanceAnswers {
 		l.borrower.ReceiveBalanceAnswer(peer, answer)
+	}
+	for _, query := range message.ExpiryQueries {
+		l.group.Read(func() { l.serveExpiryQuery(peer, query) })
+	}
+	for _, answer := range message.ExpiryAnswers {
+		l.borrower.ReceiveExpiryAnswer(peer, answer)
 	}
 	for _, request := range message.BorrowRequests {
 		l.lender.ReceiveRequest(peer, request, message.SeenTimestamp)

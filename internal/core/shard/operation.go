@@ -24,7 +24,9 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond,
 	}
 	if !operation.IsWrite() {
-		l.serveOperation(operation)
+		if !l.expireHoldsForRead(operation) {
+			l.serveOperation(operation)
+		}
 		return
 	}
 	switch l.admission.AdmitWrite(operation) {

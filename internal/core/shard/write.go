@@ -165,9 +165,16 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 		return
 	}
 	if result.Outcome == ledger.ShareTooSmall && operation.LocalOnly {
-		l.creditBarrier.WatchAccount(result.Account, operation.Deadline, func(release func()) {
-			operation.ReleaseWatch = release
-			l.proposeWrite(operation, pb.Reason_rights_unavailable, l.borrower.GetReserve(operation))
+		key := result.Account
+		l.accountExpiry.expireUpToShare(key, l.ledger.GetClock(), operation.Amount-result.PaidAmount, func(isComplete bool) {
+			refusal := pb.Reason_rights_unavailable
+			if !isComplete {
+				refusal = pb.Reason_none // Another debit may spend the released funds first, while further holds are overdue.
+			}
+			l.creditBarrier.WatchAccount(key, operation.Deadline, func(release func()) {
+				operation.ReleaseWatch = release
+				l.proposeWrite(operation, refusal, l.borrower.GetReserve(operation))
+			})
 		})
 		return
 	}

@@ -20,6 +20,12 @@ var scenarioBugs = []plantedBug{
 	{"oldest_debit_takes_every_credit", "", []substitution{
 		{"core/shard/borrow/recent_debits.go", "maxRecentDebits = 32", "maxRecentDebits = 0"},
 	}},
+	{"refuse_despite_overdue_holds", "", []substitution{
+		{"core/shard/borrow/review.go", " && !hasOverdueHolds && ", " && (!hasOverdueHolds || true) && "},
+	}},
+	{"barrier_hides_overdue_holds", "", []substitution{
+		{"core/shard/barrier/barrier.go", " OverdueDeadline: b.ledger.GetOverdueDeadline(),", ""},
+	}},
 	{"backlog_delays_other_clients", "", []substitution{
 		{"core/shard/admission/queue.go", "client{operation.Caller, operation.Client, ", "client{call.Caller{}, 0, "},
 	}},

@@ -53,6 +53,32 @@ const (
 	rejectedHoldCost = 16
 )
 
+// GetOverdueDeadline returns a lower bound of the deadlines of the holds that are due at the expiry time now, or 0 if there is none.
+func (s *Schedule) GetOverdueDeadline(now cut.Timestamp) cut.Timestamp {
+	if first, _ := s.OpenHolds.Items.Min(); first.Deadline <= now {
+		return first.Deadline
+	}
+	return 0
+}
+
+// ListDueHolds returns the oldest holds of account that are due at the expiry time now, at most limit of them.
+func (s *Schedule) ListDueHolds(account postings.AccountKey, now cut.Timestamp, limit int) (due []postings.OpenHold) {
+	skippedCount := 0
+	s.OpenHolds.byAccount.AscendGreaterOrEqual(accountHold{account: account}, func(hold accountHold) bool {
+		if hold.account != account || hold.Deadline > now {
+			return false
+		}
+		// Only byAccount has no checksum. A damaged element must not keep a debit waiting.
+		if s.Clock.GetDeadline(hold.OpenHold) <= now && s.OpenHolds.Has(hold.OpenHold) {
+			due = append(due, hold.OpenHold)
+		} else {
+			skippedCount++
+		}
+		return len(due) < limit && skippedCount < maxSkippedHolds
+	})
+	return due
+}
+
 // dueSearch keeps VisitDueHolds from passing a postponed hold more than once. It is valid while the postponements do not change.
 type dueSearch struct {
 	// Every open hold before next is in postponed, which may be nil, and may also have closed holds.

@@ -19,6 +19,11 @@ func AppendState(buffer []byte, account postings.AccountKey, name []byte, last *
 	return next.AppendTo(codec.AppendBytes(binary.AppendUvarint(buffer, uint64(account)), name))
 }
 
+func (s State) getAccount() postings.AccountKey {
+	account, _ := binary.Uvarint(s)
+	return postings.AccountKey(account)
+}
+
 // DecodeExpiry returns the expiry of hold without its Timestamp and Derived, and the progress to store in that. Both refer to s.
 func (s State) DecodeExpiry(hold postings.OpenHold) (expiry postings.Posting, progress postings.Progress) {
 	reader := codec.NewReader(s)

@@ -37,12 +37,23 @@ type Tree struct {
 	// Items may be changed only by the methods of Tree.
 	Items  *btree.BTreeG[Item]
 	states slab.Slab
+	// byAccount has the holds with a State.
+	byAccount *btree.BTreeG[accountHold]
 	// checksum is the sum of the hashes of Items.
 	checksum uint64
 	pass     verificationPass
 	// statelessCount is the number of items without a State. None precedes firstStateless.
 	statelessCount int
 	firstStateless postings.OpenHold
+}
+
+type accountHold struct {
+	account postings.AccountKey
+	postings.OpenHold
+}
+
+func isBeforeByAccount(a, b accountHold) bool {
+	return a.account < b.account || (a.account == b.account && isBefore(a.OpenHold, b.OpenHold))
 }
 
 // verificationPass reads a copy-on-write clone, which later changes of the tree do not affect.
@@ -56,7 +67,10 @@ type verificationPass struct {
 }
 
 func newTree() *Tree {
-	return &Tree{Items: btree.NewG(treeDegree, func(a, b Item) bool { return isBefore(a.OpenHold, b.OpenHold) })}
+	return &Tree{
+		Items:     btree.NewG(treeDegree, func(a, b Item) bool { return isBefore(a.OpenHold, b.OpenHold) }),
+		byAccount: btree.NewG(treeDegree, isBeforeByAccount),
+	}
 }
 
 // Put adds hold, or replaces its state, which may be empty.
@@ -67,6 +81,8 @@ func (t *Tree) Put(hold postings.OpenHold, state State) {
 	}
 	if t.checksum += item.computeHash(); item.slot == 0 {
 		t.statelessCount, t.firstStateless = t.statelessCount+1, postings.OpenHold{}
+	} else {
+		t.byAccount.ReplaceOrInsert(accountHold{state.getAccount(), hold})
 	}
 }
 
@@ -78,10 +94,12 @@ func (t *Tree) Delete(hold postings.OpenHold) {
 }
 
 func (t *Tree) forgetItem(item Item) {
-	t.states.Free(item.slot)
 	if t.checksum -= item.computeHash(); item.slot == 0 {
 		t.statelessCount--
+	} else {
+		t.byAccount.Delete(accountHold{State(t.states.Get(item.slot)).getAccount(), item.OpenHold})
 	}
+	t.states.Free(item.slot)
 }
 
 // Clear removes all holds.

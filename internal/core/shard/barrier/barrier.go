@@ -55,6 +55,8 @@ type Barrier struct {
 
 type barrierPeer struct {
 	coveredNonce uint64
+	// overdueDeadline is that of the answer to coveredNonce.
+	overdueDeadline cut.Timestamp
 	// answers are not covered yet.
 	answers []*wire.BarrierAnswer
 	// unsentNonce and unsentAnswer wait for a message to the peer. They get their own from messageTime on, once batches have stopped.
@@ -214,7 +216,15 @@ func (b *Barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 
 // AnswerPeer must be called once the ledger has every posting that this region confirmed before nonce arrived.
 func (b *Barrier) AnswerPeer(peer int, nonce uint64) {
-	b.peers[peer].unsentAnswer = &wire.BarrierAnswer{Nonce: nonce, Timestamp: b.ledger.History.GetLatest(b.turn.Region)}
+	b.peers[peer].unsentAnswer = &wire.BarrierAnswer{
+		Nonce: nonce, Timestamp: b.ledger.History.GetLatest(b.turn.Region), OverdueDeadline: b.ledger.GetOverdueDeadline(),
+	}
+}
+
+// HasOverdueHolds reports whether peer may have had an overdue hold with a deadline up to cutoff, at the last barrier that it has passed.
+func (b *Barrier) HasOverdueHolds(peer int, cutoff cut.Timestamp) bool {
+	deadline := b.peers[peer].overdueDeadline
+	return deadline != 0 && deadline <= cutoff
 }
 
 // maxUncoveredAnswers bounds the answers kept for a peer whose cuts do not arrive.
@@ -320,7 +330,7 @@ func (b *Barrier) PollAnswers(onCovered func()) {
 func (b *Barrier) recordCoveredAnswers(peer *barrierPeer, applied cut.Timestamp, onCovered func()) {
 	peer.answers = slices.DeleteFunc(peer.answers, func(answer *wire.BarrierAnswer) bool {
 		if answer.Timestamp <= applied && answer.Nonce > peer.coveredNonce {
-			peer.coveredNonce = answer.Nonce
+			peer.coveredNonce, peer.overdueDeadline = answer.Nonce, answer.OverdueDeadline
 			onCovered()
 		}
 		return answer.Timestamp <= applied

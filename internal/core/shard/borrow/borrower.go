@@ -57,13 +57,15 @@ type Options struct {
 	ProposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
 	// WatchAccount is credit.Barrier.WatchAccount.
 	WatchAccount func(key postings.AccountKey, deadline time.Duration, resume func(release func()))
+	// ExpireHolds reports whether the account has overdue holds in this region with a deadline up to cutoff. If so, it calls resume once some have expired.
+	ExpireHolds func(key postings.AccountKey, cutoff cut.Timestamp, resume func()) bool
 }
 
 // New returns the parts of one term. The Placer's policy observes the ledger.
 func New(options Options) (*Borrower, *Lender, *Placer) {
 	borrower := &Borrower{
 		turn: options.Turn, ledger: options.Ledger, links: options.Links, barrier: options.Barrier,
-		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount,
+		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount, expireHolds: options.ExpireHolds,
 		queuesByID: map[string]*debitQueue{}, queuesByKey: map[postings.AccountKey]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
 		bounds: balanceBounds{accounts: map[postings.AccountKey]*loggedAccount{}, appliedDebits: map[cut.Timestamp]appliedDebit{}},
 	}
@@ -84,6 +86,7 @@ type Borrower struct {
 	reply        call.ReplyFunc
 	proposeWrite func(operation *call.Operation, refusal pb.Reason, reserve int64)
 	watchAccount func(key postings.AccountKey, deadline time.Duration, resume func(release func()))
+	expireHolds  func(key postings.AccountKey, cutoff cut.Timestamp, resume func()) bool
 	// answerRequest is that of the Lender.
 	answerRequest func(peer int, request *wire.BorrowRequest, seen cut.Timestamp)
 
@@ -129,6 +132,7 @@ type debitQueue struct {
 	queries []*balanceQuery
 	// peerDebits is the sum of other regions' debits since the queue was created. It may wrap around.
 	peerDebits int64
+	expiries   queueExpiries
 }
 
 // sentRequest is the last borrow request to a donor, whose share was donorShare then.
@@ -160,8 +164,9 @@ type waitingDebit struct {
 	// earlierPeerDebits is the queue's peerDebits then.
 	earlierPeerDebits int64
 	// bound is that of an instant since then.
-	bound balanceBound
-	state debitState
+	bound    balanceBound
+	expiries debitExpiries
+	state    debitState
 	// proposalCount counts the changes to debitExecuting.
 	proposalCount int
 	// releaseWatch is set once the requested watch on the account is in effect.
@@ -254,7 +259,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	debit := &waitingDebit{
 		operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket(),
 		number: b.debitCount, earlierPeerDebits: queue.peerDebits, bound: balanceBound{amount: math.MaxInt64},
-		arrivalCut: b.ledger.History.GetCut().Vector,
+		arrivalCut: b.ledger.History.GetCut().Vector, expiries: debitExpiries{cutoff: b.ledger.GetClock()},
 	}
 	b.debitCount++
 	queue.arrivalTime = b.turn.Now

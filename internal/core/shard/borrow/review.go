@@ -153,8 +153,9 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 		return
 	}
 	debit.operation.ArrivalPosition = b.ledger.History.GetArrivalCount() // It is held back, so it cannot take effect yet.
+	hasOverdueHolds := b.expireOverdueHolds(debit)
 	refusal, isPending := b.decideRefusal(debit, pass.reachable)
-	if refusal != pb.Reason_none && b.requireWatch(debit) {
+	if refusal != pb.Reason_none && !hasOverdueHolds && b.requireWatch(debit) {
 		debit.state = debitRefusing
 		b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.amount))
 		return

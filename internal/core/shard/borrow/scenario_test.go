@@ -60,6 +60,7 @@ func (l *testLeader) startTerm() {
 		Turn: borrow.NewEnvironment(l.Turn), Ledger: l.Ledger, Links: l.Links, Barrier: l.barrier, Proposer: l.Proposer,
 		Reply: l.LogReply, ProposeWrite: l.proposeWrite,
 		WatchAccount: l.watchAccount,
+		ExpireHolds:  func(postings.AccountKey, cut.Timestamp, func()) bool { return false },
 	})
 }
 
