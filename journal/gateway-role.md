@@ -43,6 +43,8 @@ see empty gateways and go direct, until a leader is loaded: 11 of 200 did in one
 
 ## Which gateway
 
+[gateway-sets.md](gateway-sets.md) extends this to several sets, and replaces the handling of slow gateways.
+
 Each client ranks the gateways at random, and keeps streams to the first two that work. It probes its standby about once a second, and changes over with the probability
 (its primary's load - the standby's) / (2 × its primary's), which would even out the two if all clients did the same. A new gateway enters two of every *n* pairs, without any periodic reconnection.
 
@@ -112,7 +114,3 @@ Redirects to followers relied on the proxies, and applied from nine busy clients
 | 16, 60,000 (two seeds) | 0.953, 0.940 | **0.749, 0.730** |
 
 In the last row the leaders are 73 to 80% busy at the longest interval, so no pace helps. When their costs also rose abruptly from an idle state, they had only 0.52 and 0.56 two seconds later. Such a region needs gateways.
-
-## Left
-
-Each client's monitor wakes every 10 ms. That is nothing for an application, but 2,000 clients in one load generator took more than a core for it.

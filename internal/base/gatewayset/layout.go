@@ -4,7 +4,8 @@
 package gatewayset
 
 const (
-	// minSetSize leaves a set a primary and a standby after the loss of a gateway.
+	// minSetSize leaves a set a primary and a standby after the loss of a gateway. Larger sets cost the leaders more packets and the
+	// gateways fewer (journal/gateway-sets.md).
 	minSetSize = 3
 	// maxSetCount bounds a client's streams, of which it has two per set.
 	maxSetCount = 8
