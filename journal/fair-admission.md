@@ -52,6 +52,8 @@ An import of 2,000,000 accounts took 7.6 s before and 7.2 s after, alone. Beside
 
 - **The node's limit counted the wait in the leader's queue.** It then rejected a batch that delayed nobody. In the simulator, a client that retried at once filled the core with rejections, and the
   others had 0.82 to 0.87. Replies now state that wait, and the limit leaves it out.
+- **Clients without a backlog starved the queue.** They may fill four windows, and the queue was released only below one. With 3,072 clients of one write each and two entries in flight, 545 clients had no write
+  applied in 400 commits of `TestClientsWithoutABacklogDoNotStarveTheQueue`. A freeze could wait in the same way. Each commit now releases as many writes as bypassed the queue before it, at most one per waiting client.
 - **Half a window per round**, so that two entries overlap. The batch fell to 23,000 to 25,000/s at 3 ms, also when a released write could start its round early.
 
 ## What stands in the way

@@ -26,6 +26,9 @@ var scenarioBugs = []plantedBug{
 	{"barrier_hides_overdue_holds", "", []substitution{
 		{"core/shard/barrier/barrier.go", " OverdueDeadline: b.ledger.GetOverdueDeadline(),", ""},
 	}},
+	{"light_clients_starve_the_queue", "", []substitution{
+		{"core/shard/admission/queue.go", "q.bypassCount++", ""},
+	}},
 	{"backlog_delays_other_clients", "", []substitution{
 		{"core/shard/admission/queue.go", "client{operation.Caller, operation.Client, ", "client{call.Caller{}, 0, "},
 	}},

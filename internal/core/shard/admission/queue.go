@@ -41,6 +41,9 @@ type Queue struct {
 	// proposedCounts is indexed by getClientSlot. A client that shares its slot with a backlog waits for one commit.
 	proposedCounts [1 << clientSlotBits]int32
 	proposedCount  int
+	// bypassCount is the number of writes that have bypassed the queue since the last commit. Those can keep the window full by themselves, so
+	// the next commit releases as many in any case, at most one per waiting client. That is owedCount.
+	bypassCount, owedCount int
 }
 
 type client struct {
@@ -77,6 +80,7 @@ func (q *Queue) AdmitWrite(operation *call.Operation) Decision {
 			q.window.sharedUntil = q.clock.Now + sharingLifetime
 		}
 		if q.proposedCount < maxWindowFactor*q.window.size {
+			q.bypassCount++
 			return Serve
 		}
 	}
@@ -92,8 +96,9 @@ func (q *Queue) AdmitWrite(operation *call.Operation) Decision {
 
 // ReleaseWrites returns as many waiting writes as the window has room for, and drops those that have expired.
 func (q *Queue) ReleaseWrites() []*call.Operation {
-	count := min(q.window.size-q.proposedCount, q.waiting.CountItems())
-	if count <= 0 {
+	limit := min(max(q.window.size, q.proposedCount+q.owedCount), maxWindowFactor*q.window.size)
+	count := min(limit-q.proposedCount, q.waiting.CountItems())
+	if q.owedCount = 0; count <= 0 {
 		return nil
 	}
 	q.window.wasFull = true
@@ -123,5 +128,6 @@ func (q *Queue) ObserveApplied(operations []*call.Operation, latency time.Durati
 	}
 	if q.proposedCount -= len(operations); len(operations) > 0 {
 		q.window.observeCommit(q.clock.Now, latency)
+		q.owedCount, q.bypassCount = min(q.owedCount+q.bypassCount, q.waiting.CountClients()), 0
 	}
 }

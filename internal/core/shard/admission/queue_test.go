@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,4 +115,31 @@ func TestWindowAddsAFixedDelayToTheBaseLatency(t *testing.T) {
 		require.InEpsilon(t, baseLatency+exclusiveQueueDelay, l.runBatch(baseLatency, writeCost, 0), 0.35, "alone")
 		require.Greater(t, l.window.size, initialWindowSize)
 	}
+}
+
+// Each client sends its next write when the last is applied, and two entries are in flight, so the window is never below its size.
+func TestClientsWithoutABacklogDoNotStarveTheQueue(t *testing.T) {
+	const clientCount, commitCount = 3 * maxWindowFactor * initialWindowSize / 2, 400
+	l := newTestLeader()
+	for client := range uint32(clientCount) {
+		l.sendWrites(client, wire.Operation_DEPOSIT, 1)
+	}
+	require.Equal(t, [3]int{Queued: 1}, l.sendWrites(clientCount, wire.Operation_FREEZE, 1))
+	countsByClient := map[uint32]int{}
+	for range commitCount {
+		applied := l.proposed[:(len(l.proposed)+1)/2]
+		l.proposed = l.proposed[len(applied):]
+		l.clock.Now += 5 * time.Millisecond
+		l.ObserveApplied(applied, 10*time.Millisecond)
+		for _, operation := range l.ReleaseWrites() {
+			l.proposeWrite(operation)
+		}
+		for _, operation := range applied {
+			countsByClient[operation.Client]++
+			l.sendWrites(operation.Client, operation.Operation, 1)
+		}
+	}
+	counts := slices.Collect(maps.Values(countsByClient))
+	require.Equal(t, clientCount+1, len(counts), "clients with an applied write")
+	require.Greater(t, 4*slices.Min(counts), slices.Max(counts))
 }
