@@ -66,6 +66,8 @@ type connection struct {
 	readTimeout, readStart, lastActiveTime time.Duration
 	// isShuttingDown means that the connection ends with its open requests, and isLingering that it reads no further ones.
 	isServing, isShuttingDown, isLingering, isClosed bool
+	// isReadingHeader means that an HTTP/1.1 request has begun, and is not yet in openCount. Interrupting it would answer it with 400.
+	isReadingHeader bool
 }
 
 func newConnection(s *Server, e *endpoint, accepted net.Conn) (*connection, error) {
@@ -258,7 +260,7 @@ func (c *connection) interruptReadLocked() {
 }
 
 func (c *connection) interruptIfFinishedLocked() {
-	if c.isShuttingDown && c.openCount == 0 && (c.http2 == nil || len(c.http2.streams) == 0) {
+	if c.isShuttingDown && c.openCount == 0 && !c.isReadingHeader && (c.http2 == nil || len(c.http2.streams) == 0) {
 		c.interruptReadLocked()
 	}
 }

@@ -41,7 +41,7 @@ func (c *connection) serveHTTP1() (expectsInput bool) {
 	var previous *Request
 	for {
 		c.readLimit = MaxHeaderSize + readBufferSize
-		_, err := c.reader.Peek(1)
+		err := c.waitForRequestLine()
 		if !c.finishHTTP1Request(previous, err != nil) {
 			return err == nil
 		}
@@ -60,6 +60,16 @@ func (c *connection) serveHTTP1() (expectsInput bool) {
 			c.finishHTTP1Request(previous, false)
 			return true
 		}
+	}
+}
+
+// waitForRequestLine skips the empty lines that some clients send after a body (RFC 9112, section 2.2).
+func (c *connection) waitForRequestLine() error {
+	for {
+		if next, err := c.reader.Peek(1); err != nil || next[0] != '\r' && next[0] != '\n' {
+			return err
+		}
+		_, _ = c.reader.Discard(1) // The byte is buffered.
 	}
 }
 
@@ -91,7 +101,8 @@ func (c *connection) finishHTTP1Request(request *Request, isHungUp bool) bool {
 	}
 	c.waitForClientLocked()
 	c.setReadTimeoutLocked(headerTimeout)
-	return !isHungUp && !c.isClosed && !c.isShuttingDown
+	c.isReadingHeader = !isHungUp && !c.isClosed && !c.isShuttingDown
+	return c.isReadingHeader
 }
 
 // serveHTTP1Request returns without waiting for the response, and reports whether it has read the whole request.
@@ -101,7 +112,7 @@ func (c *connection) serveHTTP1Request(source *http.Request) (request *Request, 
 		target = source.URL.RequestURI()
 	}
 	c.mutex.Lock()
-	request = c.openRequestLocked(source.Method, target)
+	request, c.isReadingHeader = c.openRequestLocked(source.Method, target), false
 	request.isHTTP10 = source.ProtoMinor == 0
 	expectsContinue := !request.isHTTP10 && httpguts.HeaderValuesContainsToken(request.GetHeader("Expect"), "100-continue")
 	// This applies to a response that precedes the body.

@@ -148,6 +148,7 @@ func TestHTTP1Exchanges(t *testing.T) {
 	}{
 		"POST /echo HTTP/1.1\r\nContent-Length: 2\r\n\r\nab":                            {200, "ab", false},
 		"POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n":  {200, "a", false},
+		"POST /echo HTTP/1.1\r\nContent-Length: 2\r\n\r\nab\r\n":                        {200, "ab", false},
 		"POST http://node/echo HTTP/1.1\r\nContent-Length: 1\r\n\r\na":                  {200, "a", false},
 		"GET /size/1 HTTP/1.0\r\n\r\n":                                                  {200, "0", true},
 		"GET /size/1 HTTP/1.0\r\nConnection: keep-alive\r\n\r\n":                        {200, "0", false},
@@ -182,4 +183,22 @@ func TestHTTP1ClientThatExpectsContinueIsAskedForItsBody(t *testing.T) {
 	response, body := f.exchangeText(connection, "a") //nolint:bodyclose // It is closed.
 	require.Equal(t, "a", body)
 	require.False(t, response.Close)
+}
+
+func TestStopWaitsForAnHTTP1RequestWhoseHeaderHasBegun(t *testing.T) {
+	f := startFixture(t, testLimits, false)
+	connection := f.dialEndpoint(0)
+	// The first response shows that the server has read the start of the second request.
+	f.exchangeText(connection, "GET /size/1 HTTP/1.1\r\n\r\nPOST /echo HTTP/1.1\r\n") //nolint:bodyclose // exchangeText closes it.
+	served := f.server.listConnections()[0]
+	f.waitUntil(func() bool {
+		served.mutex.Lock()
+		defer served.mutex.Unlock()
+		return served.readTimeout == headerTimeout
+	})
+	served.beginShutdown()
+	response, body := f.exchangeText(connection, "Content-Length: 1\r\n\r\na") //nolint:bodyclose // As above.
+	require.Equal(t, "a", body)
+	require.True(t, response.Close)
+	f.requireClosed(connection)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -63,6 +64,23 @@ func executeBatches(
 			results[result.Tag] = result
 		}
 	}
+}
+
+func TestStreamThatLosesResultsToItsDeadlineDoesNotEndWithOK(t *testing.T) {
+	backend := make(manualBackend, 1)
+	f := startFixture(t, backend, nil)
+	message, err := appendMessage(nil, newTransferBatch(0, 1))
+	require.NoError(t, err)
+	// Unlike a gRPC client, this one has no timer of its own that could end the call first.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+f.grpcAddress+pb.Ledger_Execute_FullMethodName, bytes.NewReader(message))
+	require.NoError(t, err)
+	request.Header = http.Header{"Content-Type": {grpcContentType}, "Authorization": {f.writeHeader}, "Grpc-Timeout": {"100m"}}
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, fmt.Sprint(int(codes.DeadlineExceeded)), response.Header.Get("grpc-status"))
 }
 
 func TestUnaryCalls(t *testing.T) {

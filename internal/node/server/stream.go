@@ -185,7 +185,7 @@ func (e *executeStream) scheduleProbeAnswer() {
 
 // exchangeCompletions releases the capacity of the sent completions and reuses their slice. It blocks until there is
 // a probe, an urgent result, or new completions and either nextSendTime has come or no others can follow. It returns
-// the close reason when the stream is finished or the call is canceled.
+// the close reason when the stream is finished, and the context's status when the call ends before that.
 func (e *executeStream) exchangeCompletions(sent []completion, nextSendTime time.Time) ([]completion, error) {
 	clear(sent)
 	e.mutex.Lock()
@@ -193,8 +193,12 @@ func (e *executeStream) exchangeCompletions(sent []completion, nextSendTime time
 	e.inFlightCount -= len(sent)
 	e.receiverReady.Signal()
 	for len(e.completions) == 0 && !e.isProbePending {
-		if e.closeReason != nil && (e.inFlightCount == 0 || e.stream.Context().Err() != nil) {
+		if e.closeReason != nil && e.inFlightCount == 0 {
 			return nil, e.closeReason
+		}
+		// The close reason may be io.EOF, whose status OK would claim that every operation has had its result.
+		if err := e.stream.Context().Err(); err != nil {
+			return nil, status.FromContextError(err).Err()
 		}
 		e.senderReady.Wait()
 	}
