@@ -61,5 +61,4 @@ Each `Watch` stream used to wake every 250 ms. With 2,000 of them, an otherwise 
 ## Left
 
 - **Nothing here ran on machines with steal time.** That path has only seeded tests, in which a host takes time only from a busy machine.
-- No test fails without the leader's quorum round. In the simulated partition, the deposed leader's leases end in time without it.
 - A client with three gateways can find all three withdrawn: at most 4 in 680 subsets of 17. `bench` then still sends, but a stock gRPC channel fails its calls.

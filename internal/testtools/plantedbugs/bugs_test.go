@@ -53,6 +53,9 @@ var scenarioBugs = []plantedBug{
 	{"withdraw_during_the_last_leaders_leases", "", []substitution{
 		{"core/withdrawal/planner.go", "nextPlanTime: now + leasePeriodCount*period", "nextPlanTime: now"},
 	}},
+	{"withdraw_without_a_quorum", "", []substitution{
+		{"core/replica/withdrawal.go", "group.ConfirmQuorum(", "func(done func()) { done() }("},
+	}},
 	{"withdraw_without_capacity", "", []substitution{
 		{"core/withdrawal/planner.go", "work > utilization*", "work > 100*utilization*"},
 	}},

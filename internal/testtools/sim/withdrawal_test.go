@@ -12,15 +12,21 @@ import (
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
-func TestWithdrawalSurvivesAChangeOfLeaderWithinItsLimit(t *testing.T) {
+// startGatewayRegion starts one region with six gateways. servers are its other nodes.
+func startGatewayRegion(t *testing.T) (r *scriptedRun, gateways, servers []*node) {
 	t.Parallel()
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)
-	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 200, Rate: 200, RegionCount: 1}, func(s *scenario) {
+	r = startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 200, Rate: 200, RegionCount: 1}, func(s *scenario) {
 		s.cluster = newCluster(s.topology.Regions, 2, func() int { return config.ReplicaCount })
 		configtest.AddGateways(s.cluster, regionUS, 6)
 	})
-	gateways, servers := r.regions[regionUS].gateways, removeGateways(r.regions[regionUS].nodes)
+	r.setProcessors(true)
+	return r, r.regions[regionUS].gateways, removeGateways(r.regions[regionUS].nodes)
+}
+
+func TestWithdrawalSurvivesAChangeOfLeaderWithinItsLimit(t *testing.T) {
+	r, gateways, servers := startGatewayRegion(t)
 	// runChecked returns the gateways that are withdrawn at its end.
 	runChecked := func(duration time.Duration) (withdrawn []*node) {
 		for end := r.now + duration; r.now < end; {
@@ -30,7 +36,6 @@ func TestWithdrawalSurvivesAChangeOfLeaderWithinItsLimit(t *testing.T) {
 		}
 		return withdrawn
 	}
-	r.setProcessors(true)
 	r.slowDown(gateways[0], 0.25, time.Minute)
 	require.Equal(t, gateways[:1], runChecked(6*time.Second))
 	require.False(t, gateways[0].getStatus().GetServing())
@@ -54,4 +59,22 @@ func TestWithdrawalSurvivesAChangeOfLeaderWithinItsLimit(t *testing.T) {
 		server.pausedUntil = r.now + time.Minute
 	}
 	require.Empty(t, runChecked(2100*time.Millisecond))
+}
+
+func TestWithdrawalsAreNotRenewedByALeaderWithoutAQuorum(t *testing.T) {
+	r, gateways, servers := startGatewayRegion(t)
+	r.slowDown(gateways[0], 0.25, time.Minute)
+	r.runLoad(6 * time.Second)
+	isWithdrawn := func() bool { return gateways[0].getStatus().GetWithdrawalCause() != "" }
+	require.True(t, isWithdrawn())
+
+	// The leader hears every gateway, and no follower. It has not noticed that yet when the next report arrives.
+	leader := r.listLeaders()[r.cluster.ShardCount]
+	for _, other := range servers {
+		if other != leader {
+			other.pausedUntil = r.now + time.Minute
+		}
+	}
+	r.runLoad(2 * time.Second)
+	require.False(t, isWithdrawn(), "the last lease must be for a report from before the loss of the quorum")
 }
