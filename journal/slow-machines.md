@@ -49,9 +49,24 @@ All real runs below are on one 32-core machine at load averages of 70 to 150, wi
 | Three busy loops | A move after 2.5 s; windows of 0.977 to 0.999 |
 | `bulk`, three times 7 s | No move |
 
-In the simulator, a leader that loses 30% has handed over within 2 s, in seven seeds: at 20 and 1,000 payments/s, as the coordinator, and where every node leads. That last test first ran at 1,000/s on three
-one-core nodes. The two successors then reached their quota, and had 0.974. After a change of the pacing, all three reached it before the slowdown, and the slow leader counted as busy and stayed. So the test
-now runs at 100/s, and a region at its limit keeps a leader that loses under a quarter of its time.
+In the simulator, a leader that loses 30% has handed over within 2 s, in seven seeds: at 20 and 1,000 payments/s, as the coordinator, and where every node leads.
+
+### A small region that saturates itself
+
+The case in which every node leads has three one-core nodes, three shards and 1,000 payments/s. It passed at first, failed after other changes, and ran at 100/s for a while.
+
+**Wrong guess: a change of the clients' pace had caused that.** Over eight seeds, the nodes were at their quota before the slowdown in every version, and two seeds missed the 2 s in each. The first seed had been lucky.
+The cause was older: the round interval followed only the bytes of the entries. So each node paid the packets and syncs of three shards with rounds of 3 ms, and the region was later at 1,000/s than at 10,000/s.
+A node with replicas of several shards now also lengthens its rounds with its CPU utilization, from 40 to 65%. A node with one shard is unchanged.
+
+| Eight seeds, simulated | On time before the slowdown | The slow leader has moved after | On time from 2 s on |
+| --- | --- | --- | --- |
+| When the test was written | 0.884 to 0.979 | 1 to 4.75 s | 0.896 to 1 |
+| When it failed | 0.899 to 0.946 | 1.25 to 3.5 s | 0.917 to 1 |
+| **Rounds by utilization too** | 0.995 to 1 | 1 to 1.5 s | 1 |
+
+On healthy machines, in four seeds each at 500 to 10,000/s, the worst seed rose from 0.969 to 0.999, and the mean of the local medians by up to 0.7 ms. At 100/s nothing changed. None of this ran on real machines.
+A region that is at its limit all the same keeps a leader that loses under a quarter of its time.
 
 ## The cost of a handover
 

@@ -10,6 +10,8 @@ const fullLoadByteRate = 800_000
 type LoadMeter struct {
 	periodStart time.Duration
 	byteCount   int
+	// utilization is smoothed.
+	utilization float64
 }
 
 // AddBytes counts stored entries.
@@ -24,4 +26,11 @@ func (m *LoadMeter) FinishPeriod(now time.Duration) (load float64, isDue bool) {
 	load = min(1, float64(m.byteCount)/elapsed.Seconds()/fullLoadByteRate)
 	m.periodStart, m.byteCount = now, 0
 	return load, true
+}
+
+// ObserveUtilization takes the busy fraction of the CPU in one period, and returns the load that it shows, from 0 to 1. The rounds of
+// several shards saturate a node with few bytes, since each costs its packets and a sync (journal/slow-machines.md).
+func (m *LoadMeter) ObserveUtilization(utilization float64) (load float64) {
+	m.utilization += smoothingFactor * (min(utilization, 1) - m.utilization)
+	return getPressure(m.utilization, relaxedUtilization, loadedUtilization)
 }

@@ -17,7 +17,13 @@ func (h *Host) updatePace() {
 		IsLeader:  slices.ContainsFunc(h.shards, func(hosted *shard.Replica) bool { return hosted != nil && hosted.GetLeader() != nil }),
 		IsGateway: h.isGateway, SettingsDigest: uint32(h.membership.settingsDigest),
 	}
+	if h.options.SampleUtilization != nil {
+		state.Utilization = h.options.SampleUtilization()
+	}
 	if h.Tuning.LoadedRoundInterval != 0 {
+		if cpuLoad := h.load.ObserveUtilization(state.Utilization); h.countShardReplicas() > 1 {
+			load = max(load, cpuLoad)
+		}
 		if h.Load = load; h.outbox.HasBusyFanOut() {
 			h.Load = 1 // The envelopes of many shards cost CPU time, but add few bytes to the entries.
 		}
@@ -29,8 +35,14 @@ func (h *Host) updatePace() {
 	if h.groupNode.meter.IsStalling() {
 		state.StallShare = h.groupNode.meter.GetRecentStallShare()
 	}
-	if h.options.SampleUtilization != nil {
-		state.Utilization = h.options.SampleUtilization()
-	}
 	h.options.Pacer.SetNodeState(state)
+}
+
+func (h *Host) countShardReplicas() (count int) {
+	for _, hosted := range h.shards {
+		if hosted != nil {
+			count++
+		}
+	}
+	return count
 }

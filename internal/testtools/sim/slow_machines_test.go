@@ -62,16 +62,13 @@ func TestSlowLeaderHandsOverWithinTwoSeconds(t *testing.T) {
 		isCoordinator bool
 	}{
 		"one replica per node": {options: Options{Rate: 1000, NodeCount: 6, ShardCount: 2, RegionCount: 1}},
-		"every node leads":     {options: Options{Rate: 100, NodeCount: 3, ShardCount: 3, RegionCount: 1}},
+		"every node leads":     {options: Options{Rate: 1000, NodeCount: 3, ShardCount: 3, RegionCount: 1}},
 		"almost idle":          {options: Options{Rate: 20, NodeCount: 3, ShardCount: 2, RegionCount: 1}},
 		"coordinator":          {options: Options{Rate: 200, NodeCount: 9, ShardCount: 2, RegionCount: 1}, isCoordinator: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := startChargedLoad(t, test.options)
 			leaders, startTime, handoverCount := run.listLeaders(), run.now, run.sumCounter("leadership_handovers")
-			for _, leader := range leaders {
-				require.Zero(t, leader.getStatus().GetLateShare(), "%s must not be overloaded already", leader.name)
-			}
 			slowed := leaders[0]
 			if test.isCoordinator {
 				slowed = leaders[run.cluster.ShardCount]
@@ -86,6 +83,7 @@ func TestSlowLeaderHandsOverWithinTwoSeconds(t *testing.T) {
 			require.InDelta(t, 0.3, slowed.getStatus().GetLateShare(), 0.1)
 			require.Equal(t, handoverCount+movedCount, run.sumCounter("leadership_handovers"), "leadership must not return")
 			run.finishRun()
+			require.Greater(t, run.getLocalShare(run.loadStart, startTime), 0.99, "the region must not be overloaded before the slowdown")
 			require.Greater(t, run.getLocalShare(startTime+2*time.Second, run.now), 0.99)
 			require.Zero(t, run.sumCounter("timeouts"))
 			run.runFor(30 * time.Second)
