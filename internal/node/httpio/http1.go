@@ -114,7 +114,7 @@ func (c *connection) serveHTTP1Request(source *http.Request) (request *Request, 
 	c.mutex.Lock()
 	request, c.isReadingHeader = c.openRequestLocked(source.Method, target), false
 	request.isHTTP10 = source.ProtoMinor == 0
-	expectsContinue := !request.isHTTP10 && httpguts.HeaderValuesContainsToken(request.GetHeader("Expect"), "100-continue")
+	expectsContinue := !request.isHTTP10 && request.expectsContinue()
 	// This applies to a response that precedes the body.
 	isBodySkippable := !expectsContinue && source.ContentLength >= 0 && source.ContentLength <= maxSkippedBodySize
 	request.closesConnection = source.Close || !isBodySkippable

@@ -236,6 +236,9 @@ func (h *http2Connection) receiveHeaders(frame *http2.HeadersFrame) error {
 	h.mutex.Lock()
 	if !request.isEnded {
 		request.call, request.awaitsBody, request.waitStart = call, !request.IsStreamed && !isLast, h.server.getUptime()
+		if request.awaitsBody && request.expectsContinue() {
+			h.sendHeaderLocked(request, nil, []Field{{":status", "100"}}, 0)
+		}
 		if request.IsStreamed {
 			request.charge += streamCharge
 			h.addHeldSizeLocked(streamCharge)

@@ -77,7 +77,7 @@ func appendField(data []byte, name, value string) []byte {
 	return appendFieldValue(appendStringSize(data, len(value)), value)
 }
 
-// sendHeaderLocked sends fields as a trailer, or as the header of first if that is not nil.
+// sendHeaderLocked sends fields as a trailer or an interim response, or as the header of first if that is not nil.
 func (h *http2Connection) sendHeaderLocked(request *Request, first *Response, fields []Field, flags http2.Flags) {
 	block := make([]byte, 0, 512)
 	if h.mustResetHeaderTable {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // Handler is called on the connection's goroutine once a request's header has arrived, and must not block. It either returns nil, which
@@ -109,6 +111,11 @@ func (r *Request) GetHeader(name string) (values []string) {
 		}
 	}
 	return values
+}
+
+// expectsContinue reports whether the client waits for the status 100 before it sends its body. It is as restricted as GetHeader.
+func (r *Request) expectsContinue() bool {
+	return httpguts.HeaderValuesContainsToken(r.GetHeader("Expect"), "100-continue")
 }
 
 // GetConnectionID returns a positive number that no other connection of the server has.

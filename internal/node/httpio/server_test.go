@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"testing"
 
@@ -173,6 +174,17 @@ func TestHTTP1Exchanges(t *testing.T) {
 			require.Equal(t, "012", body, name)
 		}
 	}
+}
+
+func TestClientThatExpectsContinueGetsItsResponse(t *testing.T) {
+	runWithEachClient(t, func(t *testing.T, _ *fixture, client *http.Client, baseURL string) {
+		hasContinued := false
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() { hasContinued = true }})
+		_, content, err := sendRequest(ctx, client, baseURL+"/echo", strings.NewReader("a"), "Expect", "100-Continue")
+		require.NoError(t, err)
+		require.Equal(t, "a", string(content))
+		require.True(t, hasContinued)
+	})
 }
 
 func TestHTTP1ClientThatExpectsContinueIsAskedForItsBody(t *testing.T) {
