@@ -9,8 +9,8 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/token"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // requireReplacement checks that text is lost, and that its replacement is valid and covers exactly the writes of region 0 until seconds.
