@@ -10,5 +10,7 @@
 - **Rejected,** by reading the code. Keeping the amounts held until the replay needs a replicated pool for each account, and a release at the opening, and the hold itself would still read `unknown`. Rejecting only the tokens
   from the oldest released hold on needs the result of the rebuild in the fence, and helps only idle clients.
 - **Cost.** After a loss during backfill, each client with a token of that region gets one `ErrRestored`.
-- **Limits.** A token of format 1, from before cluster version 6, is not rejected. Nor is any if the summaries appear only in the pass after the fence. The tokens of their own period are then lost anyway.
-- **Tests.** `TestRetryOfAReopenedHoldHasATokenThatCoversTheReopening`, for both kinds of reopening and both regions, and `TestFirstTokenOfAReleasedHoldReportsTheRestore`.
+- **Format 1.** Such a token was at first not rejected, since it does not show whether it precedes the restore. But the restore raises the cluster to version 6, from which no node issues one, now also not as a replacement.
+- **Limits.** No token is rejected if the summaries appear only in the pass after the fence. The tokens of their own period are then lost anyway.
+- **Tests.** `TestRetryOfAReopenedHoldHasATokenThatCoversTheReopening`, for both kinds of reopening and both regions, `TestFirstTokenOfAReleasedHoldReportsTheRestore`, and
+  `TestRestoreWithSummariesRejectsEarlierTokensOfBothFormats`.

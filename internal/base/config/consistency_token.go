@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/base/token"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 // GetTokenOrigin returns the origin of the consistency tokens that the writes of region get now.
@@ -50,7 +51,7 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 		case position.HistoryID > present.HistoryID || position.HistoryID == present.HistoryID && position.RestoreCount > present.RestoreCount:
 			return nil, fmt.Errorf("the consistency token is from after a restore of region %s, of which this node has not learned", region.Name)
 		case position.Timestamp <= region.Restore.getKeptTimestamp(position.Origin):
-			if slices.ContainsFunc(region.Restore.listLaterPeriods(position.Origin), func(period LostPeriod) bool { return period.HasSummaries }) {
+			if hasSummaries(region.Restore.listLaterPeriods(position.Origin)) {
 				lostName, rejected.Positions = region.Name, append(rejected.Positions, position)
 			}
 			// A restore rebuilds the shards, so only the timestamp keeps its meaning.
@@ -65,8 +66,13 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 	for _, vector := range sent.Vectors {
 		timestamps, regionName := c.decodeVector(vector, now)
 		for region, timestamp := range timestamps[:len(c.Regions)] {
-			if timestamp != 0 {
-				resolved = append(resolved, token.Position{Origin: c.GetTokenOrigin(region), Timestamp: timestamp})
+			if timestamp == 0 {
+				continue
+			}
+			resolved = append(resolved, token.Position{Origin: c.GetTokenOrigin(region), Timestamp: timestamp})
+			// Only a restore from version.V6 on has the flag, and every vector precedes that.
+			if hasSummaries(c.Regions[region].Restore.LostPeriods) {
+				regionName = c.Regions[region].Name
 			}
 		}
 		if regionName != "" {
@@ -79,8 +85,15 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 	if lostName == "" {
 		return resolved, nil
 	}
+	if c.GetClusterVersion() >= version.V6 {
+		replacement.Vectors, positionCount = nil, len(resolved)
+	}
 	replacement = replacement.Merge(token.Token{Positions: resolved[:positionCount]})
 	return nil, &LostTokenError{RegionName: lostName, Rejected: rejected.String(), Replacement: replacement.String()}
+}
+
+func hasSummaries(periods []LostPeriod) bool {
+	return slices.ContainsFunc(periods, func(period LostPeriod) bool { return period.HasSummaries })
 }
 
 // getKeptTimestamp returns the timestamp up to which every later restore has kept the writes of origin.

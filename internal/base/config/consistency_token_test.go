@@ -69,6 +69,7 @@ func TestWriteBelowVersion6ReturnsOneElement(t *testing.T) {
 // The SDK of the previous release merges a replacement by the maximum, so a lower loss mark would fail all of its later reads.
 func TestReplacementRaisesThePendingLossMark(t *testing.T) {
 	restored := restoreRegions(newClusterWithRegions(2), false, 1, 100)
+	restored.ClusterVersion = version.V5
 	vector := restored.EncodeVector(token.Vector{getTimestamp(120)})
 	vector[3] = 3
 	_, err := resolveToken(t, restored, vector.String())
@@ -80,6 +81,18 @@ func TestReplacementRaisesThePendingLossMark(t *testing.T) {
 	// The mark of a second loss must exceed that, also in a token that lacks it.
 	written := restoreRegions(restored, false, 110, 200).AddWriteVector(restored.AddWriteVector(token.Token{}, 0, getTimestamp(120)), 0, getTimestamp(210))
 	require.EqualValues(t, 5, written.Vectors[0][3])
+}
+
+// Such a restore releases holds of any age until their replay.
+func TestRestoreWithSummariesRejectsEarlierTokensOfBothFormats(t *testing.T) {
+	atBackup := newClusterWithRegions(2)
+	restored := restoreRegions(atBackup, false, 10, 100)
+	restored.ClusterVersion, restored.Regions[0].Restore.LostPeriods[0].HasSummaries = version.V6, true
+	for _, text := range formatWriteTokens(atBackup, 5) {
+		requireReplacement(t, restored, text, 5)
+	}
+	_, err := resolveToken(t, restored, token.Vector{1: getTimestamp(5)}.String())
+	require.NoError(t, err)
 }
 
 func TestTokenFromAfterAnUnknownRestoreIsRetryable(t *testing.T) {
