@@ -99,6 +99,11 @@ func (l *Leader) setCapturePayee(operation *call.Operation, payeeID []byte, resp
 	if payee, found := l.directory.findPayee(payees[0].To); found {
 		operation.ResolvedPayees[0] = payee
 	}
+	l.attachCapturePayees(operation, payees, response)
+}
+
+// attachCapturePayees adds to response the payees of a confirmed capture whose request names none.
+func (l *Leader) attachCapturePayees(operation *call.Operation, payees []*pb.Payee, response *wire.Response) {
 	// From version.V6, the consistency token names the payee's shard.
 	if operation.Caller.IsRegion || l.turn.ClusterVersion >= version.V6 {
 		response.Payment = &pb.Payment{Payees: payees}

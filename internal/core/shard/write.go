@@ -266,7 +266,11 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 		response.CrossRegion, response.Timestamp = record.CrossRegion, cmp.Or(record.AnswerTimestamp, record.Timestamp)
 		raiseTokenTimestamp(response, record.TokenTimestamp)
 	}
-	l.setPayeeShards(operation, record.GetPayees())
+	payees := record.GetPayees()
+	l.setPayeeShards(operation, payees)
+	if operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0 && !record.IsRefused() {
+		l.attachCapturePayees(operation, payees, response)
+	}
 	return response, nil
 }
 
