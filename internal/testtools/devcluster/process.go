@@ -165,7 +165,7 @@ func (p *process) sendSignal(signal syscall.Signal) error {
 		p.stopThrottle()
 	}
 	if !p.isRunning() {
-		return fmt.Errorf("%s is not running; start it with `escrowdb fault start %[1]s`", p.name)
+		return errors.Join(fmt.Errorf("%s is not running; start it with `escrowdb fault start %[1]s`", p.name), p.getFailure())
 	}
 	return p.current.Load().handle.Signal(signal)
 }
