@@ -25,4 +25,4 @@
   Of 600 seeds, none had a wrong balance, and 12 ended with [`ambiguous`](k06-replay-is-not-exact.md) writes after the second restore. An earlier run found [summarized-repair-pays-twice](summarized-repair-pays-twice.md).
   It has no archive, freeze or refund, and posts on no account whose opening can be lost.
 - **Tests.** `TestRegionThatHasAppliedLostPostingsOfAnotherIsRestored` and `TestRestoreOfTwoRegionsConservesMoney`. `TestReplayLiftsALostFreezeWhoseUnfreezeHasSurvived`. `TestRegionThatHasUsedALostOpeningIsRestored` is expected to fail. A seed of
-  `TestRestoreOfTwoRegionsConservesMoney` that meets that case repeats the restore with the regions' disks, as the error advises, and must then pass every check.
+  `TestRestoreOfTwoRegionsConservesMoney` that meets that case repeats the restore with the regions' disks, as the error advises, and must then pass every rule of the checker, with no write lost. None of the first 60 seeds meets it now.

@@ -15,5 +15,7 @@
   | A 404 for the `HEAD` that precedes a deletion | A deleted object | A `GET` must confirm it |
 - **The first fix missed a page for a later range.** `GetRange` recognized a page only once it failed authentication. For an offset beyond the page's length it authenticated nothing, and returned no bytes and no error,
   which the cache takes for damage. With a mock that answered `200` and a page for one second, to the reads above offset 0, `restore` again exited with 0 and kept 1,500 of 6,000 deposits. Such a response is now checked too.
+  A `307` to a page in another bucket lost the same deposits, since that bucket answers a later range with `InvalidRange`. Only the object's size, from one more request, now proves its end. Authenticating
+  its first page instead was built first, and still lost them when only the later ranges were redirected. `NoSuchKey` proves nothing after a redirect to another key.
 - **Cost.** One more request to delete a missing object. A server that omits `NoSuchKey`, which the S3 API prescribes, counts as down for a missing object.
-- **Tests.** `TestResponseOfAProxyIsAnOutage` (7 of its 10 cases failed before, and one more at a later offset), `TestMissingCredentialFileIsAnOutage` and `TestStoreProvesAMissingOrDamagedObject`.
+- **Tests.** `TestResponseOfAProxyIsAnOutage` (7 of its 10 cases failed before, and three more with a later offset or a redirect), `TestOnlyTheSizeOfAnObjectProvesItsEnd`, `TestMissingCredentialFileIsAnOutage` and `TestStoreProvesAMissingOrDamagedObject`.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
 	"gocloud.dev/blob/s3blob"
@@ -153,7 +155,10 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	storedOffset, storedLength := int64(offset/archive.PageSize*storedPageSize), int64(length/archive.PageSize*storedPageSize)
 	reader, err := b.openRange(ctx, name, storedOffset, storedLength)
 	if err != nil {
-		return nil, b.convertReadError(name, err)
+		if err = b.convertReadError(name, err); err == nil && offset > 0 {
+			err = b.checkObjectEnd(ctx, name, storedOffset)
+		}
+		return nil, err
 	}
 	defer reader.Close()
 	if reader.Size() == 0 {
@@ -177,6 +182,20 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int) 
 	return data, nil
 }
 
+// checkObjectEnd returns an error unless the object name ends by storedOffset. The code InvalidRange does not prove that, since a proxy may have
+// redirected the request to its page in another bucket.
+func (b *Bucket) checkObjectEnd(ctx context.Context, name string, storedOffset int64) error {
+	reader, err := b.openRange(ctx, name, 0, 1)
+	if err != nil {
+		return b.convertReadError(name, err)
+	}
+	defer reader.Close()
+	if reader.Size() > storedOffset {
+		return fmt.Errorf("object %s has %d bytes, but offset %d was rejected as beyond its end; check the store's endpoint", name, reader.Size(), storedOffset)
+	}
+	return checkRangeResponse(name, reader)
+}
+
 // convertReadError returns nil for a range beyond the end of the object. In S3, only the error code in the body proves that an object is
 // missing: a proxy without a backend also responds with the status 404, and gcerrors.NotFound includes that and a missing bucket.
 func (b *Bucket) convertReadError(name string, err error) error {
@@ -187,6 +206,9 @@ func (b *Bucket) convertReadError(name string, err error) error {
 	if code == "InvalidRange" {
 		return nil
 	}
+	if failure, found := errors.AsType[*smithyhttp.ResponseError](err); found && isRedirectedToAnotherKey(failure.Response.Request, name) {
+		return fmt.Errorf("the request for object %s was redirected to %s; check the store's endpoint: %w", name, failure.Response.Request.URL.Path, newOutageError(err))
+	}
 	if code != "NoSuchKey" && !errors.Is(err, errDeniedAsMissing) && (b.directory == "" || gcerrors.Code(err) != gcerrors.NotFound) {
 		return newOutageError(err)
 	}
@@ -194,6 +216,11 @@ func (b *Bucket) convertReadError(name string, err error) error {
 		return err
 	}
 	return fmt.Errorf("object %s: %w", name, os.ErrNotExist)
+}
+
+// isRedirectedToAnotherKey reports whether request, which may be nil, follows a redirect, and no longer names the object name.
+func isRedirectedToAnotherKey(request *http.Request, name string) bool {
+	return request != nil && request.Response != nil && !strings.HasSuffix(request.URL.Path, name)
 }
 
 // newOutageError returns err, but never an error that wraps os.ErrNotExist, as that of a missing credential file does.

@@ -55,6 +55,23 @@ func TestResponseOfAProxyIsAnOutage(t *testing.T) {
 		"archived object": newFixedHandler(http.StatusForbidden, "<Error><Code>ObjectNotInActiveTierError</Code></Error>"),
 		"200 with HTML":   newFixedHandler(http.StatusOK, page),
 		"200 and no body": newFixedHandler(http.StatusOK, ""),
+		"307 to a page in S3": func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.URL.Path != "/index.html":
+				http.Redirect(writer, request, "/index.html", http.StatusTemporaryRedirect)
+			case request.Method == http.MethodGet && !strings.HasPrefix(request.Header.Get("Range"), "bytes=0-"):
+				newFixedHandler(http.StatusRequestedRangeNotSatisfiable, "<Error><Code>InvalidRange</Code></Error>")(writer, request)
+			default:
+				http.ServeContent(writer, request, "index.html", time.Time{}, strings.NewReader(page))
+			}
+		},
+		"307 to a missing key": func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/index.html" {
+				http.Redirect(writer, request, "/index.html", http.StatusTemporaryRedirect)
+			} else {
+				newFixedHandler(http.StatusNotFound, "<Error><Code>NoSuchKey</Code></Error>")(writer, request)
+			}
+		},
 		"206 with HTML": func(writer http.ResponseWriter, request *http.Request) {
 			http.ServeContent(writer, request, "index.html", time.Time{}, strings.NewReader(page))
 		},
@@ -65,11 +82,26 @@ func TestResponseOfAProxyIsAnOutage(t *testing.T) {
 				_, err := bucket.GetRange(t.Context(), testName, offset, archive.PageSize)
 				requireOutageError(t, err)
 			}
-			if !strings.HasPrefix(name, "20") {
+			if !strings.HasPrefix(name, "20") && name != "307 to a page in S3" {
 				requireOutageError(t, bucket.DeleteObject(t.Context(), testName))
 			}
 		})
 	}
+}
+
+func TestOnlyTheSizeOfAnObjectProvesItsEnd(t *testing.T) {
+	bucket := openBucket(t, startMockStore(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.Header.Get("Range"), "bytes=0-") {
+			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(make([]byte, 2*storedPageSize)))
+		} else {
+			newFixedHandler(http.StatusRequestedRangeNotSatisfiable, "<Error><Code>InvalidRange</Code></Error>")(writer, request)
+		}
+	}), testKey)
+	_, err := bucket.GetRange(t.Context(), testName, archive.PageSize, archive.PageSize)
+	requireOutageError(t, err)
+	data, err := bucket.GetRange(t.Context(), testName, 2*archive.PageSize, archive.PageSize)
+	require.NoError(t, err)
+	require.Empty(t, data)
 }
 
 func TestStoreProvesAMissingOrDamagedObject(t *testing.T) {
