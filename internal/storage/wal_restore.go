@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// RewriteIfDamaged replaces the WAL if one of its files has been deleted, replaced, truncated or reported to SupersedeFile, since the
+// RewriteIfDamaged replaces the WAL if one of its files has been deleted, replaced, truncated, overwritten or reported to SupersedeFile, since the
 // caller's memory may then have the only copy of its records. encodeBase returns the base record that supersedes all records of a key.
 // It writes nothing if no file is damaged. All other work must have ended, and the WAL cannot be used afterwards. It blocks, and may be
 // repeated after an error.
@@ -54,13 +54,14 @@ func (w *WAL) writeOnlySegment(payload []byte) error {
 	return WriteFile(w.fs, walManifestName, encodeManifest([]manifestEntry{only.manifestEntry}))
 }
 
-// hasDamagedFile reports whether OpenWAL could fail, or lack a durable frame. It reads no segment.
+// hasDamagedFile reports whether OpenWAL could fail, or lack a durable frame. It reads the live frames, since the scrubber may not have reached their damage.
 func (w *WAL) hasDamagedFile() (bool, error) {
 	if w.damagedFileCount > 0 {
 		return true, nil
 	}
+	var verifier RangeVerifier
 	for _, s := range w.live {
-		if err := s.getRange().CheckFile(w.fs); FindDamage(err) != nil {
+		if err := verifier.VerifyRange(w.fs, s.getRange()); FindDamage(err) != nil {
 			return true, nil
 		} else if err != nil {
 			return false, err

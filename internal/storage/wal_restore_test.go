@@ -175,3 +175,18 @@ func TestCrashDuringARewriteHidesNoTruncatedFrame(t *testing.T) {
 		}
 	})
 }
+
+// The scrubber has not reached the damage when the node stops.
+func TestWALWithOverwrittenFramesIsRewritten(t *testing.T) {
+	runSeeds(t, 50, func(t *testing.T, random *rand.Rand) {
+		fs := memfs.New()
+		w := openInterruptedWAL(t, fs, random, func() {})
+		for _, r := range w.AppendRanges(nil) {
+			if r.Name != "wal.manifest" {
+				clear(fs.GetContent(r.Name)[:r.End])
+			}
+		}
+		require.NoError(t, w.rewriteIfDamaged())
+		w.requireRecovery(t, fs)
+	})
+}

@@ -19,5 +19,7 @@
   was deducted, and passed in three of four runs. So the check is as strict as before only on the free cores that the suite requires.
 - **Second fix.** CPU time cannot tell a stall of the machine from one that the SDK causes on a busy machine. So `bench` now starts a second process that only records its own heartbeats, and deducts only the
   part of a stall that both had. That replaces the limit of half a core and the test of the SDK's imports. CI runs five scenarios at a time again.
+- **Review of the second fix.** A model that did not write it planted a defect in the SDK that stops the world once for 3.5 s. `TestKillAndPauseLeaders` failed its deadline check in four of four runs with two busy loops
+  on each core, and in one run in which the defect used no CPU. Without the defect it passed once with the loops, and once without.
 - **Left.** A stall of the test process alone, as from slow page faults, fails the check, as it did at first. A stall also cuts the links between the regions, whose proxies are in that process. That can still fail the 5 s of convergence after a heal, or a scenario that assumes a healthy cluster.
 - **Tests.** `TestOnlyStallsThatCanDelayAnAttemptExtendItsTimeout`, `TestOnlyThePartOfAStallThatTheReferenceProcessSharesIsDeducted`, `TestReferenceProcessReportsItsStallOnTheClockOfTheRun`, `TestGeneratorThatIsMostlyStalledFailsTheRun`.
