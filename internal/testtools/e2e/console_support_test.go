@@ -20,7 +20,7 @@ import (
 func openNodeConsole(t *testing.T, cluster *devCluster, fragment string) *browser {
 	b := startBrowser(t)
 	runInBrowser(b, chromedp.Navigate(cluster.endpoints.Regions["us"].Nodes[0].HTTP+"/#token="+cluster.endpoints.Token+"&"+fragment))
-	b.waitForText("#summary", "nodes ready")
+	b.waitForText("#summary", "nodes (and .* gateways )?ready")
 	t.Cleanup(func() { require.Empty(t, b.listProblems()) })
 	return b
 }

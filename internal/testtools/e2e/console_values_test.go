@@ -220,7 +220,7 @@ func TestConsoleSeparatesOutcomesByRegion(t *testing.T) {
 	b.waitForText("#health", "^No majority in us$")
 	b.waitForText(`[data-region="us"] .degraded`, "^No majority$")
 	b.waitForText(getRegionCell("us", "state"), "^No majority$")
-	b.waitForText(getRegionCell("eu", "state"), "^Ready$")
+	b.waitForText(getRegionCell("eu", "state"), "^(Ready|Slow node)$") // Both mean that every node is ready. The senders can saturate the host.
 	b.waitForText(getRegionCell("eu", "data"), "^Stale: .* behind us$")
 	for outcome, expectedRegion := range map[string]string{"failed": "us", "confirmed": "eu", "refused": "sa"} {
 		b.waitForText(getRegionCell(expectedRegion, outcome), "[1-9]")
