@@ -75,3 +75,18 @@ own sweeps instead reduced that to 4%.
 The checker explains each read by a set of postings that has the token's write, all that the previous read must have had, and all that the shard had committed 1 s earlier. With at most ten uncertain postings it searches the subsets, and otherwise
 it uses sums. Random seeds catch four planted bugs, of the rules `session_token` and `session_lag`. The two of `session_monotonic` need scripted runs. The one whose token omits other regions
 was caught by one seed of 60, and after other changes by none of 100: under load, a shard soon has a later posting of its own, whose position implies the other regions'.
+
+## An independent check
+
+A model that did not write the code wrote its own client and checker, for dev clusters on three cores of a loaded machine. Each amount is another power of two, so a balance names its postings exactly. Clients changed
+region, passed tokens to each other, kept only the token of a retry or a lookup, and merged by the documented rule. They used JSON, unary gRPC, all three token fields of `Execute`, and the SDK.
+
+| Run | Result |
+| --- | --- |
+| Reads without their token, to test the checker | 239 violations in 1,735 reads |
+| Five runs of about a minute, with 3, 4 and 12 shards, with and without gateways. Nodes were killed, paused and slowed, also two of a group, and regions cut off. | No violation in 93,245 session reads |
+| One of three shards has no quorum, once with the coordinator | All 170 session reads of the other shards were answered, and no default read. |
+| 35 malformed, foreign, future or oversized tokens on each interface, and 12,800 random ones | No crash, and no clock moved. Nodes [did not merge](token-format-2.md) elements of format 1. |
+| A region is restored with a loss | Each token with the lost write got `token_lost` in both regions, also after a merge, and its replacement worked. |
+
+A token that is cut off exactly at the end of an element, or before its field `a`, is still valid, and covers less.

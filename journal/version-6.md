@@ -103,3 +103,6 @@ Tests of old data needed another source than a cluster at version 4. One sets `n
 - A dev cluster of `74d0812` with two regions and an archive was restarted node by node, upgraded and restarted again under 200 s of `card`, at about 500 confirmed writes/s. The checker found no violation, and the digests agreed.
 - `TestUpgradeFromPreviousRelease` failed at first. A client that had seen tokens from both sides of a restore sent both, and a node of `74d0812` rejected all its batches. Writes now omit such a token. That client's
   reads still fail until the node is upgraded, which is why the SDK is upgraded after the nodes.
+- A model that did not write the code took a dev cluster of `74d0812` with three regions and an archive through a mixed state, with kills, emptied disks and net changes, then back, forward again and to version 6, under
+  holds, refunds, freezes and hints. Its own checker found no violation, and the digests agreed. Each release restored the other's backup of version 5. It found [one ungated format](bugs/previous-release-rejects-joined-token.md).
+- If only the last part of a split log was deleted, the move of that file punched holes into the first part, which its copy shared. A file now counts as deleted only with all its parts (`TestLogSurvivesTheDeletionOfAnyPart`).
