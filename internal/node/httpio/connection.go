@@ -248,6 +248,12 @@ func (c *connection) closeSocket() {
 	}
 }
 
+func (c *connection) setReadTimeout(timeout time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setReadTimeoutLocked(timeout)
+}
+
 func (c *connection) setReadTimeoutLocked(timeout time.Duration) {
 	c.readTimeout, c.readStart = timeout, c.server.getUptime()
 }

@@ -78,9 +78,7 @@ func (c *connection) serveHTTP2() {
 	if _, err := io.ReadFull(c.reader, preface); err != nil || string(preface) != http2.ClientPreface {
 		return
 	}
-	c.mutex.Lock()
-	c.readTimeout = 0
-	c.mutex.Unlock()
+	c.setReadTimeout(0)
 	code, isViolation := errors.AsType[http2.ConnectionError](h.readFrames())
 	if c.mutex.Lock(); isViolation {
 		h.sendGoAwayLocked(http2.ErrCode(code))
@@ -188,6 +186,11 @@ func (h *http2Connection) addField(field hpack.HeaderField) {
 func (h *http2Connection) decodeHeader(first *http2.HeadersFrame) error {
 	h.block = headerBlock{}
 	fragment, isLast := first.HeaderBlockFragment(), first.HeadersEnded()
+	if !isLast {
+		// heldSize does not count an unfinished header.
+		h.setReadTimeout(headerTimeout)
+		defer h.setReadTimeout(0)
+	}
 	for encodedSize := 0; ; {
 		// Each frame counts, so that empty continuations also reach the limit.
 		if encodedSize += frameHeaderSize + len(fragment); encodedSize > 4*MaxHeaderSize {

@@ -148,6 +148,23 @@ func TestInvalidFramesEndTheirStreamOrConnection(t *testing.T) {
 	}
 }
 
+func TestUnfinishedHTTP2HeaderTimesOut(t *testing.T) {
+	f := startFixture(t, testLimits, false)
+	client := f.dialHTTP2()
+	block := appendField(appendField(nil, ":method", "POST"), ":path", "/reject")
+	require.NoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true}))
+	require.NoError(t, client.WriteContinuation(1, true, block))
+	require.Equal(t, "HEADERS 401", client.readDescription())
+	f.advanceTime(headerTimeout)
+	require.Empty(t, client.readUntilPingAnswer(), "a finished header must leave no timeout")
+
+	require.NoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: 3, BlockFragment: block}))
+	f.waitUntil(func() bool {
+		f.advanceTime(headerTimeout)
+		return len(f.server.listConnections()) == 0
+	})
+}
+
 // FuzzHTTP2 checks that no input leaves anything held, or causes a panic.
 func FuzzHTTP2(f *testing.F) {
 	header := appendField(appendField(nil, ":method", "POST"), ":path", "/echo")

@@ -28,7 +28,8 @@ const MaxHeaderSize = 32 << 10
 const BodyTimeout = 30 * time.Second
 
 const (
-	// headerTimeout applies to the TLS handshake with its wait for admission, to the HTTP/2 preface, and to an HTTP/1.1 header.
+	// headerTimeout applies to the TLS handshake with its wait for admission, to the HTTP/2 preface, to an HTTP/1.1 header, and to the
+	// continuations of an HTTP/2 one.
 	headerTimeout = 10 * time.Second
 	// stallTimeout is how long a client may read nothing of the responses that wait for it.
 	stallTimeout = time.Minute
