@@ -163,7 +163,8 @@ the direct link is down.
 - In one region, a debit of up to a quarter of a waiting one cannot take the rights collected for it, once a cut of its lenders has arrived. Larger debits may overtake.
 - After 350 ms the debit asks every region.
 - A lender subtracts the grants that the borrower has not applied, however old they are. A new leader lends only to a region that has
-  applied its predecessors' postings. So a region whose cuts are paused takes its shortfall once.
+  applied its predecessors' postings, except their [last second](slow-machines.md#the-cost-of-a-handover). So a region whose cuts are paused takes its shortfall once, and again only
+  after changes of the lender's leader within that second.
 - A refusal needs a barrier, which takes a round trip to the farthest region.
 - Under load, requests and barriers travel inside replication batches, which delays a request by up to one cut interval.
 

@@ -91,7 +91,17 @@ of the rate, there were 2 to 26 in each 10 s. The 30 that were inspected were al
 - A new leader of the lender drops the requests that precede its term, and they are repeated after 450 ms.
 - Postings that the old leader had not proposed are sent again, which takes a round trip, and the region's cuts wait for them.
 
-One handover raised the slowest such debit from 740 to 910 ms. So a timeout takes several within 2 s, and the backoff is what prevents them: the prototype's was 3 s. The three causes remain.
+One handover raised the slowest such debit from 740 to 910 ms. So a timeout takes several within 2 s, and the backoff is what prevents them: the prototype's was 3 s. The first and third causes remain.
+
+The second is fixed: a new lender now serves a peer that lacks only the last second of the earlier terms' postings. It cannot subtract the grants among those, so it may repeat one, which added at most 0.3% of the grants.
+These are the means of six simulated seeds, with five regions at 3,000/s for 20 s, and about 2,950 payments that waited for another region:
+
+| Forced handovers | p90 of those, ms, before | After | Over 600 ms, before | After |
+| --- | --- | --- | --- | --- |
+| 50 | 586 | 506 | 278 | 168 |
+| 200 | 699 | 634 | 527 | 367 |
+
+All twelve runs together had one timeout before, and none after, which is too few to show a gain.
 
 ## Groups without a healthy pair
 

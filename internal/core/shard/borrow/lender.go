@@ -25,7 +25,8 @@ const (
 
 // Lender answers other regions' borrow requests. Requests are repeated until the rights arrive, so each is reduced
 // by the grants that its sender has not seen. A request whose unseen grants are not all known gets nothing: its sender
-// could not apply a new grant before those anyway.
+// could not apply a new grant before those anyway. The exception is the last maxUnseenAge of the earlier terms' postings, which no
+// peer has seen right after a handover. A grant among those may be repeated once, which only moves more rights than were needed.
 type Lender struct {
 	turn     Environment
 	ledger   *ledger.Ledger
@@ -37,7 +38,7 @@ type Lender struct {
 	unseen []unseenGrants
 }
 
-// unseenGrants holds every grant to one peer with a timestamp above floor.
+// unseenGrants holds every grant of this term to one peer with a timestamp above floor.
 type unseenGrants struct {
 	floor cut.Timestamp
 	// queue is in order of proposal, and byAccount indexes it.
@@ -55,8 +56,9 @@ type grant struct {
 
 func newLender(borrower *Borrower, proposer *proposal.Proposer) *Lender {
 	unseen := make([]unseenGrants, borrower.turn.RegionCount)
+	floor := max(borrower.ledger.History.GetLatest(borrower.turn.Region), maxUnseenAge) - maxUnseenAge
 	for peer := range unseen {
-		unseen[peer] = unseenGrants{floor: borrower.ledger.History.GetLatest(borrower.turn.Region), byAccount: map[postings.AccountKey][]*grant{}}
+		unseen[peer] = unseenGrants{floor: floor, byAccount: map[postings.AccountKey][]*grant{}}
 	}
 	return &Lender{turn: borrower.turn, ledger: borrower.ledger, borrower: borrower, proposer: proposer, unseen: unseen}
 }
