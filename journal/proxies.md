@@ -75,6 +75,9 @@ The calls and replies of writes skip the proxies while a leader can afford it: u
 none at full load. A leader's replies to its own proxies always leave at the commit.
 A proxy that becomes the leader selects its own at once.
 
+The repeats below are one message per lane. As a packet each, about 40 of them delayed the writes of a leader that stepped down. The slowest local payment of `TestHandoverDelaysRequestsLittle`,
+with [the payday policy](payday.md), fell from 37.4 to 27.8 ms.
+
 A path is used once a probe has passed it. A sender returns to the direct path, and repeats its unacknowledged envelopes there, if:
 
 - the proxy lags by the credit barrier's interval (36 to 192 ms), or by 192 ms for another region. The other follower then takes over.

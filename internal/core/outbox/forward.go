@@ -52,8 +52,19 @@ func (o *Outbox) queueForNextHop(proxied *wire.ProxiedEnvelope) {
 
 // sendOnPath starts payload, an encoded envelope for the peer of lane, on a path that is not direct.
 func (o *Outbox) sendOnPath(lane *outboxLane, via path, payload []byte, isUrgent bool) {
-	o.queueForNextHop(&wire.ProxiedEnvelope{
+	o.queueForNextHop(o.wrapPayload(lane, via, payload, isUrgent))
+}
+
+func (o *Outbox) wrapPayload(lane *outboxLane, via path, payload []byte, isUrgent bool) *wire.ProxiedEnvelope {
+	return &wire.ProxiedEnvelope{
 		Source: uint32(o.turn.Node), SourceProxy: uint32(via.sourceProxy), TargetProxy: uint32(via.targetProxy), Target: uint32(lane.peer.node),
 		Payload: payload, IsBulk: lane.isBulk, IsUrgent: isUrgent,
-	})
+	}
+}
+
+// sendProxiedEnvelopes sends proxied to the peer of lane, without the lane's own envelope.
+func (o *Outbox) sendProxiedEnvelopes(lane *outboxLane, proxied []*wire.ProxiedEnvelope) {
+	envelope := &wire.Envelope{ProxiedEnvelopes: proxied}
+	o.describeSender(lane, envelope)
+	o.sendEnvelope(lane, envelope)
 }

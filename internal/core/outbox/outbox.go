@@ -287,9 +287,7 @@ func (o *Outbox) sendLane(lane *outboxLane) {
 		o.sendEnvelope(lane, &lane.envelope)
 		o.resetEnvelope(lane)
 	} else {
-		envelope := &wire.Envelope{ProxiedEnvelopes: lane.forwarded}
-		o.describeSender(lane, envelope)
-		o.sendEnvelope(lane, envelope)
+		o.sendProxiedEnvelopes(lane, lane.forwarded)
 		if o.isProxyLane(lane) {
 			lane.lastSendTime = o.turn.Now // Otherwise, each envelope would be a message while the next round is late.
 		}

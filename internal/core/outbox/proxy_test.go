@@ -325,3 +325,19 @@ func TestEnvelopesShareMessagesWhileARoundIsLate(t *testing.T) {
 	sentCount := leader.turn.Counters["messages_sent"] - previousCount
 	require.InDelta(t, int(stallDuration/leader.turn.Tuning.BusyRoundInterval), sentCount, 1)
 }
+
+func TestFallbackResendsTheEnvelopesOfALaneInOneMessage(t *testing.T) {
+	c := startTestCluster(t, testRoundInterval)
+	leader := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.turn.Node == c.placement[0][0][0] })]
+	target := leader.getPeer(c.placement[1][0][0])
+	require.Greater(t, len(target.route.unacknowledged), 10)
+	c.isBlocked = func(from, to config.NodeID) bool {
+		return slices.Contains(c.placement[0][0][1:], from) && to.Region() == 1
+	}
+	c.runFor(3 * testRoundInterval) // The proxy loses these envelopes, so only the resend can prevent a gap.
+	c.isBlocked = nil
+	sentCount := leader.turn.Counters["messages_sent"]
+	leader.returnToDirectPath(target)
+	require.Equal(t, sentCount+2, leader.turn.Counters["messages_sent"])
+	require.Less(t, c.runFor(time.Second).maxRemoteDelay, 10*testRoundInterval)
+}

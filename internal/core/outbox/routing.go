@@ -154,13 +154,26 @@ func (o *Outbox) updatePath(target *peer) path {
 
 func (o *Outbox) returnToDirectPath(target *peer) {
 	route := &target.route
-	for _, sent := range route.unacknowledged {
-		o.sendPayload(target.getLane(sent.isBulk), slices.Clone(sent.payload)) // A lane may still refer to the original.
-	}
+	o.resendDirectly(&target.live)
+	o.resendDirectly(&target.bulk)
 	if isInUse := len(route.unacknowledged) > 0 || o.turn.Now-route.receiveTime < statusLifetime; isInUse {
 		o.turn.Counters["proxy_fallbacks"]++
 	}
 	route.current, route.unacknowledged = route.direct, nil
+}
+
+// resendDirectly sends the unacknowledged envelopes of lane in one message, ahead of the lane's own envelope. A packet for each would
+// delay the writes of a leader that steps down.
+func (o *Outbox) resendDirectly(lane *outboxLane) {
+	var resent []*wire.ProxiedEnvelope
+	for _, sent := range lane.peer.route.unacknowledged {
+		if sent.isBulk == lane.isBulk {
+			resent = append(resent, o.wrapPayload(lane, lane.peer.route.direct, sent.payload, false))
+		}
+	}
+	if len(resent) > 0 {
+		o.sendProxiedEnvelopes(lane, resent)
+	}
 }
 
 // sendProbe tests candidate. The copy on the bulk lane only makes the proxies open that connection.
