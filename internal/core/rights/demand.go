@@ -21,8 +21,10 @@ const (
 	slackFraction   = 1.0 / 256
 	// ordinaryReviewDelay gives a new leader the time to notice that an account is busy.
 	ordinaryReviewDelay = 200 * time.Millisecond
-	// returnDelay is how long a credit away from home stays where it arrived.
-	returnDelay = 5 * time.Second
+	// returnDelay is how long a credit away from home stays where it arrived. That of a transfer shows only where the payer is, so
+	// it returns at once, unless minSpentInPlaceRate of such credits are followed by a debit here (journal/payday.md).
+	returnDelay         = followLifetime
+	minSpentInPlaceRate = 0.05
 	// lateReturnDelay follows returnDelay. After it, a surplus returns even if typical debits do not need it.
 	lateReturnDelay = time.Minute
 
@@ -59,9 +61,10 @@ type demandPolicy struct {
 	amounts map[money.Currency]*amountModel
 	travel  travelModel
 	budget  grantBudget
-	reads   readModel
+	// reads and transferCredits tell whether a customer who is away from home spends after them.
+	reads, transferCredits followModel
 
-	placementChanges, urgentReviews, busyReviews, lazyReviews, ordinaryReviews, returns, lateReturns delayQueue
+	placementChanges, urgentReviews, busyReviews, lazyReviews, ordinaryReviews, promptReturns, returns, lateReturns delayQueue
 	// prefetches holds the accounts whose rights a read has asked for, until they return if no debit has followed.
 	prefetches delayQueue
 
@@ -76,14 +79,14 @@ type demandPolicy struct {
 
 func newDemandPolicy(options Options) *demandPolicy {
 	return &demandPolicy{
-		Options:       options,
-		busy:          busyTable{expiries: newDelayQueue(busyLifetime)},
-		amounts:       map[money.Currency]*amountModel{},
-		travel:        travelModel{awayRate: average{priorAwayRate, priorWeight}, repeatRate: average{priorRepeatRate, weakPriorWeight}},
-		reads:         readModel{followRate: average{0, weakPriorWeight}},
+		Options: options,
+		busy:    busyTable{expiries: newDelayQueue(busyLifetime)},
+		amounts: map[money.Currency]*amountModel{},
+		travel:  travelModel{awayRate: average{priorAwayRate, priorWeight}, repeatRate: average{priorRepeatRate, weakPriorWeight}},
+		reads:   newFollowModel(), transferCredits: newFollowModel(), promptReturns: newDelayQueue(0),
 		urgentReviews: newDelayQueue(0), busyReviews: newDelayQueue(busyReviewDelay), lazyReviews: newDelayQueue(lazyReviewDelay),
 		ordinaryReviews: newDelayQueue(ordinaryReviewDelay), returns: newDelayQueue(returnDelay),
-		lateReturns: newDelayQueue(lateReturnDelay), prefetches: newDelayQueue(readLifetime), placementChanges: newDelayQueue(0),
+		lateReturns: newDelayQueue(lateReturnDelay), prefetches: newDelayQueue(followLifetime), placementChanges: newDelayQueue(0),
 	}
 }
 
@@ -171,8 +174,18 @@ func (p *demandPolicy) processActivity(activity *ledger.Activity) {
 	case isAtHome || (activity.HasPlacement && len(p.Shard.GetPlacement(account).Hints) > 0):
 		p.ordinaryReviews.add(account, noVisit)
 	default:
-		p.returns.add(account, noVisit)
+		p.observeAwayCredit(activity)
 	}
+}
+
+func (p *demandPolicy) observeAwayCredit(activity *ledger.Activity) {
+	if activity.IsTransferCredit {
+		p.transferCredits.observeEvent(activity.Account, p.now)
+		if p.transferCredits.followRate.value < minSpentInPlaceRate && p.promptReturns.add(activity.Account, noVisit) {
+			return
+		}
+	}
+	p.returns.add(activity.Account, noVisit)
 }
 
 func (p *demandPolicy) observeBusy(activity *ledger.Activity, busy *busyAccount) {
@@ -207,6 +220,7 @@ func (p *demandPolicy) observeOrdinaryDebit(activity *ledger.Activity, isAway bo
 	p.travel.observeDebit(activity.Account, activity.Origin, isAway, p.now)
 	if isAway && activity.Origin == p.Region {
 		p.reads.observeDebit(activity.Account, p.now)
+		p.transferCredits.observeDebit(activity.Account, p.now)
 	}
 	if p.debitCount++; p.debitCount%sampleInterval == 0 && !activity.IsRefused {
 		p.travel.awayRate.addEvent(isAway)
@@ -240,16 +254,14 @@ func (p *demandPolicy) Rebalance(now time.Duration) {
 	p.scanPlacements()
 	p.ordinaryReviews.visitDue(now, p.reviewOwnAccount)
 	p.prefetches.visitDue(now, func(account postings.AccountKey, home int) { p.returns.add(account, home) })
-	p.returns.visitDue(now, func(account postings.AccountKey, home int) {
-		p.lateReturns.add(account, home)
-		p.reviewOwnAccount(account, home)
-	})
+	p.promptReturns.visitDue(now, p.returnSurplus)
+	p.returns.visitDue(now, p.returnSurplus)
 	p.lateReturns.visitDue(now, p.reviewLate)
 }
 
 func (p *demandPolicy) preloadDueViews(now time.Duration) {
 	p.dueAccounts = p.dueAccounts[:0]
-	for _, queue := range [...]*delayQueue{&p.lazyReviews, &p.ordinaryReviews, &p.returns, &p.lateReturns} {
+	for _, queue := range [...]*delayQueue{&p.lazyReviews, &p.ordinaryReviews, &p.promptReturns, &p.returns, &p.lateReturns} {
 		p.dueAccounts = queue.appendDue(p.dueAccounts, now)
 	}
 	p.Shard.PreloadViews(p.dueAccounts)
@@ -257,6 +269,11 @@ func (p *demandPolicy) preloadDueViews(now time.Duration) {
 
 func (p *demandPolicy) reviewOwnAccount(account postings.AccountKey, visited int) {
 	p.reviewAccount(account, visited, false)
+}
+
+func (p *demandPolicy) returnSurplus(account postings.AccountKey, home int) {
+	p.lateReturns.add(account, home)
+	p.reviewOwnAccount(account, home)
 }
 
 func (p *demandPolicy) reviewLate(account postings.AccountKey, visited int) {

@@ -22,6 +22,8 @@ const regionCount = 5
 // model runs one Policy per region on one shard whose postings reach every region at once. It measures placement
 // alone, a thousand times faster than the simulator.
 type model struct {
+	postsTransferCredits bool
+
 	policies   [regionCount]Policy
 	shares     map[postings.AccountKey]*Amounts
 	placements map[postings.AccountKey]accounts.Placement
@@ -119,6 +121,7 @@ func (m *model) post(account postings.AccountKey, region int, change int64) bool
 	for _, policy := range m.policies {
 		policy.ObserveActivity(ledger.Activity{
 			Account: account, Origin: region, Change: change, Share: shares[region], IsRefused: isRefused, HasPlacement: hasPlacement,
+			IsTransferCredit: m.postsTransferCredits && change > 0,
 		})
 	}
 	if !isRefused {

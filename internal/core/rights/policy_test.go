@@ -153,6 +153,21 @@ func TestCreditReturnsHomeLazily(t *testing.T) {
 	require.Equal(t, Amounts{0: 10_000}, *m.shares[account])
 }
 
+func TestTransferCreditReturnsHomeAtOnceUnlessPayeesSpendItInPlace(t *testing.T) {
+	m := newModel(config.RightsDemand)
+	m.postsTransferCredits = true
+	creditAccount := func() postings.AccountKey {
+		account := m.openAccount(0, 0)
+		m.post(account, 3, 10_000)
+		m.advanceTo(m.now + 50*time.Millisecond)
+		return account
+	}
+	account := creditAccount()
+	require.Equal(t, Amounts{0: 10_000}, *m.shares[account])
+	m.post(account, 3, -10_000)
+	require.Equal(t, Amounts{3: 10_000}, *m.shares[creditAccount()])
+}
+
 func TestLargeSurplusReturnsLate(t *testing.T) {
 	m := newModel(config.RightsDemand)
 	account := m.openAccount(0, 100_000_000)
