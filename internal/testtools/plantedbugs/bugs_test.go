@@ -29,6 +29,9 @@ var scenarioBugs = []plantedBug{
 	{"light_clients_starve_the_queue", "", []substitution{
 		{"core/shard/admission/queue.go", "q.bypassCount++", ""},
 	}},
+	{"batch_counts_as_a_light_client", "", []substitution{
+		{"core/shard/admission/classifier.go", "if outstandingCount >= min(", "if false && outstandingCount >= min("},
+	}},
 	{"backlog_delays_other_clients", "", []substitution{
 		{"core/shard/admission/queue.go", "client{operation.Caller, operation.Client, ", "client{call.Caller{}, 0, "},
 	}},

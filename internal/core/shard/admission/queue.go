@@ -11,7 +11,8 @@ import (
 
 const (
 	// maxQueuedWrites bounds the queue, apart from the clients that have less than an equal part of it, which may double it.
-	maxQueuedWrites = 1 << 15
+	// A rejection slows an SDK for seconds, so this holds the writes of a large batch on one shard.
+	maxQueuedWrites = 1 << 16
 	// maxQueueDelay is the wait of a client's oldest write at which its new ones are rejected. It is below router.ResendInterval.
 	maxQueueDelay = 500 * time.Millisecond
 	// A client without a backlog may exceed the window while it has less than half of it, until all have maxWindowFactor windows.
@@ -37,6 +38,7 @@ const (
 type Queue struct {
 	clock   *turn.Clock
 	window  window
+	clients classifier
 	waiting fairqueue.Queue[client, waitingWrite]
 	// proposedCounts is indexed by getClientSlot. A client that shares its slot with a backlog waits for one commit.
 	proposedCounts [1 << clientSlotBits]int32
@@ -70,19 +72,18 @@ func getClientSlot(operation *call.Operation) uint32 {
 
 // AdmitWrite decides on a write that has just arrived. ReleaseWrites later returns one that is Queued.
 func (q *Queue) AdmitWrite(operation *call.Operation) Decision {
+	slot := getClientSlot(operation)
+	ownCount := int(q.proposedCounts[slot])
 	if q.proposedCount < q.window.size && q.waiting.CountItems() == 0 {
+		q.clients.observeWrite(q.clock.Now, slot, ownCount)
 		return Serve
 	}
 	sender := client{operation.Caller, operation.Client, operation.IsFreezeChange()}
 	backlog := q.waiting.ListItems(sender)
-	if len(backlog) == 0 && int(q.proposedCounts[getClientSlot(operation)]) < q.window.size/2 {
-		if q.waiting.CountItems() > 0 {
-			q.window.sharedUntil = q.clock.Now + sharingLifetime
-		}
-		if q.proposedCount < maxWindowFactor*q.window.size {
-			q.bypassCount++
-			return Serve
-		}
+	q.clients.observeWrite(q.clock.Now, slot, ownCount+len(backlog))
+	if len(backlog) == 0 && ownCount < q.window.size/2 && q.proposedCount < maxWindowFactor*q.window.size {
+		q.bypassCount++
+		return Serve
 	}
 	count := q.waiting.CountItems()
 	isFull := count >= 2*maxQueuedWrites || count >= maxQueuedWrites && len(backlog)*q.waiting.CountClients() >= maxQueuedWrites
@@ -127,7 +128,7 @@ func (q *Queue) ObserveApplied(operations []*call.Operation, latency time.Durati
 		q.proposedCounts[getClientSlot(operation)]--
 	}
 	if q.proposedCount -= len(operations); len(operations) > 0 {
-		q.window.observeCommit(q.clock.Now, latency)
+		q.window.observeCommit(q.clock.Now, latency, q.clients.getState(q.clock.Now))
 		q.owedCount, q.bypassCount = min(q.owedCount+q.bypassCount, q.waiting.CountClients()), 0
 	}
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -142,4 +143,56 @@ func TestClientsWithoutABacklogDoNotStarveTheQueue(t *testing.T) {
 	counts := slices.Collect(maps.Values(countsByClient))
 	require.Equal(t, clientCount+1, len(counts), "clients with an applied write")
 	require.Greater(t, 4*slices.Min(counts), slices.Max(counts))
+}
+
+// runStalledCommits runs for 20 s on a leader whose every fourth commit stalls for 10 to 70 ms. sendLoad is called before each commit,
+// with the number of writes that the last one applied. The result is the share of the time that the leader spent on writes.
+func runStalledCommits(sendLoad func(l *testLeader, random *rand.Rand, appliedCounts map[uint32]int)) (utilization float64) {
+	const baseLatency, writeCost = 5 * time.Millisecond, 10 * time.Microsecond
+	l, random := newTestLeader(), rand.New(rand.NewPCG(1, 2))
+	var busyTime time.Duration
+	var appliedCounts map[uint32]int
+	for l.clock.Now < 20*time.Second {
+		sendLoad(l, random, appliedCounts)
+		cost := time.Duration(len(l.proposed)) * writeCost
+		latency := baseLatency + cost
+		if busyTime += cost; random.IntN(4) == 0 {
+			latency += time.Duration(10+random.IntN(60)) * time.Millisecond
+		}
+		appliedCounts = l.commitEntry(latency)
+	}
+	return float64(busyTime) / float64(l.clock.Now)
+}
+
+func TestStallsDoNotShrinkTheWindowWithoutALightClient(t *testing.T) {
+	t.Run("batch in bursts over several connections", func(t *testing.T) {
+		require.Greater(t, runStalledCommits(func(l *testLeader, random *rand.Rand, _ map[uint32]int) {
+			for l.CountWaiting() < 2000 {
+				l.sendWrites(random.Uint32N(8), wire.Operation_DEPOSIT, 1000)
+			}
+		}), 0.75)
+	})
+	t.Run("equal clients with one write each", func(t *testing.T) {
+		require.Greater(t, runStalledCommits(func(l *testLeader, _ *rand.Rand, appliedCounts map[uint32]int) {
+			for client := range uint32(6000) {
+				if appliedCounts == nil || appliedCounts[client] > 0 {
+					l.sendWrites(client, wire.Operation_DEPOSIT, 1)
+				}
+			}
+		}), 0.75)
+	})
+}
+
+func TestLightClientShrinksAWindowThatIsNotFull(t *testing.T) {
+	const baseLatency, writeCost = 2 * time.Millisecond, 5 * time.Microsecond
+	l := newTestLeader()
+	l.runBatch(baseLatency, writeCost, 0)
+	l.commitEntry(baseLatency)
+	outstandingCount, latency := l.window.size*3/4, time.Duration(0)
+	for endTime := l.clock.Now + sharingLifetime; l.clock.Now < endTime; l.commitEntry(latency) {
+		l.sendWrites(1, wire.Operation_DEPOSIT, max(0, outstandingCount-len(l.proposed)-l.CountWaiting()))
+		l.sendWrites(2, wire.Operation_DEPOSIT, 10)
+		latency = baseLatency + time.Duration(len(l.proposed))*writeCost
+	}
+	require.Less(t, latency, baseLatency+2*sharedQueueDelay)
 }

@@ -11,10 +11,13 @@ const (
 	windowPeriod      = 50 * time.Millisecond
 	// sharedQueueDelay is what a client with a backlog may add to the commits of the others, unless a quarter of the base latency is more.
 	sharedQueueDelay = 3 * time.Millisecond
-	// exclusiveQueueDelay applies instead once every client has had a backlog for sharingLifetime. A cut takes a dozen commits,
-	// so a longer delay would hold up replication. Half the base latency applies if that is more.
-	exclusiveQueueDelay = 30 * time.Millisecond
-	sharingLifetime     = time.Second
+	// exclusiveQueueDelay applies instead while no light client shares the leader. A cut takes a dozen commits,
+	// so a longer delay would hold up replication. The base latency applies if that is more.
+	exclusiveQueueDelay = 60 * time.Millisecond
+	// idleLifetime is how long a window that is mostly unused keeps its size, unless it is shared.
+	idleLifetime = time.Second
+	// standingQueueAge is how long every commit must exceed that delay before the window shrinks. A shorter stall says nothing about the window.
+	standingQueueAge = 250 * time.Millisecond
 	// baseLatencyPeriods is the length of the moving average that gives the base latency.
 	baseLatencyPeriods = 8
 )
@@ -27,8 +30,8 @@ const (
 type window struct {
 	size        int
 	baseLatency time.Duration
-	// sharedUntil is sharingLifetime after the last write of a client without a backlog, while another had one.
-	sharedUntil time.Duration
+	// fastCommitTime is that of the last commit within the exclusive target, and busyTime the end of the last period that used half the window.
+	fastCommitTime, busyTime time.Duration
 
 	// These describe the current period. wasFull means that a write has waited, and peakCount is the most that were proposed.
 	periodEnd, latencySum  time.Duration
@@ -37,7 +40,11 @@ type window struct {
 }
 
 // observeCommit takes the time from the first command of an entry until it was applied.
-func (w *window) observeCommit(now, latency time.Duration) {
+func (w *window) observeCommit(now, latency time.Duration, state sharingState) {
+	exclusiveTarget := w.baseLatency + max(exclusiveQueueDelay, w.baseLatency)
+	if latency <= exclusiveTarget {
+		w.fastCommitTime = now
+	}
 	w.latencySum += latency
 	if w.commitCount++; now < w.periodEnd {
 		return
@@ -46,15 +53,31 @@ func (w *window) observeCommit(now, latency time.Duration) {
 	if w.size == minWindowSize || w.peakCount <= minWindowSize {
 		w.baseLatency += (meanLatency - w.baseLatency) / baseLatencyPeriods
 	}
-	delay := max(exclusiveQueueDelay, w.baseLatency/2)
-	if now < w.sharedUntil {
-		delay = max(sharedQueueDelay, w.baseLatency/4)
+	if w.wasFull || 2*w.peakCount > w.size {
+		w.busyTime = now
 	}
-	if w.wasFull {
-		factor := float64(w.baseLatency+delay) / float64(meanLatency+1)
-		w.size = min(max(int(float64(w.size)*min(max(factor, 0.5), 1.25)), minWindowSize), maxWindowSize)
-	} else {
+	// A large window can delay the commits without being full.
+	isShared, isLoaded := state == shared, w.wasFull || w.peakCount > initialWindowSize
+	switch {
+	case isShared && isLoaded:
+		w.scaleSize(w.baseLatency+max(sharedQueueDelay, w.baseLatency/4), meanLatency, 0.5, 1.25)
+	case isLoaded && now-w.fastCommitTime > standingQueueAge:
+		w.scaleSize(exclusiveTarget, meanLatency, 0.75, 1)
+	case w.wasFull && state == unconfirmed:
+		w.scaleSize(exclusiveTarget, meanLatency, 1, 1.25)
+	case w.wasFull:
+		w.scaleSize(exclusiveTarget, meanLatency, 1, 2)
+	case isShared || w.size < initialWindowSize || now-w.busyTime > idleLifetime:
 		w.size += (initialWindowSize - w.size) / 2
 	}
 	w.periodEnd, w.latencySum, w.commitCount, w.peakCount, w.wasFull = now+windowPeriod, 0, 0, 0, false
+}
+
+// scaleSize multiplies the used part of the window by targetLatency/meanLatency, limited to the range from minFactor to maxFactor.
+func (w *window) scaleSize(targetLatency, meanLatency time.Duration, minFactor, maxFactor float64) {
+	if !w.wasFull {
+		w.size = min(w.size, w.peakCount)
+	}
+	factor := min(max(float64(targetLatency)/float64(meanLatency+1), minFactor), maxFactor)
+	w.size = min(max(int(float64(w.size)*factor), minWindowSize), maxWindowSize)
 }
