@@ -56,8 +56,42 @@ An import of 2,000,000 accounts took 7.6 s before and 7.2 s after, alone. Beside
   applied in 400 commits of `TestClientsWithoutABacklogDoNotStarveTheQueue`. A freeze could wait in the same way. Each commit now releases as many writes as bypassed the queue before it, at most one per waiting client.
 - **Half a window per round**, so that two entries overlap. The batch fell to 23,000 to 25,000/s at 3 ms, also when a released write could start its round early.
 
+## A batch alone
+
+The runs above had one client. On 60 one-core replicas with stalls of 10 to 70 ms, opening 40 million accounts took 193 s, against 96 to 122 s at `74d0812`. A trace of the window showed why:
+
+- Any client whose queue was empty while another's was not counted as light. A batch on several connections therefore got the delay of 3 ms.
+- One stall halved the window, which then grew by a quarter per period. One period without a waiting write halved its distance to 512.
+- At a window of 128, the queue reached 32,768 writes or 500 ms. After the rejections, the SDK sent little for seconds, which caused the p99 of 3 s.
+
+A client is now light only if it stays far below the largest one for 150 ms, twice within a second. Without such a client, the window doubles up to a delay of 60 ms, and shrinks only after 250 ms
+without a commit below that. The queue holds 65,536 writes. These parts were not measured apart.
+
+`bulk` with eight clients for 4 s, on one region of six nodes, each pinned to one core, and two shards. The versions alternated. The load average was 130 to 340. Two more runs found their ports taken.
+
+| Setup | Code | Thousands/s | p99, s |
+| --- | --- | --- | --- |
+| Alone | `74d0812` | 365, 358, 355 | 0.19, 0.27, 0.22 |
+| | Before | 123, 143, 115 | 2.9, 2.6, 2.8 |
+| | **After** | 277, 307, 304 | 0.74, 0.51, 0.28 |
+| Every node slowed by 30%, which `74d0812` cannot inject | Before | 31, 26 | 5.3, 6.0 |
+| | **After** | 215, 249, 284 | 0.62, 0.26, 0.31 |
+| `payroll` with one client, beside 5,000 transfers/s | Before | 90, the others 0.997 on time | 3.2 |
+| | **After** | 121, the others 0.992 on time | 2.9 |
+
+Alone, 15% are still missing. The run at 304,000/s queued no write, so the window is not the cause there. Two of the six runs alone still had over 10,000 rejections.
+In `TestStallsDoNotShrinkTheWindowWithoutALightClient`, the leader's utilization rose from 0.27 to 0.82 for a batch, and from 0.47 to 0.78 for 6,000 equal clients.
+`TestPayrollDelaysOnlyItself` has 1.000 on all three routes, at 28,000, 27,000 and 48,000/s.
+
+| What failed | Result |
+| --- | --- |
+| A client is light from one write | The first writes of a batch shrank the window to 128 for a second: 125,000 to 188,000/s. |
+| The window doubles while a light client is not yet confirmed | 0.94 on time through gateways, after one period at 1,024. |
+| The base latency starts at its first sample instead of 0 | It was suspected of that 0.94, and made no difference. It was dropped. |
+
 ## What stands in the way
 
+- Beside light clients, a batch of 40,000 outstanding writes still waits 500 ms and is rejected, and its SDK then slows down more than the leader needs.
 - A shard is busy for about the added delay in each commit, so its utilization is near delay / (base latency + delay). Where packets make the base latency 6 ms or more, 80% needs a delay that makes payments late.
 - About 2% of the payments were late even at 1 ms. In a trace of 5 s, eight of the ten gaps of over 9 ms between two reads from the network were in a garbage collection, of which the batch causes three per second.
 - Nothing slows a batch for another region. With a second region whose three nodes shared one core, its payments had 0.73, against 0.17 before.

@@ -31,3 +31,5 @@ The simulator, five regions, 15,000 accounts, 1,000 payments/s for 20 s, one see
 Without the salaries' own share, `payday` rose from about 0.945 to 0.967, which is above the same balances without salaries. The earlier runs do not count the returns of their last 5 s.
 
 On a dev cluster of three regions, at 10,000 payments/s on 150,000 accounts, purchases had 0.942 before and 0.962 after (one run each, on a loaded machine).
+
+With later code, two seeds of `peak` at the simulator's settings above had 0.9882 and 0.9883 before, and 0.9887 and 0.9887 after.
