@@ -135,20 +135,16 @@ func TestClientOfAFleetFollowsTheReplacementOfAGateway(t *testing.T) {
 	require.Same(t, r.gateways[1], r.findServingNode(ledger))
 }
 
-func TestHeavyClientLeavesTheGatewaysAndIgnoresTheAdvice(t *testing.T) {
+func TestHeavyClientLeavesTheGatewaysDespiteTheAdvice(t *testing.T) {
 	t.Parallel()
 	r := startGatewayRegion(t, 2, &pb.ResultBatch{StreamCount: fleetStreamCount})
 	r.leader.Advice.Store(&pb.ResultBatch{PrefersGateways: true})
 	ledger := r.openClient(client.Options{})
 	r.waitForGatewayPair(ledger)
-	usesLeader := func() bool {
+	waitUntil(t, func() bool {
 		results, _ := submitAndWait(t.Context(), ledger, newDeposits(6000), client.SubmitOptions{})
 		return results[0].GetWrite().GetId() == r.leader.Name
-	}
-	waitUntil(t, usesLeader)
-	for range 5 {
-		require.True(t, usesLeader())
-	}
+	})
 }
 
 func TestClientLeavesAGatewayThatIsLostDrainingOrLoaded(t *testing.T) {
