@@ -6,7 +6,7 @@ Five regions of one-core machines, with 4 shards, up to 17 gateways and 200 SDK 
 every leader, so a leader had about 4,600 packets/s and was 55 to 80% busy. One that lost 15% of its core saturated, at 0.47 on time. Gateways that lost 25 to 45% of their core kept their clients,
 and had 25 to 47% late payments against 3% on the best. A client had only two candidates, and an early repeat after 80 ms saves no payment from a stall of 10 to 70 ms.
 
-Nothing below ran on separate machines. The loopback runs had 4 cores of a machine whose load average was 100 to 200, so only their counts mean anything.
+The loopback runs had 4 cores of a machine whose load average was 100 to 200, so only their counts mean anything.
 
 ## The sets
 
@@ -32,7 +32,7 @@ at 18,000/s, with `--single-core --charge-cpu`, its usual 150 µs per packet, no
 | --- | --- | --- | --- | --- | --- |
 | 1 | 0.661, 0.525, 0.706 | 26.3 | 3,930, 80% | 59% | 365,000 |
 | 2 | 0.980, 0.995, 0.979 | 20.0 | 3,100, 79% | 57% | 476,000 |
-| **4** | 0.969, 0.987, 0.985 | 19.1 | 2,660, 62% | 73% | 596,000 |
+| 4 | 0.969, 0.987, 0.985 | 19.1 | 2,660, 62% | 73% | 596,000 |
 
 ## Slow gateways
 
@@ -56,17 +56,28 @@ Without avoidance, stalls still count toward the load, and clients still overflo
 | 1 | Yes | 1.000, 0.964, 0.928, 0.999 | 0.973 | 0.917, 0.879, 0.885, 0.901 | 0.896 |
 | 2 | Yes | 1.000, 0.935, 0.847, 0.993 | 0.944 | 0.922, 0.873, 0.827, 0.903 | 0.881 |
 | 4 | No | 0.990, 0.943, 0.837, 0.968 | 0.935 | 0.908, 0.867, 0.797, 0.878 | 0.863 |
-| **4** | **Yes** | 0.997, 0.917, 0.824, 0.971 | 0.927 | 0.911, 0.823, 0.769, 0.869 | 0.843 |
+| 4 | Yes | 0.997, 0.917, 0.824, 0.971 | 0.927 | 0.911, 0.823, 0.769, 0.869 | 0.843 |
 
 Avoidance gains 0.09 with one set, and **nothing with four**, whose gateways have no capacity to spare. A limit of 60% instead of 68% gave 0.886, 0.877 and 0.864 for one, two and four sets in the last column.
 
 On loopback at 700 payments/s, where the others have capacity, a gateway that was frozen for 30 of every 100 ms went from 145 requests/s to 128, 109, 51 and 0 in steps of half a second. With two
 candidates and only the comparison of loads, it took 7 s.
 
-## Open
+## On separate machines
 
-The best number of sets depends on whether the leaders or the gateways are nearer their limit. In the simulator, two sets were about as good as four at the high packet cost, and better at the low one, but left the leaders less room.
-`minSetSize = 6` gives 17 gateways two sets. Only separate machines can decide that. The simulator's clients do not repeat the requests of a stalled gateway.
+The best number of sets depends on whether the leaders or the gateways are nearer their limit. In the simulator, two sets were about as good as four at the high packet cost, and better at the low one.
+120 one-core machines of a [very noisy set](where-the-time-goes.md) then ran `peak` at 60,000/s from 200 clients per region, in alternating runs of 20 s on 1,000,000 accounts. Every report is invalid, because generators lagged.
+
+| `minSetSize`: sets of 17 gateways | On time | Local p50, ms | Median leader's packets/s | Median gateway: packets/s, taken by the host |
+| --- | --- | --- | --- | --- |
+| 3: four | 0.443, 0.374 | 32, 36 | 3,190, 2,950 | 3,270, 2,990; 10%, 19% |
+| **6: two** | 0.647, 0.466 | 25, 31 | 3,260, 3,330 | 3,180, 3,240; 4%, 11% |
+| 100: one | 0.545, 0.545 | 28, 28 | 3,370, 3,180 | 3,060, 3,140; 4%, 5% |
+
+Four sets were the worst in both rounds, and hardly relieved the leaders: the interval falls with the number of busy gateways, and clients that overflow make a gateway busy for other leaders too. One and two sets cannot be
+told apart, so the simulator decides for two. The third round was not run.
+
+The simulator's clients do not repeat the requests of a stalled gateway.
 
 ## An idle client's monitor
 

@@ -4,9 +4,9 @@
 package gatewayset
 
 const (
-	// minSetSize leaves a set a primary and a standby after the loss of a gateway. Larger sets cost the leaders more packets and the
-	// gateways fewer (journal/gateway-sets.md).
-	minSetSize = 3
+	// minSetSize lets a set absorb the clients of a slow gateway. Larger sets cost the leaders more packets and the gateways fewer
+	// (journal/gateway-sets.md).
+	minSetSize = 6
 	// maxSetCount bounds a client's streams, of which it has two per set.
 	maxSetCount = 8
 )

@@ -17,10 +17,10 @@ func listMembers(layout Layout, set int) (members []int) {
 
 func TestSetsOfFourShards(t *testing.T) {
 	for gatewayCount, expected := range map[int][][]int{
-		5:  {{0, 1, 2, 3, 4}},
-		6:  {{0, 1, 2}, {3, 4, 5}},
-		9:  {{0, 1, 2, 3, 4}, {4, 5, 6, 7, 8}},
-		17: {{0, 1, 2, 3, 4}, {4, 5, 6, 7, 8}, {8, 9, 10, 11, 12}, {12, 13, 14, 15, 16}},
+		11: {{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}},
+		12: {{0, 1, 2, 3, 4, 5}, {6, 7, 8, 9, 10, 11}},
+		17: {{0, 1, 2, 3, 4, 5, 6, 7, 8}, {8, 9, 10, 11, 12, 13, 14, 15, 16}},
+		25: {{0, 1, 2, 3, 4, 5, 6}, {6, 7, 8, 9, 10, 11, 12}, {12, 13, 14, 15, 16, 17, 18}, {18, 19, 20, 21, 22, 23, 24}},
 	} {
 		layout := Layout{gatewayCount, 4}
 		require.Equal(t, len(expected), layout.CountSets())
