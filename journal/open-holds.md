@@ -80,3 +80,17 @@ of the backlog from the link status. Once the holds are gone, the debit discards
 The query needs cluster version 6. So version 5 no longer paces, and expires as 74d0812 did.
 
 `TestOverdueHoldsBehindABacklogKeepNoFunds` had three false refusals and two stale reads before.
+
+The index adds 36 to 51 bytes per hold, of 152 to 168 in all (a million holds with names of 22 bytes, on a million and on 256 accounts).
+
+`BenchmarkMassExpiry` again, with 2.1 million holds in three regions of three nodes per core. The runs are in their order, and shared the disk with the machine's other load.
+
+| Build | Load average at the start | On time before | Meanwhile | Expiries/s |
+| --- | --- | --- | --- | --- |
+| With the index and an archive | 427 | 1.000 | 0.51 | 10,500 |
+| Without an archive | 379 | 1.000 | 0.92 | 14,800 |
+| Without the index | 317 | 0.70 to 0.76 | 0.95 to 0.96 | 11,600 |
+| As the first | 174 | 0.999 | 0.95 to 0.96 | 12,500 |
+
+Two runs of one build differ more than the builds do, and the three regions of a run agree within 0.01 meanwhile. That points to what they share, the disk or the generator's core. The archive is not the
+only cause, since the target is missed without it too. Several regions with a core per node are still unmeasured.
