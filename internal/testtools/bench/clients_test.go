@@ -41,6 +41,9 @@ func TestEveryClientHasItsOwnConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			observer := &connectionObserver{ledger: &fakeLedger{lostAnswerInterval: 13}}
+			if test.clients.PoolSize > 0 {
+				observer.ledger.lostAnswerInterval = 0 // Only a timeout then leaves an attempt without an outcome.
+			}
 			options := newTestOptions(t, observer.ledger, "peak")
 			options.Interface, options.ClientOptions, options.Observer = test.api, test.clients, observer
 			options.ClientCount, options.Exclusive = clientCount, true
@@ -50,7 +53,12 @@ func TestEveryClientHasItsOwnConnection(t *testing.T) {
 			require.Empty(t, report.Violations)
 			require.Equal(t, report.PaymentCount, report.ConfirmedCount+report.JustifiedRefusalCount)
 			expectedCount := len(fakeRegions) * (clientCount + 1) // One more client opens and verifies the accounts.
-			require.EqualValues(t, expectedCount, observer.ledger.connectionCount.Load())
+			maxCount := expectedCount
+			if options.PoolSize > 0 { // A request can time out behind the others, and HTTP/1.1 then replaces its connection.
+				maxCount += report.UnknownAttemptCount
+			}
+			require.GreaterOrEqual(t, int(observer.ledger.connectionCount.Load()), expectedCount)
+			require.LessOrEqual(t, int(observer.ledger.connectionCount.Load()), maxCount)
 			if options.ColdStart {
 				expectedCount = len(fakeRegions)
 			}
