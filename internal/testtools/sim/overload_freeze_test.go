@@ -13,7 +13,7 @@ import (
 func (r *clockRun) startDepositBurst() map[string]int {
 	r.options.RouteToLeaders = true
 	outcomeCounts := map[string]int{}
-	for range 34_000 {
+	for range 68_000 {
 		r.startOperation(regionUS, r.formatPayment("deposit", regionUS, 1), func(outcome string) { outcomeCounts[outcome]++ })
 	}
 	return outcomeCounts
