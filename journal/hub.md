@@ -65,7 +65,8 @@ It has no refusals, which are reads under a watch, and no cuts. The hub only del
 
 ## Estimates
 
-A read waits half a period for its leader's next answer, one for the sources' rounds and one for the echoes, and two hops. With the 8 ms of the [gateways' batches](gateway-batches.md), that is 22 ms at the leader.
+A read waits half a period for its leader's next answer, one for the sources' rounds and one for the echoes, and two hops. With a period of 8 ms, that is 22 ms at the leader.
 
-- Packets that arrive together are much cheaper than the same packets apart. If the pulse sets the phase of every leader's rounds, a gateway's batches to all leaders leave together, and so do its answers.
+- Aligning the [gateways' batches](gateway-batches.md) with the rounds gained nothing, so the pulse need not set their phase.
+- A batch of credits must not split one payment's credits, on which [session reads](session-reads.md) rely.
 - With 4 shards, sending the parts directly costs a leader 750 packets/s instead of 250, and saves the hub's hops. The hub should be compared with that.

@@ -1,0 +1,132 @@
+# Where the time goes
+
+The main job is `peak`: 60,000 payments/s with their default reads, in five regions with round trips of 80 to 250 ms, on 40,000,000 accounts. Its figure is `on_time_share`.
+One machine cannot show it, because a packet is cheap there. So these runs used virtual machines with one core and 4 GiB, TLS, and a network that is tunnelled in user space on the same core.
+No run had a violation. A star marks a report that is invalid because a generator lagged.
+
+## The limit
+
+| Figure | Limit | How it was counted |
+| --- | --- | --- |
+| `on_time_share` | 0.988 | The rest must [borrow](rights-placement.md) |
+| Local payment, directly | 4.5 ms | Two round trips of 1.9 ms, and a sync of 0.7 ms |
+| Local payment, through a gateway | 6.4 ms | One more round trip |
+| All payments, p99 | 255 ms | The longest round trip and a commit |
+| Read | 6 ms, or 8 through a gateway | Round trips to the leader, the other leaders and their quorums |
+| The processes' CPU time per payment | 45 µs | Their cost in `bulk` |
+| A gateway's machine at 2,000 requests/s | 41% busy | An echo server with the same requests |
+
+## The starting point: `74d0812`
+
+Sixty machines, four shards per region, one run each. Cells with three figures are the median, the 90th percentile and the worst.
+
+| One SDK client per region | A tenth of the hosts take over 20% of the core; 120 s | A quarter do; 4,000,000 accounts, 20 s |
+| --- | --- | --- |
+| `on_time_share` | 0.970 | 0.922 |
+| Local payment, p50 / p99 | 11.2 / 37 ms | 12.2 / 65 ms |
+| Read, p50 / p99 | 58 / 109 ms | 69 / 211 ms |
+| Late payments of a shard | 3.4 / 6.9 / 7.6% | 3.9 / 16.7 / 38.8% |
+| A leader: process, system calls, tunnel and kernel, disk, host, idle | 20, 5, 18, 3, 3, 50% | 22, 5, 22, 3, 3, 48% |
+| A follower | 12, 5, 21, 3, 6, 51% | 11, 5, 22, 3, 8, 45% |
+
+The second set was pushed to its limits:
+
+| Load | Confirmed/s | `on_time_share` |
+| --- | --- | --- |
+| 120,000/s; 180,000/s | 116,900; 168,300 | 0.782\*; 0.571\* |
+| `bulk` | 453,000 | |
+| 16, 64 and 200 SDK clients per region | 58,600; 58,500; 48,400 | 0.746\*; 0.275\*; **0.036**\* |
+| JSON at 6,000/s; 20,000/s | 5,900; **9,800** | 0.759; 0.087\* |
+| Unary gRPC at 12,000/s | 11,700 | 0.774 |
+
+Many clients were the largest gap, so [gateways](gateway-role.md) came first.
+
+## The fleet at full size: `93c5f470`
+
+120 machines: 12 replica nodes per region, and 17, 17, 12, 8 and 6 gateways, by the regions' loads. Each region has 200 clients, on 15 generators of 4 cores in all. Each generator had passed a test of its timers,
+but one or more still lagged in every run. The hosts took 4% of the median machine's core, 15% at the 90th percentile and 45% at worst. The runs lasted 45 s, one each, on the same accounts.
+
+| | SDK | Unary gRPC | JSON, HTTP/2 | JSON, HTTP/1.1, pools of 32 | Limit |
+| --- | --- | --- | --- | --- | --- |
+| `on_time_share` | **0.901**\* | **0.913**\* | **0.866**\* | **0.774**\* | 0.988 |
+| The regions whose generators did not lag | 0.889 to 0.939 | 0.911 to 0.950 | 0.870 to 0.913 | 0.795, 0.941 | |
+| Local payment, p50 / p99, ms | 17.6 / 64 | 17.1 / 54 | 18.3 / 67 | 20.0 / 166 | 6.4 |
+| Read, p50 / p99, ms | 62 / 146 | 54 / 126 | 60 / 154 | 60 / 215 | 8 |
+| Median gateway: busy, packets/s | 44%, 3,200 | 48%, 6,500 | 49%, 7,600 | 55%, 8,900 | 41% |
+
+Opening the accounts took 138 s, and the regions agreed 1.7 to 4.7 s after the load. The rest of this section is the gRPC run, in which all payments had a p99 of 570 ms. A payment cost 362 µs in the processes, and 911 µs on their machines.
+
+| Stage of a local payment | p50, ms | p99, ms | The cause of this share of the late ones |
+| --- | --- | --- | --- |
+| The client | 0.4 | 3.0 | 1% |
+| The network to the gateway and back, with the wait until it reads | 3.4 | 23.4 | 33% |
+| The gateway's interval | 4.3 | 10.7 | 4% |
+| The network to the leader and back, with the waits until both read | 2.9 | 24.9 | 44% |
+| The wait for a round | 2.3 | 7.6 | 6% |
+| Replication and the sync | 2.4 | 12.2 | 11% |
+| The reply | 0.1 | 0.8 | 0% |
+
+A read spends 38 of its 54 ms in the credit barrier.
+
+| Percent of the core: median / 90th percentile / worst | 20 leaders | 40 followers | 60 gateways |
+| --- | --- | --- | --- |
+| Computing, in the process | 21 / 23 / 24 | 13 / 17 / 18 | 11 / 13 / 17 |
+| Its system calls | 7 / 8 / 8 | 5 / 7 / 9 | 5 / 6 / 7 |
+| Sending: the tunnel and the kernel's other work | 30 / 35 / 37 | 24 / 29 / 36 | 32 / 37 / 43 |
+| Waiting for the disk | 2 / 4 / 4 | 4 / 5 / 5 | 0 |
+| Taken by the host | 3 / 9 / 11 | 3 / 16 / 27 | 3 / 11 / 25 |
+| Idle | 33 / 46 / 54 | 48 / 61 / 63 | 49 / 72 / 79 |
+| Packets per second | 3,190 / 4,060 / 4,090 | 2,080 / 2,410 / 3,030 | 6,460 / 7,430 / 7,880 |
+| Late local payments of its shard or its clients, % | 5.3 / 13.5 / 16.4 | | 7.2 / 14.3 / 39.7 |
+
+### Why the last were last
+
+- **A typical payment waits** for two timers, 6.6 of its 17 ms. That leaves 13 ms for a stall. Shorter timers [did not help](gateway-batches.md), since they cost packets.
+- **A late one waited for a machine.** Three quarters lost their time while a gateway, a leader or a generator did not read its socket. The two worst gateways, with 40 and 32% late, lost 21 and 13% of their cores.
+- **The tail is broad.** The gateways that lost under 5% still had 7% late, so avoiding the slowest is not enough.
+- **Every other second is late.** The tunnel probes all peers every 2 s, which [grows with the network](one-commit.md#what-went-wrong). Seconds alternated between 0.94 and 0.88 on these 135 machines, and did not on 70.
+- **Sending is over half of all work,** in every role.
+
+## Other sets of machines
+
+The sets differ more than any change does.
+
+| Machines; the share of hosts that took over 20% | Commit | Clients per region | `on_time_share` |
+| --- | --- | --- | --- |
+| Two regions at 40,000/s, 58 machines; 3% | With the variants of the batches | 200, gRPC | 0.941 |
+| Five regions, 2,000,000 accounts; 5 to 12% | `a93a4d1e` | 200: gRPC; HTTP/2; SDK | 0.839\*; 0.850\*; 0.858 |
+| | | 200, HTTP/1.1 with unbounded pools | 0.684\*; another run was ended before its report |
+| | | 4, SDK | 0.932 |
+| Five regions; 23%, the **very noisy set** | `a337a556` | 200, gRPC, 40,000,000 accounts; 1,000,000 | 0.622\*; 0.681\* |
+| | | The same, following health checks; ignoring them | 0.571\*; 0.382\* |
+| | | 200, SDK, [by the number of sets](gateway-sets.md#on-separate-machines) | 0.374\* to 0.666\* |
+| Its 60 replica nodes alone, alternating, 1,000,000 accounts, 15 s | `74d0812` | 1, SDK | 0.963, 0.963, 0.968 |
+| | `a337a556` | 1, SDK | 0.934\*, 0.970, 0.975, and a fourth run of 0.946 |
+
+With unbounded pools, two or three generators in each run fell into opening connections, and lagged by seconds. The others' clients kept their rate.
+
+**The same machines that give one client 0.97 give the fleet 0.67.** With one client, a payment needs one leader, which is the best of three machines and half busy: the leaders lost 2 to 3% of their cores and the followers 7 to 12%.
+The fleet needs nearly every gateway, of which a third lost over 15% there, and its leaders are 65% busy. At most a quarter of the gateways can be withdrawn, and only while the others have room.
+
+## What stands in the way
+
+On these machines 0.98 needs fewer than 0.8% of the local payments to be late. The best region with gateways had 2.3%, and only six gateways. Not tried yet:
+
+1. [The hub](hub.md), which takes the proxies' packets from the followers, and lets them share machines. That would free about 20 machines for gateways.
+2. A leader's and a follower's fixed cost, and the three packets per request of JSON clients.
+3. Sending a write through two gateways at once. It would hide a gateway's stall, for half as many requests more.
+4. More gateways for HTTP/1.1, for which the target allows 160 machines.
+
+Not measured on separate machines: 2,000 clients in a region, and the loss of a gateway at the peak. The generators' gRPC and HTTP/2 client is `bench`'s own, which sends no pings to size its window.
+On loopback, a default grpc-go client needed [2.4 segments per request](cheap-requests.md).
+
+## One machine
+
+`74d0812` and `1b89a4d7` ran alternately on a 32-core machine with a busy host. That precedes the [fix of a lone batch's window](fair-admission.md).
+
+| | `74d0812` | `1b89a4d7` |
+| --- | --- | --- |
+| `peak`, `on_time_share` | 0.002, 0.979, 0.950 | 0.629, 0.988, 0.988 |
+| `bulk`, thousands of payments/s | 97, 411, 385 | 369, 378, 378 |
+| `bulk`, p99 in s | 2.4, 0.8, 0.8 | 0.5, 1.9, 2.4 |
+| Seconds for which the machine's cores waited for the host | 1,383, 96, 198 | 271, 63, 48 |
