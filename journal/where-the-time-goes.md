@@ -130,3 +130,5 @@ On loopback, a default grpc-go client needed [2.4 segments per request](cheap-re
 | `bulk`, thousands of payments/s | 97, 411, 385 | 369, 378, 378 |
 | `bulk`, p99 in s | 2.4, 0.8, 0.8 | 0.5, 1.9, 2.4 |
 | Seconds for which the machine's cores waited for the host | 1,383, 96, 198 | 271, 63, 48 |
+
+After that fix, on another machine, `bulk` had 157, 363 and 382 thousand payments/s against 281, 346 and 351, and a p99 of 5.1, 3.3 and 2.1 s against 1.3, 2.4 and 1.8. The slow first run is unexplained.
