@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/coordinator"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
 	"woodhaven.example/escrowdb/internal/core/shard"
+	"woodhaven.example/escrowdb/internal/core/shard/payeetable"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -31,6 +32,7 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 	if err := h.adoptCluster(); err != nil {
 		return err
 	}
+	h.directory.AttachDisk(payeetable.Disk{FS: h.options.FS, Scheduler: h.options.Scheduler})
 	h.membership.newestVersion, h.startup.stored = h.disk.record.ConfigurationVersion, map[int]*raftgroup.Stored{}
 	for _, hosted := range h.disk.record.Replicas {
 		stored, err := raftgroup.DecodeRecords(records[hosted.Group])

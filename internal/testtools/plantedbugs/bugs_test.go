@@ -124,7 +124,16 @@ var scenarioBugs = []plantedBug{
 		{"core/shard/credit/watch_list.go", " || key == UnknownKey", ""},
 	}},
 	{"payee_page_leaves_clock", "", []substitution{
-		{"core/shard/payeetable/fetcher.go", "max(f.turn.ObservedClock, page.Clock)", "max(f.turn.ObservedClock, 0)"},
+		{"core/shard/payeetable/fetcher.go", "f.observeClock(page.Clock)", ""},
+	}},
+	{"stored_payees_leave_clock", "", []substitution{
+		{"core/shard/payeetable/fetcher.go", "	f.observeClock(clock)\n", ""},
+	}},
+	{"stored_payees_outlive_restore", "", []substitution{
+		{"core/shard/payeetable/store.go", "topology.ShardCount, restoreVersion)", "topology.ShardCount, 0*restoreVersion)"},
+	}},
+	{"stored_payees_have_late_cursors", "", []substitution{
+		{"core/shard/payeetable/store.go", "	if isLast {\n		write.", "	if isLast {\n		write.manifest.startKeys = s.fetcher.listStartKeys()\n		write."},
 	}},
 	{"payee_page_after_gap", "", []substitution{
 		{"core/shard/payeetable/fetcher.go", "page.StartKey == progress.startKeys[owner]", "page.StartKey >= progress.startKeys[owner]"},

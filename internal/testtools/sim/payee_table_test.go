@@ -21,10 +21,13 @@ type payeeFixture struct {
 	paymentCount int
 }
 
-func startPayeeFixture(t *testing.T) *payeeFixture {
+func startPayeeFixture(t *testing.T, adjustments ...func(*scenario)) *payeeFixture {
 	api := startAPIFixture(t, "us", "eu", func(s *scenario) {
 		s.cluster = newCluster(s.topology.Regions, 2, func() int { return 2 * config.ReplicaCount })
 		s.cluster.ClusterVersion = version.Latest
+		for _, adjust := range adjustments {
+			adjust(s)
+		}
 	})
 	f := &payeeFixture{restoreRun: restoreRun{api.simulation, t}}
 	for region, name := range f.scenario.topology.Regions {

@@ -1,6 +1,7 @@
 package payeetable
 
 import (
+	"log/slog"
 	"math/rand/v2"
 
 	"woodhaven.example/escrowdb/internal/core/background"
@@ -12,6 +13,7 @@ type Environment struct {
 	*turn.Clock
 	*turn.Topology
 	*turn.Pacing
+	Logger     *slog.Logger
 	Counters   turn.Counters
 	Random     *rand.Rand
 	Background *background.Budget
@@ -22,6 +24,6 @@ type Environment struct {
 func NewEnvironment(context *turn.Context) Environment {
 	return Environment{
 		Clock: &context.Clock, Topology: &context.Topology, Pacing: &context.Pacing,
-		Counters: context.Counters, Random: context.Random, Background: &context.Background, Backfill: &context.Backfill,
+		Logger: context.Logger, Counters: context.Counters, Random: context.Random, Background: &context.Background, Backfill: &context.Backfill,
 	}
 }

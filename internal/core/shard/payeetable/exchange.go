@@ -15,6 +15,8 @@ const (
 	// The table takes at most 1/memoryDivisor of the node's memory. It also leaves a quarter free beside the node's own
 	// accounts.
 	memoryDivisor = 6
+	// The last page exceeds the size limit by far less than 1/marginDivisor of the memory. Only the growth of the node's own accounts does more.
+	marginDivisor = 16
 
 	// For firstFillPeriod, a node inserts one page per tick outside the background budget. Under load, its share of the budget
 	// alone would take seven minutes for 30 million accounts, during which a leader looks up most payees.
@@ -34,11 +36,12 @@ type FindLedgerFunc func(shard int) *ledger.Ledger
 //
 // A region never changes or removes the key or currency of an account that one of its replicas has applied, so any current
 // replica is a valid source, and an entry needs no invalidation. Only a restore of the region itself can, and that ends every
-// Host of the region and fences its messages. A restore of another region only appends to the streams that this one has.
+// Host of the region, and fences its messages and stored tables. A restore of another region only appends to the streams that this one has.
 type Exchange struct {
 	turn    Environment
 	source  source
 	fetcher fetcher
+	store   store
 	// accountCounts has, by shard, the number of accounts of the node's current replica at the last tick, or -1.
 	accountCounts []int
 	// importAllowance is the number of accounts that may be copied outside the background budget.
@@ -57,17 +60,24 @@ func NewExchange(environment Environment, messages *outbox.Outbox, findLedger Fi
 		e.accountCounts = append(e.accountCounts, -1)
 	}
 	e.fetcher.replaceTable()
+	e.store = store{turn: environment, fetcher: &e.fetcher}
 	return e
 }
 
-// GetTable returns the Table, which is valid until the next Tick.
+// AttachDisk starts to load the Table that disk has, and stores it there as it grows. It must precede the first Tick.
+func (e *Exchange) AttachDisk(disk Disk) {
+	e.store.Disk, e.store.identity = disk, formatIdentity(e.turn.Topology)
+	e.store.startLoad()
+}
+
+// GetTable returns the Table, which is valid during the current turn, until Tick.
 func (e *Exchange) GetTable() *Table { return e.fetcher.table }
 
 // IsFilling reports whether the Table has room for a shard that it has not yet copied once.
 func (e *Exchange) IsFilling() bool {
 	for shard, progress := range e.fetcher.cursors {
 		if !progress.hasCaughtUp && e.source.findLedger(shard) == nil {
-			return !e.fetcher.isFull()
+			return e.store.isLoading || !e.fetcher.isFull()
 		}
 	}
 	return false
@@ -94,8 +104,7 @@ func (e *Exchange) Tick() {
 	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
 	memorySize := e.turn.Tuning.MemorySize
 	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*accounts.AccountMemorySize))
-	// The last page exceeds sizeLimit by far less than this margin. Only the growth of the node's own accounts does more.
-	if e.GetTable().GetSize() > e.fetcher.sizeLimit+memorySize/16 {
+	if e.GetTable().GetSize() > e.fetcher.sizeLimit+memorySize/marginDivisor {
 		e.fetcher.replaceTable()
 	}
 	if e.firstFillEnd == 0 {
@@ -104,8 +113,11 @@ func (e *Exchange) Tick() {
 	if e.turn.Now < e.firstFillEnd {
 		e.fetcher.runStep()
 	}
-	if !e.fetcher.isFull() {
+	if !e.fetcher.isFull() && !e.store.isLoading {
 		e.fetcher.sendRequests()
+	}
+	if e.store.hasWriteStep() && !e.IsFilling() {
+		e.turn.Background.OfferStep(e.store.runWriteStep)
 	}
 	// Only the backfill budget grows with the idle CPU time of a node under load.
 	for _, budget := range [...]*background.Budget{e.turn.Background, e.turn.Backfill} {

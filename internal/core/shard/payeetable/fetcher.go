@@ -29,6 +29,8 @@ type fetcher struct {
 	outbox     *outbox.Outbox
 	findLedger FindLedgerFunc
 	table      *Table
+	// clock is the highest of the inserted pages.
+	clock uint64
 	// sizeLimit is the size of table, in bytes, from which no page is requested or inserted.
 	sizeLimit int
 	// cursors is indexed by shard.
@@ -67,6 +69,27 @@ func (f *fetcher) replaceTable() {
 		}
 		f.dueShards = append(f.dueShards, (f.polledShard+shard)%shardCount)
 	}
+}
+
+// adoptTable replaces the empty table. startKeys is from listStartKeys.
+func (f *fetcher) adoptTable(table *Table, startKeys []uint32, clock uint64) {
+	f.table = table
+	for shard := range f.cursors {
+		startKeys = startKeys[copy(f.cursors[shard].startKeys, startKeys):]
+	}
+	f.observeClock(clock)
+}
+
+func (f *fetcher) listStartKeys() (startKeys []uint32) {
+	for _, progress := range f.cursors {
+		startKeys = append(startKeys, progress.startKeys...)
+	}
+	return startKeys
+}
+
+// observeClock takes a time after the openings of new entries. No cut may hold a credit without its payee's opening.
+func (f *fetcher) observeClock(clock uint64) {
+	f.clock, f.turn.ObservedClock = max(f.clock, clock), max(f.turn.ObservedClock, clock)
 }
 
 func (f *fetcher) isFull() bool {
@@ -152,8 +175,7 @@ func (f *fetcher) insertPage(page *wire.PayeePage) {
 	owner := start.GetOwner()
 	isNext := len(page.Accounts) > 0 && owner < len(progress.startKeys) && page.StartKey == progress.startKeys[owner]
 	if isNext && !f.isFull() {
-		// No cut may hold a credit without its payee's opening.
-		f.turn.ObservedClock = max(f.turn.ObservedClock, page.Clock)
+		f.observeClock(page.Clock)
 		count, end := f.table.insertAccounts(page.Accounts, start)
 		progress.startKeys[owner], progress.insertedCount = uint32(end), progress.insertedCount+count
 		if count >= importAccountCount {

@@ -31,6 +31,9 @@ type testRegion struct {
 	// heldPages are withheld from the requester.
 	heldPages  []*wire.PayeePage
 	holdsPages bool
+	// disk and scheduler are the requester's, from its first restart.
+	disk      *memfs.FS
+	scheduler memfs.Scheduler
 }
 
 type testNode struct {
@@ -58,23 +61,53 @@ func (r *testRegion) startNodes(shardCount int) {
 	for shard, replicas := range cluster.PlaceAllGroups()[0][:shardCount] {
 		for index, id := range replicas {
 			node := &testNode{region: r, name: fmt.Sprintf("s%d%c", shard, 'a'+index), share: 0.2}
-			context := turn.NewContext(cluster, id, turn.Tuning{}, r.Turn.Random, r.Turn.Logger)
-			for group := range context.Leaders {
-				context.Leaders[group] = turn.Leader{Node: context.Placement[0][group][0], Term: 1}
-			}
-			node.outbox = outbox.New(outbox.NewEnvironment(context), node)
-			node.Exchange = NewExchange(NewEnvironment(context), node.outbox, func(requested int) *ledger.Ledger {
-				if requested != shard {
-					return nil
-				} else if node.staleLedger != nil {
-					return node.staleLedger
-				}
-				return r.ledgers[shard]
-			})
+			node.startExchange(cluster, id, shard)
 			r.nodes[id.Index()] = node
 		}
 	}
 	r.requester = r.findNode("s1a")
+}
+
+func (n *testNode) startExchange(cluster *config.Cluster, id config.NodeID, shard int) {
+	context := turn.NewContext(cluster, id, turn.Tuning{ImageArrivals: 1}, n.region.Turn.Random, n.region.Turn.Logger)
+	for group := range context.Leaders {
+		context.Leaders[group] = turn.Leader{Node: context.Placement[0][group][0], Term: 1}
+	}
+	n.outbox = outbox.New(outbox.NewEnvironment(context), n)
+	n.Exchange = NewExchange(NewEnvironment(context), n.outbox, func(requested int) *ledger.Ledger {
+		if requested != shard {
+			return nil
+		} else if n.staleLedger != nil {
+			return n.staleLedger
+		}
+		return n.region.ledgers[shard]
+	})
+}
+
+// restartRequester replaces the requester's process. Its disk, which the first call creates, loses what is not synced.
+func (r *testRegion) restartRequester() {
+	if r.disk == nil {
+		r.disk = memfs.New()
+	}
+	r.disk.Crash(r.Turn.Random)
+	cluster := r.requester.turn.Cluster
+	if r.Command.HasArg("restored") {
+		cluster.Regions[0].Restore.Version++
+	}
+	if content := r.disk.GetContent(FileName); r.Command.HasArg("flipped-percent") {
+		content[(len(content)-1)*int(r.GetInteger("flipped-percent"))/100] ^= 1
+	}
+	r.requester.startExchange(cluster, r.requester.turn.Node, 1)
+	if r.Command.HasArg("memory") {
+		r.requester.turn.Tuning.MemorySize = int(r.GetInteger("memory"))
+	}
+	r.scheduler = memfs.Scheduler{}
+	r.requester.AttachDisk(Disk{r.disk, &r.scheduler})
+}
+
+func (r *testRegion) logStore() {
+	counters := r.requester.turn.Counters
+	r.LogEventf("loads=%d writes=%d writing=%t", counters["payee_table_loads"], counters["payee_table_writes"], r.requester.store.write != nil)
 }
 
 func (r *testRegion) findNode(name string) *testNode {
@@ -87,6 +120,7 @@ func (n *testNode) Send(to config.NodeID, bulk bool, payload []byte) {
 }
 
 func (r *testRegion) tickNodes() {
+	require.NoError(r.T, r.scheduler.RunAll())
 	for _, node := range r.nodes {
 		node.turn.Now = r.Turn.Now
 		node.Tick()
@@ -201,6 +235,8 @@ func (r *testRegion) deliverPages() {
 //	hold-pages                     withholds pages from the requester
 //	deliver-pages indexes=(N,...)  delivers those of the withheld pages, and ends hold-pages
 //	find account=ID                looks up an account of shard 0 in the requester's table
+//	restart [restored] [flipped-percent=N] [memory=BYTES]  restarts the requester, with a disk
+//	store
 //	status
 //	is-filling
 func TestScenarios(t *testing.T) {
@@ -215,6 +251,8 @@ func TestScenarios(t *testing.T) {
 			"deliver-pages": r.deliverPages,
 			"find":          r.findAccount,
 			"is-filling":    func() { r.LogEventf("%t", r.requester.IsFilling()) },
+			"restart":       r.restartRequester,
+			"store":         r.logStore,
 			"status":        r.logStatus,
 		}}
 	})

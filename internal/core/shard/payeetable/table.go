@@ -123,7 +123,10 @@ func (t *Table) FindAccount(accountID string) (key postings.AccountKey, currency
 	if t.entryCount == 0 {
 		return 0, 0, false
 	}
-	target := t.hashString(accountID)
+	return t.findEntry(t.hashString(accountID))
+}
+
+func (t *Table) findEntry(target fingerprint) (key postings.AccountKey, currency money.Currency, found bool) {
 	p := &t.partitions[target.partitionIndex]
 	if p.entryCount == 0 {
 		return 0, 0, false
@@ -183,7 +186,7 @@ func (t *Table) loadBuckets(entries []entry) {
 	runtime.KeepAlive(touched)
 }
 
-// insertEntries adds entries, none of which is in t. It omits those that exceed maxEntryCount or maxClassCount.
+// insertEntries adds entries. It omits those that t has, or that exceed maxEntryCount or maxClassCount.
 func (t *Table) insertEntries(entries []entry) {
 	if t.partitions == nil {
 		t.partitions = make([]partition, 1<<partitionBits)
@@ -191,7 +194,7 @@ func (t *Table) insertEntries(entries []entry) {
 	t.loadBuckets(entries)
 	for index := range entries {
 		added := &entries[index]
-		if t.entryCount == maxEntryCount || !t.selectClass(valueClass{added.key >> keySuffixBits, added.currency}) {
+		if _, _, found := t.findEntry(added.fingerprint); found || t.entryCount == maxEntryCount || !t.selectClass(valueClass{added.key >> keySuffixBits, added.currency}) {
 			continue
 		}
 		p := &t.partitions[added.partitionIndex]
