@@ -47,7 +47,9 @@ func (s *simulation) sendRequest(target *node, request *wire.Request, timeout ti
 		send = p.sendUnary
 	}
 	send(request, func(response *wire.Response) {
-		if pending.handle == nil {
+		if pending.handle == nil && !p.isAlive() {
+			return // The answer was on its way when the connection broke.
+		} else if pending.handle == nil {
 			failRun("%s answered {%v} twice", target.name, request)
 		}
 		pending.finish(response)

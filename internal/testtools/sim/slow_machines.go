@@ -71,7 +71,10 @@ func (s *simulation) followLeaders() {
 	for _, home := range s.regions {
 		for shard, replicas := range home.placement[:s.cluster.ShardCount] {
 			routed := home.nodes[replicas[0].Index()]
-			if routed.process == nil || routed.pausedUntil > s.now {
+			if routed.process == nil { // Its connection has closed, so the clients try the next replica.
+				replicas[copy(replicas, replicas[1:])] = routed.id
+				continue
+			} else if routed.pausedUntil > s.now {
 				continue
 			}
 			if leader := routed.process.host.Leaders[shard]; leader.Term != 0 && leader.Node != routed.id {

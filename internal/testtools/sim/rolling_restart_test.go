@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/testtools/workload"
+)
+
+var (
+	outageSeed        = flag.Uint64("outage.seed", 0, "seed of TestMeasureOutages, which 0 skips")
+	outageRegionCount = flag.Int("outage.regions", defaultRegionCount, "regions of TestMeasureOutages, each with 12,000 payments/s on average")
+	outageLogs        = flag.Bool("outage.log", false, "print the nodes' logs in TestMeasureOutages")
+)
+
+const (
+	// onTimeWindow is the period over which a planned outage must keep on_time_share at 0.96.
+	onTimeWindow = 5 * time.Second
+	// restartDowntime is the time from a node's stop to its start, which stands for the load of a large shard.
+	restartDowntime = 2 * time.Second
+)
+
+// startPeak runs peak on one-core machines with CPU costs, until the rights of the hot account are placed.
+func startPeak(t *testing.T, options Options) *scriptedRun {
+	var err error
+	options.Workload, err = workload.Load("peak")
+	require.NoError(t, err)
+	options.IsSingleCore, options.RouteToLeaders, options.WarmUp = true, options.GatewayCount == 0, time.Second
+	run := startScriptedRun(t, options, func(*scenario) {})
+	run.network.observe = nil
+	run.runFor(3 * time.Second)
+	run.loadStart = run.now
+	run.setProcessors(true)
+	run.runLoad(3 * time.Second)
+	return run
+}
+
+// isRecovered is the condition for which `cluster restart` waits, as far as one node shows it.
+func (n *node) isRecovered() bool {
+	status := n.getStatus()
+	for _, replica := range status.GetReplicas() {
+		if replica.Role != "leader" && replica.Role != "follower" {
+			return false
+		}
+	}
+	return status.GetReady()
+}
+
+// stopAfterDrain follows the phases of a node's shutdown under load: the handover, the time for clients to reroute, and its last calls.
+func (r *scriptedRun) stopAfterDrain(target *node) {
+	const rerouteDelay, drainTimeout = 100 * time.Millisecond, time.Second
+	running := target.process
+	running.enqueueInput(running.host.BeginShutdown)
+	for deadline := r.now + handoverTimeout; running.host.IsLeading() && r.now < deadline; {
+		r.runLoad(r.scenario.tickInterval)
+	}
+	r.runLoad(rerouteDelay)
+	for deadline := r.now + drainTimeout; len(running.calls) > 0 && r.now < deadline; running.sweepCalls() {
+		r.runLoad(r.scenario.tickInterval)
+	}
+	running.closeHost()
+	target.killProcess()
+}
+
+// restartInTurn restarts each of targets gracefully under load, as `cluster restart` does.
+func (r *scriptedRun) restartInTurn(targets []*node) {
+	for _, target := range targets {
+		r.stopAfterDrain(target)
+		r.runLoad(restartDowntime)
+		target.startProcess()
+		for r.runLoad(statusPollInterval); !target.isRecovered(); {
+			r.runLoad(statusPollInterval)
+		}
+	}
+	r.runLoad(3 * time.Second)
+}
+
+// loseZone cuts the power of the first zone of every region for duration.
+func (r *scriptedRun) loseZone(duration time.Duration) {
+	lost := slices.DeleteFunc(slices.Clone(r.nodes), func(target *node) bool { return r.cluster.GetNode(target.id).Zone != "zone-1" })
+	for _, target := range lost {
+		target.cutPower()
+	}
+	r.runLoad(duration)
+	for _, target := range lost {
+		target.startProcess()
+	}
+	r.runLoad(onTimeWindow)
+}
+
+// findWorstWindow returns the lowest on_time_share of any onTimeWindow from startTime on, in steps of a tenth of it. region may be -1 for all.
+func (r *scriptedRun) findWorstWindow(startTime time.Duration, region int) float64 {
+	const step = onTimeWindow / 10
+	worstShare, series := 1.0, ""
+	getShare := func(start, length time.Duration) float64 {
+		return r.getOnTimeShare(func(sample *paymentSample) bool {
+			return (region < 0 || sample.region == region) && sample.sentAt >= start && sample.sentAt < start+length
+		})
+	}
+	for start, end := startTime-r.loadStart, r.samples[len(r.samples)-1].sentAt; start+step/2 < end; start += step {
+		if series += fmt.Sprintf(" %.3f", getShare(start, step)); start+onTimeWindow-step/2 < end {
+			worstShare = min(worstShare, getShare(start, onTimeWindow))
+		}
+	}
+	r.t.Logf("region=%d worst_window=%.4f steps:%s", region, worstShare, series)
+	return worstShare
+}
+
+// TestMeasureOutages reports the figures of journal/planned-outages.md. Each case takes minutes.
+func TestMeasureOutages(t *testing.T) {
+	if *outageSeed == 0 {
+		t.Skip("needs -outage.seed")
+	}
+	for name, runOutage := range map[string]func(r *scriptedRun){
+		"restart": func(r *scriptedRun) {
+			r.restartInTurn(r.regions[regionUS].servers[:4])
+		},
+		"zone": func(r *scriptedRun) { r.loseZone(onTimeWindow) },
+	} {
+		for path, gatewayCount := range map[string]int{"direct": 0, "gateways": 18} {
+			t.Run(name+"_"+path, func(t *testing.T) {
+				t.Parallel()
+				options := Options{
+					Seed: *outageSeed, AccountCount: 80_000 * *outageRegionCount, Rate: 12_000 * float64(*outageRegionCount), RegionCount: *outageRegionCount,
+					NodeCount: 12, GatewayCount: gatewayCount, ClientCount: max(1, 200*min(gatewayCount, 1)),
+				}
+				if *outageLogs {
+					options.Log = os.Stderr
+				}
+				run := startPeak(t, options)
+				startTime := run.now
+				runOutage(run)
+				run.finishRun()
+				run.findWorstWindow(startTime-time.Second, -1)
+				run.findWorstWindow(startTime-time.Second, regionUS)
+			})
+		}
+	}
+}
