@@ -36,3 +36,31 @@ controller ignores their latency, and counts none that is older than 600 ms. Wit
 
 The last two rows are not comparable. But each waiting JSON request holds a connection, and has 0.5 s of its timeout to spare, so a node that lacks CPU time reaches timeouts and retries sooner.
 At a load average of 235, one run had 549,395 unknown attempts and a local p99 of 10 s; the old rule was not run under that load. With the SDK, one run each had 3,977 timeouts before and 489 after.
+
+## Half a second, by probes
+
+The wait of 1.5 s was that of a reconnection, plus slack. But the question is only whether the peer was still cut off when the debit arrived, and one unanswered round trip answers it.
+
+| Option | Outcome |
+| --- | --- |
+| Wait 0.5 s, and rely on the standby connection | Not built. Without a standby, as after a restart of the peer, a heal takes 0.85 s. |
+| Count an accepted TCP connection as a sign of life | Not built. A proxy accepts it in a partition too. |
+| A retryable error after 0.5 s | Not built. The retry would still wait until 1.5 s. |
+| UDP probes that need no connection | Chosen |
+
+While a peer is silent, a leader's node probes two of its nodes every 80 ms. A debit is refused after 0.5 s if two rounds since its arrival have had a round trip and no echo. An echo restores the
+wait of 1.5 s, but is no answer: a node with a revoked certificate echoes too. Each node probes every region once at its start, and uses the short wait only for those that have echoed. So blocked UDP
+and an earlier release cost time, and cause no wrong refusal.
+
+The first design forgot a heal through a third region, which takes about 1 s to become a route. So each status lists the regions that its sender's probes find silent, and the short wait needs that from every peer that is heard.
+The 0.5 s are what this report takes at round trips of 250 ms.
+
+Debits that need the lost region, on a dev cluster of three regions on three cores of a loaded machine. One run each, with 180 to 200 debits per cell, as p50 and p99 in ms:
+
+| After 5 s | Before | After |
+| --- | --- | --- |
+| The debit's region is isolated | 1,524, 1,544 | 521, 536 |
+| The lender is isolated | 1,523, 1,541 | 520, 539 |
+| The lender's nodes are killed | 1,528, 1,614 | 525, 546 |
+
+Neither version refused a debit in the 3 s after the heal. `TestDebitRightAfterAHealIsNotRefused` covers a slow reconnection, blocked UDP and a heal through a third region.

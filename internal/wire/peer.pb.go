@@ -3258,8 +3258,10 @@ type LinkStatus struct {
 	AnsweringMask uint32 `protobuf:"varint,13,opt,name=answering_mask,json=answeringMask,proto3" json:"answering_mask,omitempty"`
 	// Cluster version 6. The sender has had an overdue hold for longer than the interval of statuses.
 	HasExpiryBacklog bool `protobuf:"varint,30,opt,name=has_expiry_backlog,json=hasExpiryBacklog,proto3" json:"has_expiry_backlog,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Regions that echo none of the sender's probes. An earlier release sets none and ignores it.
+	SilentMask    uint32 `protobuf:"varint,40,opt,name=silent_mask,json=silentMask,proto3" json:"silent_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -3395,6 +3397,13 @@ func (x *LinkStatus) GetHasExpiryBacklog() bool {
 		return x.HasExpiryBacklog
 	}
 	return false
+}
+
+func (x *LinkStatus) GetSilentMask() uint32 {
+	if x != nil {
+		return x.SilentMask
+	}
+	return 0
 }
 
 type CatchUpStatus struct {
@@ -4328,7 +4337,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x82\x05\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xa3\x05\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -4348,7 +4357,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"sendTimeMs\x125\n" +
 	"\x17outgoing_net_change_ids\x18\f \x03(\x06R\x14outgoingNetChangeIds\x12%\n" +
 	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMask\x12,\n" +
-	"\x12has_expiry_backlog\x18\x1e \x01(\bR\x10hasExpiryBacklogJ\x04\b\v\x10\fJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
+	"\x12has_expiry_backlog\x18\x1e \x01(\bR\x10hasExpiryBacklog\x12\x1f\n" +
+	"\vsilent_mask\x18( \x01(\rR\n" +
+	"silentMaskJ\x04\b\v\x10\fJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +

@@ -3010,6 +3010,13 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilentMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMask))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasExpiryBacklog {
 		i--
 		if m.HasExpiryBacklog {
@@ -4914,6 +4921,9 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.HasExpiryBacklog {
 		n += 3
+	}
+	if m.SilentMask != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentMask))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12879,6 +12889,25 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasExpiryBacklog = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMask", wireType)
+			}
+			m.SilentMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21847,6 +21876,25 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasExpiryBacklog = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMask", wireType)
+			}
+			m.SilentMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

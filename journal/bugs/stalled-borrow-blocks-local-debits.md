@@ -1,4 +1,4 @@
-# Debits that could not borrow blocked those within the local rights (open in part)
+# Debits that could not borrow blocked those within the local rights
 
 **Found by** a model that did not write the code, killing two replicas of one shard. On another shard, two clients retried debits above the local share. Every debit of 10 on that account then
 timed out, although the local share covered it.
@@ -11,10 +11,12 @@ was itself a [bug](k02-refusal-without-partition.md), and its fix left the reser
 **Second fix.** A peer counts as stalled only after 5 s without a cut, or 15 s after a heal or a change of leader, so frequent changes could postpone that for ever. Now a debit holds back smaller ones only once
 a cut has arrived, since its own arrival, from peers whose shares cover it. That needs no timeout, and no state of an earlier leader.
 
-**What remains.** A debit that was already waiting when the cuts stopped keeps its reserve until its deadline, or until the peer counts as unreachable or stalled. Its retry has none. Until then, a stopped peer
-looks like a slow one, and without any reserve a stream of small debits starves a large one: it timed out in `TestLargeDebitIsPaidDuringAStreamOfSmallOnes`.
+**Third fix.** A debit that was already waiting when the cuts stopped kept its reserve until its deadline. Now the reserve also needs a cut of the lender within three cut intervals, or a grant for the account
+within 500 ms, since an idle lender makes a cut only for a grant. So a lost lender delays small debits no longer than a working one does. Without any reserve, a stream of small debits starves a large one.
+
+Requiring a grant in every case was simpler, but raised the share of the links' bytes that rights take on a depleted hot account from at most 0.047 to as much as 0.067, in six simulated seeds.
 
 **Cost.** If the lender is idle, small debits can spend the local share during a large one's first round trip, which then needs a second.
 
 **Tests.** `TestDebitThatCannotBorrowReservesNoLocalRights`, `TestDebitThatNeedsAClosedPeerReservesNoLocalRights`, `TestDebitReservesNoLocalRightsAtTheStartOfAShardOutage` and
-`TestDebitReservesNoLocalRightsAfterALeaderChangeInAShardOutage`. `TestDebitFromBeforeAPartitionReservesNoLocalRights` is expected to fail.
+`TestDebitReservesNoLocalRightsAfterALeaderChangeInAShardOutage`. The third fix has `TestDebitFromBeforeAPartitionReservesNoLocalRights`.

@@ -44,7 +44,9 @@ type failureDetector struct {
 	lastStatusTime time.Duration
 	// firstAnswerTime is that of the first answer after answerDeadline had passed.
 	firstAnswerTime time.Duration
-	cutTimestamp    cut.Timestamp
+	// cutTime is when cutTimestamp last rose.
+	cutTimestamp cut.Timestamp
+	cutTime      time.Duration
 }
 
 // newFailureDetector assumes a route and a catch-up, since the previous leader may have seen a heal.
@@ -85,7 +87,7 @@ func (d *failureDetector) observeFollowerAck(now time.Duration) {
 
 func (d *failureDetector) observeCut(now time.Duration, timestamp cut.Timestamp) {
 	if timestamp > d.cutTimestamp {
-		d.cutTimestamp, d.stallDeadline = timestamp, max(d.stallDeadline, now+progressTimeout)
+		d.cutTimestamp, d.cutTime, d.stallDeadline = timestamp, now, max(d.stallDeadline, now+progressTimeout)
 	}
 }
 

@@ -6,9 +6,10 @@ import "woodhaven.example/escrowdb/internal/core/turn"
 type Environment struct {
 	*turn.Clock
 	*turn.Topology
+	GetProbeSilence turn.ProbeSilenceFunc
 }
 
 // NewEnvironment returns an Environment that refers to parts of context.
 func NewEnvironment(context *turn.Context) Environment {
-	return Environment{Clock: &context.Clock, Topology: &context.Topology}
+	return Environment{Clock: &context.Clock, Topology: &context.Topology, GetProbeSilence: context.GetProbeSilence}
 }

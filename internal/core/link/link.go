@@ -66,6 +66,8 @@ type peerLink struct {
 	nextStatusTime  time.Duration
 	// ackExpiryTime is directTimeout after the last answer of a node that does not lead the shard.
 	ackExpiryTime time.Duration
+	// silentTime is the latest time at which probes show the peer cut off, or 0 if they do not.
+	silentTime time.Duration
 	// message gathers this turn's requests and answers for the peer.
 	message *wire.RegionMessage
 }
@@ -128,10 +130,10 @@ func (t *Table) IsStalled(region int, startTime time.Duration) bool {
 	return health == peerStalled || health == peerSilent && t.peers[region].detector.hasAnsweredForLong() && !t.IsUnreachable(region, startTime)
 }
 
-// getHealthSince returns peerAlive until UnreachableTimeout after startTime, and after a stall of this node. The silence before
+// getHealthSince returns peerAlive until the wait after startTime, and after a stall of this node, is over. The silence before
 // those does not suffice, since the link may have healed meanwhile.
 func (t *Table) getHealthSince(region int, startTime time.Duration) peerHealth {
-	if t.turn.Now-max(startTime, t.resumeTime) < UnreachableTimeout || t.isResuming() {
+	if !t.hasWaitedFor(region, max(startTime, t.resumeTime)) || t.isResuming() {
 		return peerAlive
 	}
 	_, found := t.FindRoute(region)
@@ -141,6 +143,11 @@ func (t *Table) getHealthSince(region int, startTime time.Duration) peerHealth {
 // ObserveCut takes region's component of the applied cut.
 func (t *Table) ObserveCut(region int, timestamp cut.Timestamp) {
 	t.peers[region].detector.observeCut(t.getRunningTime(), timestamp)
+}
+
+// GetCutAge returns the time since ObserveCut last saw region's component rise.
+func (t *Table) GetCutAge(region int) time.Duration {
+	return t.getRunningTime() - t.peers[region].detector.cutTime
 }
 
 // ObserveCatchUp applies to all peers, since their cuts depend on the one that was cut off.
@@ -211,6 +218,9 @@ func (t *Table) Tick(fillStatus func(region int, status *wire.LinkStatus)) (isHe
 	}
 	t.runningTime, t.tickTime = t.getRunningTime(), t.turn.Now
 	for region := range t.peers {
+		t.pollProbes(region)
+	}
+	for region := range t.peers {
 		if _, found := t.FindRoute(region); found && t.peers[region].detector.observeRoute(t.runningTime) {
 			isHealed = true
 			t.ObserveCatchUp()
@@ -234,6 +244,9 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 		}
 		if t.IsDirect(other) && t.peers[other].status != nil {
 			message.Status.DirectMask |= 1 << other
+		}
+		if t.peers[other].silentTime > 0 {
+			message.Status.SilentMask |= 1 << other
 		}
 		if t.turn.Now < t.peers[other].ackExpiryTime {
 			message.Status.AnsweringMask |= 1 << other

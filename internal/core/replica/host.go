@@ -90,6 +90,7 @@ func NewHost(options Options) (*Host, error) {
 		options: options, shards: make([]*shard.Replica, options.Cluster.ShardCount), fragments: outbox.Assembler{},
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}},
 	}
+	h.GetProbeSilence = options.GetProbeSilence
 	h.network = relay.New(relay.NewEnvironment(h.Context), options.Network)
 	h.Now, h.outbox = options.Clock.Elapsed(), outbox.New(outbox.NewEnvironment(h.Context), h.network)
 	h.directory = shard.NewDirectory(payeetable.NewEnvironment(h.Context), h.shards)

@@ -67,6 +67,8 @@ type Options struct {
 	ReadCPUTime func() time.Duration
 	// OnStall, if set, is called at a tick that is overdue by duration because the process did not run.
 	OnStall func(duration time.Duration)
+	// GetProbeSilence sets that of turn.Context.
+	GetProbeSilence turn.ProbeSilenceFunc
 	// SkipWitnessCheck is the operator's word that the disk is current, for a node that can reach no witness.
 	SkipWitnessCheck bool
 }

@@ -31,7 +31,12 @@ type Context struct {
 	TickWait time.Duration
 	// LastWriteTime is when a replica on this node last applied a write of a client of any region.
 	LastWriteTime time.Duration
+	// GetProbeSilence is nil on a network without probes.
+	GetProbeSilence ProbeSilenceFunc
 }
+
+// ProbeSilenceFunc reports whether probes show that region was unreachable at the time age ago, and has not answered since. It does not block.
+type ProbeSilenceFunc func(region int) (age time.Duration, isSilent bool)
 
 // Counters maps the name of an event to its count.
 type Counters = map[string]uint64

@@ -58,7 +58,8 @@ func (t *Transport) startProber() {
 		t.options.Logger.Warn("cannot listen for UDP probes, so links recover from a partition only by dialing", "error", err)
 		return
 	}
-	go t.prober.receiveProbes()
+	t.startPresenceProber()
+	go t.prober.receiveProbes(&t.presence)
 	go t.prober.sendProbes(t.context)
 }
 
@@ -96,7 +97,7 @@ func (p *prober) sendProbes(ctx context.Context) {
 	})
 }
 
-func (p *prober) receiveProbes() {
+func (p *prober) receiveProbes(presence *presenceProber) {
 	buffer := make([]byte, probeSize+1)
 	for {
 		size, source, err := p.socket.ReadFrom(buffer)
@@ -110,8 +111,10 @@ func (p *prober) receiveProbes() {
 		target, found := p.standbys[probeToken(buffer[1:])]
 		p.mutex.Unlock()
 		switch {
-		case found && buffer[0] == probeRequest:
-			buffer[0] = probeEcho
+		case buffer[0] == presenceEcho:
+			presence.receiveEcho(probeToken(buffer[1:]))
+		case found && buffer[0] == probeRequest, buffer[0] == presenceRequest:
+			buffer[0]++ // The type of its echo.
 			_, _ = p.socket.WriteTo(buffer[:size], source)
 		case found && buffer[0] == probeEcho && target.connection.link.needsConnection():
 			target.connection.link.activateStandby(target.connection)

@@ -84,6 +84,7 @@ type Transport struct {
 	peers        atomic.Pointer[peerTable]
 	assembler    socketAssembler
 	prober       prober
+	presence     presenceProber
 	standbyDials errgroup.Group
 	// receivers tracks the goroutines that call options.Receive.
 	receivers sync.WaitGroup

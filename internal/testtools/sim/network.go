@@ -29,6 +29,8 @@ type link struct {
 	lastArrivals [2]time.Duration
 	// probability is that of each of loss, duplication and reordering, while such a fault is active.
 	probability float64
+	// isReconnecting means that the link has healed, and is blocked only until the transport has a connection.
+	isReconnecting bool
 	// bottleneck is nil unless the bandwidth is limited.
 	bottleneck *bottleneck
 	// delayQueue is nil unless the link is delayed by seconds.

@@ -93,6 +93,8 @@ type process struct {
 	wonTermCount uint64
 	pacer        pace.Pacer
 	meter        tickMeter
+	// blockedProbeTimes holds, by region, when getProbeSilence last found no node that would echo.
+	blockedProbeTimes [config.MaxRegions]time.Duration
 	// streams is indexed by client.
 	streams []*executeStream
 	// acceptedCluster is the last configuration that the operator has sent to this process, or nil.
@@ -143,6 +145,7 @@ func (n *node) startProcess() {
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.logger.With("node", n.name),
 		Tuning: s.scenario.tuning, Archive: p.getArchive(), Pacer: &p.pacer, SkipWitnessCheck: s.options.SkipWitnessCheck,
 		RecreationDelay: s.recreationDelay, GetResources: getAmpleResources, SampleUtilization: n.sampleUtilization, ReadCPUTime: p.meter.getCPUTime,
+		GetProbeSilence: p.getProbeSilence,
 	})
 	if err != nil {
 		p.handleError(err)

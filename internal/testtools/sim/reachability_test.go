@@ -29,18 +29,55 @@ func TestCatchUpAfterAHealCausesNoRefusal(t *testing.T) {
 	run.requireNoRefusal()
 }
 
-// The delay stands for the time that the transport takes to reconnect.
+// reconnectLinks heals the links between region and peers, on which only probes pass for the time that the transport takes to dial.
+func (r *scriptedRun) reconnectLinks(delay time.Duration, region int, peers ...int) {
+	for _, peer := range peers {
+		for _, path := range r.listLinksBetween(r.regions[region], r.regions[peer]) {
+			path.isReconnecting = true
+			r.scheduleAfter(delay, func() { path.blocked, path.isReconnecting = 0, false })
+		}
+	}
+}
+
 func TestDebitRightAfterAHealIsNotRefused(t *testing.T) {
 	const debitCount = 2 * defaultRegionCount
-	run := startIdleAccounts(t, 1, debitCount, wholeBalance)
-	run.isolateRegion(regionAP)
-	run.runFor(6 * time.Second)
-	run.scheduleAfter(850*time.Millisecond, run.unblockLinks)
-	for account := range debitCount {
-		run.sendPayment(pb.PaymentKind_withdrawal, account, account%defaultRegionCount, wholeBalance)
-		run.runFor(100 * time.Millisecond)
+	for name, variant := range map[string]struct {
+		seed  uint64
+		delay time.Duration
+		peers []int
+	}{
+		"all links":              {1, 850 * time.Millisecond, []int{regionUS, regionEU, regionSA, regionAF}},
+		"UDP is blocked":         {5, 850 * time.Millisecond, []int{regionUS, regionEU, regionSA, regionAF}},
+		"through a third region": {1, 450 * time.Millisecond, []int{regionEU}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run := startIdleAccounts(t, variant.seed, debitCount, wholeBalance)
+			run.isolateRegion(regionAP)
+			run.runFor(6 * time.Second)
+			run.reconnectLinks(variant.delay, regionAP, variant.peers...)
+			for account := range debitCount {
+				run.sendPayment(pb.PaymentKind_withdrawal, account, account%defaultRegionCount, wholeBalance)
+				run.runFor(100 * time.Millisecond)
+			}
+			run.requireNoRefusal()
+		})
 	}
-	run.requireNoRefusal()
+}
+
+func TestDebitThatNeedsASilentRegionIsRefusedWithin600Milliseconds(t *testing.T) {
+	const debitCount = 4 * (defaultRegionCount - 1)
+	run := startIdleAccounts(t, 1, debitCount, wholeBalance)
+	run.isolateRegion(regionUS)
+	run.runFor(5 * time.Second)
+	for account := range debitCount {
+		run.sendPayment(pb.PaymentKind_withdrawal, account, 1+account%(defaultRegionCount-1), wholeBalance)
+		run.runFor(37 * time.Millisecond)
+	}
+	run.finishRun()
+	for _, sample := range run.samples {
+		require.Equal(t, checker.RightsUnavailable, run.checker.GetOutcome(sample.index))
+		require.Less(t, sample.latency, 600*time.Millisecond)
+	}
 }
 
 // requireNoRefusal retries the payments that timed out, and requires that all are confirmed.

@@ -9,7 +9,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 )
 
 // One shard of us has no leader, so neither region can borrow from the other.
@@ -103,8 +102,7 @@ func TestDebitFromBeforeAPartitionReservesNoLocalRights(t *testing.T) {
 	r.runFor(50 * time.Millisecond)
 	r.setBlockedCount(regionEU, 1)
 	r.runFor(200 * time.Millisecond)
-	latency := r.measureSmallDebit(regionUS, "us.payer", 0)
-	knownbugs.ExpectFailure(t, "stalled-borrow-blocks-local-debits", func(t require.TestingT) { require.Less(t, latency, 30*time.Millisecond) })
+	require.Less(t, r.measureSmallDebit(regionUS, "us.payer", 0), 30*time.Millisecond)
 }
 
 // The policy lends no more than is asked, so only the reserve lets the large debit collect its rights.

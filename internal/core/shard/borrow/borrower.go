@@ -39,6 +39,10 @@ const (
 	priorityLifetime = 5 * time.Second
 	// overtakeDivisor: a debit above this fraction of the largest waiting one may use the local share before it.
 	overtakeDivisor = 4
+	// grantTimeout is the longest time between two grants of a lender that works: requestInterval, a round trip and two cuts.
+	grantTimeout = 500 * time.Millisecond
+	// The cuts of a busy lender are at most maxCutGapFactor times Tuning.CutInterval apart.
+	maxCutGapFactor = 3
 	// maxFoldingReviews bounds the reviews of one turn after a net change. Thousands of debits have waited for it, and each folds its account.
 	maxFoldingReviews = 32
 	// MaxWaitingDebits bounds the debits that wait on one shard.
@@ -125,7 +129,9 @@ type debitQueue struct {
 	// peerRequests is in ascending order of priority. hasNewGrant means that rights have arrived since the last review.
 	peerRequests []peerRequest
 	hasNewGrant  bool
-	expired      expiredDebits
+	// grantDeadline is grantTimeout after the last grant.
+	grantDeadline time.Duration
+	expired       expiredDebits
 	// drawdowns is in the order of their barriers.
 	drawdowns []*drawdown
 	// queries is in order of sending.
@@ -354,11 +360,12 @@ func (b *Borrower) canLend(peer int) bool {
 	return !b.links.IsStalled(peer, 0) && (!b.turn.Cluster.IsClosed(peer) || b.turn.Cluster.IsClosed(b.turn.Region))
 }
 
-// sumUnresponsiveShares sums the shares in view of the peers from which no cut has arrived since debit. Their cuts may have stopped, so a
-// debit that needs them must not yet delay those within the local share.
+// sumUnresponsiveShares sums the shares in view of the peers whose cuts may have stopped: none has arrived since debit, or neither a
+// cut nor a grant has recently. A debit that needs them must not delay those within the local share.
 func (b *Borrower) sumUnresponsiveShares(debit *waitingDebit, view *rights.View) (sum int64) {
 	for region, share := range view.Shares[:b.turn.RegionCount] {
-		if region != b.turn.Region && b.ledger.History.GetCut().Vector[region] <= debit.arrivalCut[region] {
+		isActive := b.turn.Now < debit.queue.grantDeadline || b.links.GetCutAge(region) <= maxCutGapFactor*b.turn.Tuning.CutInterval
+		if region != b.turn.Region && (!isActive || b.ledger.History.GetCut().Vector[region] <= debit.arrivalCut[region]) {
 			sum = money.AddSaturating(sum, share)
 		}
 	}

@@ -59,7 +59,7 @@ func (o drawdownObserver) ObserveGrant(account postings.AccountKey, share int64)
 	o.Observer.ObserveGrant(account, share)
 	o.borrower.logIncomingGrant(account)
 	if queue := o.borrower.queuesByKey[account]; queue != nil {
-		queue.hasNewGrant = true
+		queue.hasNewGrant, queue.grantDeadline = true, o.borrower.turn.Now+grantTimeout
 	}
 }
 

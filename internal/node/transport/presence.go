@@ -1,0 +1,148 @@
+package transport
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
+)
+
+// A presence probe is a UDP datagram that any node echoes without a connection. It shows within a round trip that a silent region is
+// still cut off, whereas a reconnection takes up to three. A forged echo can only delay a refusal (journal/refusal-after-heal.md).
+const (
+	// The token of these probes is the prober's secret, the probed region, and the send time in microseconds.
+	presenceRequest, presenceEcho = 3, 4
+	presenceSecretSize            = 7
+	// One round probes presenceTargetCount nodes, and presenceRoundCount rounds without an echo are evidence of silence.
+	presenceTargetCount, presenceRoundCount = 2, 2
+	// presenceDemandTimeout ends the rounds after the last GetProbeSilence. It is also how long an echo counts.
+	presenceDemandTimeout = 1500 * time.Millisecond
+	// calibrationInterval is the time between two rounds while a region has never echoed, because UDP may be blocked.
+	calibrationInterval = 2 * time.Second
+	// echoMargin is added to an eighth more than the round trip, before a probe counts as unanswered.
+	echoMargin = 10 * time.Millisecond
+)
+
+// presenceProber probes the other regions. Its times count from startTime.
+type presenceProber struct {
+	startTime time.Time
+	secret    [presenceSecretSize]byte
+	mutex     sync.Mutex
+	regions   [config.MaxRegions]regionPresence
+}
+
+type regionPresence struct {
+	// roundTrip is 0 until the first echo.
+	roundTrip, echoTime, demandTime time.Duration
+	isProbing                       bool
+	// roundTimes holds the send times of the last presenceDemandTimeout, oldest first.
+	roundTimes []time.Duration
+}
+
+func (t *Transport) startPresenceProber() {
+	t.presence.startTime = time.Now()
+	_, _ = rand.Read(t.presence.secret[:])
+	for region := range t.getCluster().Regions {
+		if region != t.options.Node.Region() && t.getCluster().GetNodeOrTombstone(t.options.Node).CanHostReplicas() {
+			t.presence.regions[region].isProbing = true
+			go t.probeRegion(region)
+		}
+	}
+}
+
+// GetProbeSilence reports whether the probes to region show that it was unreachable at the time age ago, and has not answered since. It
+// is false if region has never echoed a probe. The probes run for as long as the calls continue.
+func (t *Transport) GetProbeSilence(region int) (age time.Duration, isSilent bool) {
+	if t.prober.socket == nil {
+		return 0, false
+	}
+	t.presence.mutex.Lock()
+	defer t.presence.mutex.Unlock()
+	state, now := &t.presence.regions[region], time.Since(t.presence.startTime)
+	if state.demandTime = now; !state.isProbing {
+		state.isProbing = true
+		go t.probeRegion(region)
+	}
+	return state.getSilence(now)
+}
+
+func (r *regionPresence) getSilence(now time.Duration) (age time.Duration, isSilent bool) {
+	unansweredCount, _ := slices.BinarySearch(r.roundTimes, now-r.roundTrip-r.roundTrip/8-echoMargin)
+	if r.roundTrip == 0 || now-r.echoTime < presenceDemandTimeout || unansweredCount < presenceRoundCount {
+		return 0, false
+	}
+	return now - r.roundTimes[unansweredCount-presenceRoundCount], true
+}
+
+// probeRegion sends rounds until region has echoed once, and nothing demands them.
+func (t *Transport) probeRegion(region int) {
+	addresses := map[string]*net.UDPAddr{}
+	for nodeIndex := t.options.Node.Index(); t.context.Err() == nil; {
+		cluster, sentCount := t.getCluster(), 0
+		nodes := cluster.Regions[region].Nodes
+		for end := nodeIndex + len(nodes); nodeIndex < end && sentCount < presenceTargetCount; nodeIndex++ {
+			if node := &nodes[nodeIndex%len(nodes)]; node.CanHostReplicas() &&
+				t.sendPresenceProbe(region, node.GetDialAddress(cluster.Regions[t.options.Node.Region()].Name), addresses) {
+				sentCount++
+			}
+		}
+		delay, continues := t.presence.finishRound(region, sentCount > 0)
+		if !continues {
+			return
+		}
+		timing.WaitFor(t.context, delay)
+	}
+}
+
+// sendPresenceProbe reports whether address has resolved. A failed write is a lost probe, as without a route.
+func (t *Transport) sendPresenceProbe(region int, address string, resolved map[string]*net.UDPAddr) bool {
+	if resolved[address] == nil {
+		target, err := net.ResolveUDPAddr("udp", address)
+		if err != nil {
+			return false
+		}
+		resolved[address] = target
+	}
+	probe := append(append([]byte{presenceRequest}, t.presence.secret[:]...), byte(region))
+	_, _ = t.prober.socket.WriteTo(binary.LittleEndian.AppendUint64(probe, uint64(time.Since(t.presence.startTime).Microseconds())), resolved[address])
+	return true
+}
+
+// finishRound returns the delay until the next round, or false if there is none.
+func (p *presenceProber) finishRound(region int, hasSent bool) (delay time.Duration, continues bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state, now := &p.regions[region], time.Since(p.startTime)
+	state.roundTimes = slices.DeleteFunc(state.roundTimes, func(sendTime time.Duration) bool { return now-sendTime > presenceDemandTimeout })
+	switch {
+	case state.roundTrip == 0:
+		return calibrationInterval, true
+	case state.demandTime == 0 || now-state.demandTime >= presenceDemandTimeout:
+		state.isProbing, state.roundTimes = false, nil
+		return 0, false
+	case hasSent:
+		state.roundTimes = append(state.roundTimes, now)
+	}
+	return probeInterval, true
+}
+
+// receiveEcho ignores a token that this process has not sent.
+func (p *presenceProber) receiveEcho(token probeToken) {
+	region, now := int(token[presenceSecretSize]), time.Since(p.startTime)
+	sendTime := time.Duration(binary.LittleEndian.Uint64(token[presenceSecretSize+1:])) * time.Microsecond
+	if [presenceSecretSize]byte(token[:]) != p.secret || region >= len(p.regions) || sendTime < 0 || sendTime >= now {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// An echo that a stall has delayed would postpone the evidence of the whole next outage.
+	state := &p.regions[region]
+	if state.echoTime = now; state.roundTrip == 0 || now-sendTime < state.roundTrip {
+		state.roundTrip = now - sendTime
+	}
+}
