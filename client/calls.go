@@ -35,6 +35,7 @@ type callOptions struct {
 
 	allowPendingCredits bool
 	consistency         pb.Consistency
+	durability          pb.Durability
 	rightsRegions       []string
 }
 
@@ -160,6 +161,9 @@ func (c *Client) GetPayment(ctx context.Context, accountID, paymentID string, op
 func (c *Client) executeWrite(ctx context.Context, options callOptions, request *pb.Operation) (*pb.WriteResponse, error) {
 	if options.hasID && options.id == "" && request.GetCreateAccount() == nil {
 		return nil, fmt.Errorf(`%w: WithID is "", expected <region>.<name>; omit the option for a new ID`, ErrInvalid)
+	}
+	if options.durability != OneRegion {
+		request.SetDurability(options.durability)
 	}
 	result, err := c.executeOperation(ctx, options, request)
 	response := result.GetWrite()

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 )
 
 const (
@@ -83,16 +85,20 @@ func (q *retryQueue) close() []*operation {
 // retryOperations schedules the next attempt of operations that failed on source.
 func (c *Client) retryOperations(operations []*operation, source *node, failure *attemptError) {
 	now := time.Now()
+	code := failure.code
+	if failure.details.GetCause() == pb.ErrorCause_not_replicated {
+		code = codes.ResourceExhausted // As in an overload, the node and the leader work, and an early retry would only add load.
+	}
 	spacing := min(retrySpacing, maxRetrySpread/time.Duration(len(operations)))
 	for index, pending := range operations {
 		pending.failureCount++
 		pending.lastError, pending.lastNode = failure, source
-		if failure.code == codes.ResourceExhausted && (c.leaders.Load() != nil || source.isGateway) {
+		if code == codes.ResourceExhausted && (c.leaders.Load() != nil || source.isGateway) {
 			pending.lastNode = nil // Another node would only forward the operation to the same leader.
 		}
-		pending.dueTime = now.Add(max(failure.retryDelay, computeBackoff(pending.failureCount, failure.code)) + time.Duration(index)*spacing)
+		pending.dueTime = now.Add(max(failure.retryDelay, computeBackoff(pending.failureCount, code)) + time.Duration(index)*spacing)
 	}
-	if failure.code != codes.ResourceExhausted {
+	if code != codes.ResourceExhausted {
 		c.reportStaleLeaders()
 	}
 	c.addToRetryQueue(operations)

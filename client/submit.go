@@ -74,7 +74,8 @@ type operation struct {
 	lastError    *attemptError
 	lastNode     *node
 	// isSentRead means that the current attempt counts toward maxSentReads.
-	isSentRead bool
+	isSentRead      bool
+	needsTwoRegions bool
 	// dueTime is the deadline of the current attempt or, in the retry queue, when to start the next.
 	dueTime time.Time
 	// sendDelay runs from the start of the call until the last attempt was sent.
@@ -115,6 +116,7 @@ func (c *Client) Submit(
 		state := &states[index]
 		state.call, state.index, state.callerTag = shared, index, request.GetTag()
 		state.accountID, state.writeID = c.assignID(request, now)
+		state.needsTwoRegions = request.GetDurability() == TwoRegions
 		bodySize += request.SizeVT()
 	}
 	bodies := make([]byte, bodySize)
@@ -227,6 +229,10 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 	if err := c.recordToken(pending, result); err != nil {
 		// Confirming the write without its token could give a stale read later.
 		c.abandonOperation(pending, fmt.Errorf("node %s returned an unreadable token: %s", source.name, err.Error()))
+		return
+	}
+	if err := pending.checkDurability(source, result); err != nil {
+		c.abandonOperation(pending, err)
 		return
 	}
 	result.Tag = pending.callerTag

@@ -98,7 +98,7 @@ func TestRefusalAndUnknownOutcomeFail(t *testing.T) {
 	output, err := cluster.runCommand(t, "withdraw us.a 5 --json")
 	require.EqualError(t, err, "us.k1 was refused: insufficient_funds")
 	require.JSONEq(t, `{"id": "us.k1", "status": "refused", "reason": "insufficient_funds", "consistency_token": "", "cross_region": false,
-		"timestamp": "0", "lifted_freeze_ids": []}`, output)
+		"timestamp": "0", "lifted_freeze_ids": [], "replicated_regions": []}`, output)
 
 	output, err = cluster.runCommand(t, "withdraw eu.a 5 --json --timeout 50ms")
 	var document map[string]string

@@ -19,13 +19,32 @@ import (
 
 // annotationFlags are the flags of every write.
 type annotationFlags struct {
-	reference string
-	metadata  []string
+	reference  string
+	metadata   []string
+	durability pb.Durability
 }
 
 func (f *annotationFlags) registerAnnotationFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.reference, "reference", "", "free `text` to store, at most 256 bytes")
 	command.Flags().StringArrayVar(&f.metadata, "metadata", nil, "`key=value` to store; may be repeated")
+	registerDurabilityFlag(command, &f.durability)
+}
+
+func registerDurabilityFlag(command *cobra.Command, durability *pb.Durability) {
+	command.Flags().Var((*durabilityFlag)(durability), "durability", "with the `level` two_regions, answer only once a second region has the write too")
+}
+
+type durabilityFlag pb.Durability
+
+func (d *durabilityFlag) Type() string   { return "durability" }
+func (d *durabilityFlag) String() string { return pb.Durability(*d).String() }
+
+func (d *durabilityFlag) Set(name string) error {
+	value, found := pb.Durability_value[name]
+	if *d = durabilityFlag(value); !found {
+		return errors.New("unknown durability")
+	}
+	return nil
 }
 
 func (f *annotationFlags) buildOptions() ([]client.CallOption, error) {
@@ -37,7 +56,7 @@ func (f *annotationFlags) buildOptions() ([]client.CallOption, error) {
 		}
 		metadata[key] = value
 	}
-	return []client.CallOption{client.WithReference(f.reference), client.WithMetadata(metadata)}, nil
+	return []client.CallOption{client.WithReference(f.reference), client.WithMetadata(metadata), client.WithDurability(f.durability)}, nil
 }
 
 // paymentFlags are the flags of every write but an opening.
@@ -133,7 +152,11 @@ func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteRespons
 	for _, freezeID := range response.GetLiftedFreezeIds() {
 		lifted.addRow(freezeID)
 	}
-	if outputErr := f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions, lifted); outputErr != nil {
+	replicated := outputTable{{"REPLICATED IN"}}
+	if names := response.GetReplicatedRegions(); len(names) > 0 {
+		replicated.addRow(strings.Join(names, " "))
+	}
+	if outputErr := f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions, lifted, replicated); outputErr != nil {
 		return errors.Join(fmt.Errorf("%s is %s, but printing that failed: %w\nTo print it, %s", response.GetId(), response.GetStatus(), outputErr, retryAdvice), err)
 	}
 	return err

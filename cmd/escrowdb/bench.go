@@ -96,6 +96,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.DeferRetries, "defer-retries", false,
 		"resolve payments that time out after the load, instead of retrying them during it")
 	flags.Float64Var(&options.RandomIDShare, "random-id-share", 0, "share of the payments, 0 to 1, whose ID is a random UUID instead of a time-ordered one")
+	flags.Float64Var(&options.TwoRegionsShare, "two-regions-share", 0, "share of the payments, 0 to 1, with durability two_regions; they are also reported as a class")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the accounts and operations (default: random)")
 	flags.Uint64Var(&options.AccountSeed, "account-seed", 0, "seed of the accounts' homes and opening balances (default: --seed)")
 	flags.StringVar(&options.AccountPrefix, "account-prefix", "", "start of every account's name (default: random)")

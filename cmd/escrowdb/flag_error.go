@@ -14,13 +14,14 @@ func getFlagKind(flag *pflag.Flag) string { return strings.TrimRight(flag.Value.
 
 // expectedFlagForms is indexed by the result of getFlagKind.
 var expectedFlagForms = map[string]string{
-	"bool":     "true or false",
-	"int":      "an integer",
-	"uint":     "a non-negative integer",
-	"float":    "a number",
-	"size":     "a positive size, such as 512MiB or 20GB",
-	"duration": "a number with one of the units ms, s, m and h, such as 90s",
-	"time":     "an RFC 3339 time such as 2027-01-31T00:00:00Z, or a date such as 2027-01-31",
+	"durability": "one_region or two_regions",
+	"bool":       "true or false",
+	"int":        "an integer",
+	"uint":       "a non-negative integer",
+	"float":      "a number",
+	"size":       "a positive size, such as 512MiB or 20GB",
+	"duration":   "a number with one of the units ms, s, m and h, such as 90s",
+	"time":       "an RFC 3339 time such as 2027-01-31T00:00:00Z, or a date such as 2027-01-31",
 }
 
 // explainFlagError replaces the text of strconv and time in the error for a malformed flag value.

@@ -55,6 +55,7 @@ func newImportCommand() *cobra.Command {
 		},
 	}
 	flags.registerClusterFlags(command, time.Minute)
+	registerDurabilityFlag(command, &options.Durability)
 	command.Flags().BoolVar(&options.CheckOnly, "check", false, "check the file, print its totals and open nothing")
 	command.Flags().Var((*decimalFlag)(&expectedCount), "expect-count", "open nothing unless the file has this `number` of accounts")
 	command.Flags().StringArrayVar(&expectedTotals, "expect-total", nil,

@@ -15,7 +15,7 @@ var zeroFlagTexts = map[string]string{"string": "", "int": "0", "uint": "0", "fl
 // flagsWithValidZero lists the flags for which "" or 0 is an ordinary value.
 var flagsWithValidZero = []string{
 	"audit-interval", "base-port", "consistency-token", "cursor", "expect-count", "page-token", "random-id-share", "recreate-after",
-	"reference", "seed", "surge-start",
+	"reference", "seed", "surge-start", "two-regions-share",
 }
 
 // rejectZeroFlags returns an error for each flag that is set to "" or 0, which commands cannot tell from an omitted flag.

@@ -3259,9 +3259,12 @@ type LinkStatus struct {
 	// Cluster version 6. The sender has had an overdue hold for longer than the interval of statuses.
 	HasExpiryBacklog bool `protobuf:"varint,30,opt,name=has_expiry_backlog,json=hasExpiryBacklog,proto3" json:"has_expiry_backlog,omitempty"`
 	// Regions that echo none of the sender's probes. An earlier release sets none and ignores it.
-	SilentMask    uint32 `protobuf:"varint,40,opt,name=silent_mask,json=silentMask,proto3" json:"silent_mask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SilentMask uint32 `protobuf:"varint,40,opt,name=silent_mask,json=silentMask,proto3" json:"silent_mask,omitempty"`
+	// Cluster version 6. The sender's coverage of the receiver's postings, and whether it requests a status whenever the receiver's of its own rises.
+	Coverage       *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	AwaitsCoverage bool      `protobuf:"varint,91,opt,name=awaits_coverage,json=awaitsCoverage,proto3" json:"awaits_coverage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -3404,6 +3407,20 @@ func (x *LinkStatus) GetSilentMask() uint32 {
 		return x.SilentMask
 	}
 	return 0
+}
+
+func (x *LinkStatus) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *LinkStatus) GetAwaitsCoverage() bool {
+	if x != nil {
+		return x.AwaitsCoverage
+	}
+	return false
 }
 
 type CatchUpStatus struct {
@@ -4031,6 +4048,67 @@ func (x *RollbackNotice) GetRegionRecords() []*WitnessRecord {
 	return nil
 }
 
+// Coverage mirrors history.Coverage.
+type Coverage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cut           uint64                 `protobuf:"fixed64,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	MissingAfter  uint64                 `protobuf:"fixed64,2,opt,name=missing_after,json=missingAfter,proto3" json:"missing_after,omitempty"`
+	MissingUntil  uint64                 `protobuf:"fixed64,3,opt,name=missing_until,json=missingUntil,proto3" json:"missing_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coverage) Reset() {
+	*x = Coverage{}
+	mi := &file_internal_wire_peer_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coverage) ProtoMessage() {}
+
+func (x *Coverage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
+func (*Coverage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Coverage) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *Coverage) GetMissingAfter() uint64 {
+	if x != nil {
+		return x.MissingAfter
+	}
+	return 0
+}
+
+func (x *Coverage) GetMissingUntil() uint64 {
+	if x != nil {
+		return x.MissingUntil
+	}
+	return 0
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -4337,7 +4415,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xa3\x05\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x81\x06\n" +
 	"\n" +
 	"LinkStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
@@ -4359,7 +4437,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eanswering_mask\x18\r \x01(\rR\ransweringMask\x12,\n" +
 	"\x12has_expiry_backlog\x18\x1e \x01(\bR\x10hasExpiryBacklog\x12\x1f\n" +
 	"\vsilent_mask\x18( \x01(\rR\n" +
-	"silentMaskJ\x04\b\v\x10\fJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
+	"silentMask\x123\n" +
+	"\bcoverage\x18Z \x01(\v2\x17.escrowdb.wire.CoverageR\bcoverage\x12'\n" +
+	"\x0fawaits_coverage\x18[ \x01(\bR\x0eawaitsCoverageJ\x04\b\v\x10\fJ\x04\b\x0e\x10\x11\"\xb7\x03\n" +
 	"\rCatchUpStatus\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12)\n" +
 	"\x04tail\x18\x02 \x01(\v2\x15.escrowdb.wire.CursorR\x04tail\x12:\n" +
@@ -4413,7 +4493,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\awitness\x18\x03 \x01(\rH\x00R\awitness\x88\x01\x01\x12C\n" +
 	"\x0eregion_records\x18\x04 \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\rregionRecordsB\n" +
 	"\n" +
-	"\b_witnessB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\b_witness\"f\n" +
+	"\bCoverage\x12\x10\n" +
+	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12#\n" +
+	"\rmissing_after\x18\x02 \x01(\x06R\fmissingAfter\x12#\n" +
+	"\rmissing_until\x18\x03 \x01(\x06R\fmissingUntilB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -4428,7 +4512,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
@@ -4473,26 +4557,27 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*WitnessQuery)(nil),          // 40: escrowdb.wire.WitnessQuery
 	(*WitnessAnswer)(nil),         // 41: escrowdb.wire.WitnessAnswer
 	(*RollbackNotice)(nil),        // 42: escrowdb.wire.RollbackNotice
-	(*DiskPosition)(nil),          // 43: escrowdb.wire.DiskPosition
-	(*Lateness)(nil),              // 44: escrowdb.wire.Lateness
-	(*PlacementSummary)(nil),      // 45: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 46: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 47: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 48: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 49: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 50: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 51: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 52: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 53: escrowdb.wire.Request
-	(*Response)(nil),              // 54: escrowdb.wire.Response
-	(*Cursor)(nil),                // 55: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 56: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 57: escrowdb.wire.WitnessRecord
+	(*Coverage)(nil),              // 43: escrowdb.wire.Coverage
+	(*DiskPosition)(nil),          // 44: escrowdb.wire.DiskPosition
+	(*Lateness)(nil),              // 45: escrowdb.wire.Lateness
+	(*PlacementSummary)(nil),      // 46: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 47: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 48: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 49: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 50: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 51: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 52: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 53: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 54: escrowdb.wire.Request
+	(*Response)(nil),              // 55: escrowdb.wire.Response
+	(*Cursor)(nil),                // 56: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 57: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 58: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	43, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	44, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	7,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	44, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	45, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
 	2,  // 3: escrowdb.wire.Envelope.gateway_report:type_name -> escrowdb.wire.GatewayReport
 	3,  // 4: escrowdb.wire.Envelope.withdrawal_lease:type_name -> escrowdb.wire.WithdrawalLease
 	10, // 5: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
@@ -4512,40 +4597,40 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	41, // 19: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	42, // 20: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
 	9,  // 21: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	45, // 22: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	45, // 23: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	46, // 24: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	47, // 25: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	46, // 22: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	46, // 23: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	47, // 24: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	48, // 25: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
 	8,  // 26: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
 	18, // 27: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
 	18, // 28: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	14, // 29: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
 	36, // 30: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	48, // 31: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	49, // 32: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	49, // 31: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	50, // 32: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
 	6,  // 33: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
 	5,  // 34: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
 	4,  // 35: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	50, // 36: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	51, // 37: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	51, // 36: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	52, // 37: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
 	12, // 38: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
 	11, // 39: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	52, // 40: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	53, // 40: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
 	17, // 41: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	52, // 42: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	53, // 42: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
 	16, // 43: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
 	15, // 44: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
 	0,  // 45: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	53, // 46: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	54, // 46: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
 	20, // 47: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	54, // 48: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	55, // 48: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
 	20, // 49: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	55, // 50: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	55, // 51: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	56, // 52: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	56, // 50: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	56, // 51: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	57, // 52: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
 	28, // 53: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	56, // 54: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	56, // 55: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	57, // 54: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	57, // 55: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
 	34, // 56: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
 	37, // 57: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
 	38, // 58: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
@@ -4557,22 +4642,23 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	31, // 64: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
 	31, // 65: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
 	37, // 66: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	55, // 67: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	56, // 67: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
 	35, // 68: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	55, // 69: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	55, // 70: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	55, // 71: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	55, // 72: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	35, // 73: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	55, // 74: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	43, // 75: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	57, // 76: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	57, // 77: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	43, // 69: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	56, // 70: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	56, // 71: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	56, // 72: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	56, // 73: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	35, // 74: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	56, // 75: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	44, // 76: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	58, // 77: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	58, // 78: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4591,7 +4677,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

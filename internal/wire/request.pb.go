@@ -93,6 +93,8 @@ const (
 	Operation_FIND_POSTINGS Operation = 80
 	// account (the payee), payees (the payer), terms.related_id, page_start (the refunds to skip), page_size; returns listing.
 	Operation_READ_REFUNDS Operation = 52
+	// terms.coverage_query; returns replicated_region_mask, without the origin. Cluster version 6.
+	Operation_AWAIT_COVERAGE Operation = 90
 )
 
 // Enum value maps for Operation.
@@ -132,6 +134,7 @@ var (
 		40: "READ_ARRIVALS",
 		80: "FIND_POSTINGS",
 		52: "READ_REFUNDS",
+		90: "AWAIT_COVERAGE",
 	}
 	Operation_value = map[string]int32{
 		"UNSPECIFIED":        0,
@@ -168,6 +171,7 @@ var (
 		"READ_ARRIVALS":      40,
 		"FIND_POSTINGS":      80,
 		"READ_REFUNDS":       52,
+		"AWAIT_COVERAGE":     90,
 	}
 )
 
@@ -861,8 +865,11 @@ type Terms struct {
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// One region index per byte, the home first.
 	RightsRegions []byte `protobuf:"bytes,71,opt,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The write has durability two_regions. It is not part of the body. Cluster version 6.
+	NeedsTwoRegions bool           `protobuf:"varint,15,opt,name=needs_two_regions,json=needsTwoRegions,proto3" json:"needs_two_regions,omitempty"`
+	CoverageQuery   *CoverageQuery `protobuf:"bytes,90,opt,name=coverage_query,json=coverageQuery,proto3" json:"coverage_query,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
@@ -951,6 +958,90 @@ func (x *Terms) GetRightsRegions() []byte {
 	return nil
 }
 
+func (x *Terms) GetNeedsTwoRegions() bool {
+	if x != nil {
+		return x.NeedsTwoRegions
+	}
+	return false
+}
+
+func (x *Terms) GetCoverageQuery() *CoverageQuery {
+	if x != nil {
+		return x.CoverageQuery
+	}
+	return nil
+}
+
+// CoverageQuery asks which regions cover the shard's postings of origin with timestamp.
+type CoverageQuery struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Origin    uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The answer waits for one of these regions, for at most wait_ms.
+	CandidateMask uint32 `protobuf:"varint,3,opt,name=candidate_mask,json=candidateMask,proto3" json:"candidate_mask,omitempty"`
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoverageQuery) Reset() {
+	*x = CoverageQuery{}
+	mi := &file_internal_wire_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoverageQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoverageQuery) ProtoMessage() {}
+
+func (x *CoverageQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoverageQuery.ProtoReflect.Descriptor instead.
+func (*CoverageQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CoverageQuery) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *CoverageQuery) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CoverageQuery) GetCandidateMask() uint32 {
+	if x != nil {
+		return x.CandidateMask
+	}
+	return 0
+}
+
+func (x *CoverageQuery) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
 // StatementQuery mirrors listing.StatementQuery. The first page has only start and end, where 0 means now.
 type StatementQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -970,7 +1061,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1073,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1086,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatementQuery) GetStart() uint64 {
@@ -1073,7 +1164,7 @@ type StatementPage struct {
 
 func (x *StatementPage) Reset() {
 	*x = StatementPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1176,7 @@ func (x *StatementPage) String() string {
 func (*StatementPage) ProtoMessage() {}
 
 func (x *StatementPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1189,7 @@ func (x *StatementPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
 func (*StatementPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatementPage) GetStatement() *v1.Statement {
@@ -1127,7 +1218,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1230,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1243,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CutOff) GetTimestamp() uint64 {
@@ -1185,7 +1276,7 @@ type ListingPosition struct {
 
 func (x *ListingPosition) Reset() {
 	*x = ListingPosition{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1288,7 @@ func (x *ListingPosition) String() string {
 func (*ListingPosition) ProtoMessage() {}
 
 func (x *ListingPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1301,7 @@ func (x *ListingPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPosition.ProtoReflect.Descriptor instead.
 func (*ListingPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListingPosition) GetArrivalCount() uint64 {
@@ -1260,7 +1351,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1363,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1376,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListingPage) GetHolds() []*v1.Hold {
@@ -1325,7 +1416,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1428,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1441,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedPage) GetPayments() [][]byte {
@@ -1389,12 +1480,14 @@ type Response struct {
 	// For a write with code OK: none means confirmed, any other value refused.
 	Reason v1.Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=escrowdb.v1.Reason" json:"reason,omitempty"`
 	// The index of the region that decided the write, and the write's timestamp there.
-	Origin      uint32          `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
-	Timestamp   uint64          `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	CrossRegion bool            `protobuf:"varint,6,opt,name=cross_region,json=crossRegion,proto3" json:"cross_region,omitempty"`
-	Accounts    []*AccountState `protobuf:"bytes,7,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Payment     *v1.Payment     `protobuf:"bytes,8,opt,name=payment,proto3" json:"payment,omitempty"`
-	Entries     []*v1.Entry     `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	Origin      uint32 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	Timestamp   uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	CrossRegion bool   `protobuf:"varint,6,opt,name=cross_region,json=crossRegion,proto3" json:"cross_region,omitempty"`
+	// With Terms.needs_two_regions: one bit for each region that has the write.
+	ReplicatedRegionMask uint32          `protobuf:"varint,90,opt,name=replicated_region_mask,json=replicatedRegionMask,proto3" json:"replicated_region_mask,omitempty"`
+	Accounts             []*AccountState `protobuf:"bytes,7,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Payment              *v1.Payment     `protobuf:"bytes,8,opt,name=payment,proto3" json:"payment,omitempty"`
+	Entries              []*v1.Entry     `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// 0 on the last page.
 	NextPageStart uint64                 `protobuf:"varint,10,opt,name=next_page_start,json=nextPageStart,proto3" json:"next_page_start,omitempty"`
 	Audit         *v1.Audit              `protobuf:"bytes,11,opt,name=audit,proto3" json:"audit,omitempty"`
@@ -1433,7 +1526,7 @@ type Response struct {
 	TokenName string `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// If not 0, the hint was not posted, and must be sent again with this Hint.fence.
 	HintFence uint64 `protobuf:"fixed64,71,opt,name=hint_fence,json=hintFence,proto3" json:"hint_fence,omitempty"`
-	// Set by the router for its own node.
+	// Set by the router for its own node, and by a leader with the cause not_replicated.
 	Details       *v1.ErrorDetails `protobuf:"bytes,78,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1441,7 +1534,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1546,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1559,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetCode() Code {
@@ -1509,6 +1602,13 @@ func (x *Response) GetCrossRegion() bool {
 		return x.CrossRegion
 	}
 	return false
+}
+
+func (x *Response) GetReplicatedRegionMask() uint32 {
+	if x != nil {
+		return x.ReplicatedRegionMask
+	}
+	return 0
 }
 
 func (x *Response) GetAccounts() []*AccountState {
@@ -1749,7 +1849,7 @@ type AccountState struct {
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1861,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1874,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountState) GetId() string {
@@ -1866,7 +1966,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1978,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1991,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -1937,7 +2037,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2049,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2062,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -2032,7 +2132,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2144,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2157,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -2094,7 +2194,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2206,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2219,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -2171,7 +2271,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2283,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2296,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeyQuery) GetOrigin() uint32 {
@@ -2245,7 +2345,7 @@ type FoundPosting struct {
 
 func (x *FoundPosting) Reset() {
 	*x = FoundPosting{}
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2357,7 @@ func (x *FoundPosting) String() string {
 func (*FoundPosting) ProtoMessage() {}
 
 func (x *FoundPosting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2370,7 @@ func (x *FoundPosting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPosting.ProtoReflect.Descriptor instead.
 func (*FoundPosting) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FoundPosting) GetOffset() uint64 {
@@ -2354,7 +2454,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
 	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12\x19\n" +
 	"\x05fence\x18\x05 \x01(\x06H\x00R\x05fence\x88\x01\x01B\b\n" +
-	"\x06_fenceJ\x04\b\x01\x10\x02\"\x94\x02\n" +
+	"\x06_fenceJ\x04\b\x01\x10\x02\"\x85\x03\n" +
 	"\x05Terms\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x01 \x01(\fR\n" +
@@ -2367,7 +2467,14 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rallow_missing\x18\f \x01(\bR\fallowMissing\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12%\n" +
-	"\x0erights_regions\x18G \x01(\fR\rrightsRegions\"\xe8\x02\n" +
+	"\x0erights_regions\x18G \x01(\fR\rrightsRegions\x12*\n" +
+	"\x11needs_two_regions\x18\x0f \x01(\bR\x0fneedsTwoRegions\x12C\n" +
+	"\x0ecoverage_query\x18Z \x01(\v2\x1c.escrowdb.wire.CoverageQueryR\rcoverageQuery\"\x85\x01\n" +
+	"\rCoverageQuery\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12%\n" +
+	"\x0ecandidate_mask\x18\x03 \x01(\rR\rcandidateMask\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xe8\x02\n" +
 	"\x0eStatementQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -2399,14 +2506,15 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xb0\x0e\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xe6\x0e\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06origin\x18\x04 \x01(\rR\x06origin\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12!\n" +
-	"\fcross_region\x18\x06 \x01(\bR\vcrossRegion\x127\n" +
+	"\fcross_region\x18\x06 \x01(\bR\vcrossRegion\x124\n" +
+	"\x16replicated_region_mask\x18Z \x01(\rR\x14replicatedRegionMask\x127\n" +
 	"\baccounts\x18\a \x03(\v2\x1b.escrowdb.wire.AccountStateR\baccounts\x12.\n" +
 	"\apayment\x18\b \x01(\v2\x14.escrowdb.v1.PaymentR\apayment\x12,\n" +
 	"\aentries\x18\t \x03(\v2\x12.escrowdb.v1.EntryR\aentries\x12&\n" +
@@ -2499,7 +2607,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\x06R\x03end\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record*\xa2\x04\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record*\xb6\x04\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -2539,7 +2647,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\fAUDIT_AT_CUT\x10$\x12\x11\n" +
 	"\rREAD_ARRIVALS\x10(\x12\x11\n" +
 	"\rFIND_POSTINGS\x10P\x12\x10\n" +
-	"\fREAD_REFUNDS\x104*\x84\x01\n" +
+	"\fREAD_REFUNDS\x104\x12\x12\n" +
+	"\x0eAWAIT_COVERAGE\x10Z*\x84\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\r\n" +
@@ -2566,7 +2675,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                // 0: escrowdb.wire.Operation
 	(Code)(0),                     // 1: escrowdb.wire.Code
@@ -2575,98 +2684,100 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*Replay)(nil),                // 4: escrowdb.wire.Replay
 	(*Hint)(nil),                  // 5: escrowdb.wire.Hint
 	(*Terms)(nil),                 // 6: escrowdb.wire.Terms
-	(*StatementQuery)(nil),        // 7: escrowdb.wire.StatementQuery
-	(*StatementPage)(nil),         // 8: escrowdb.wire.StatementPage
-	(*CutOff)(nil),                // 9: escrowdb.wire.CutOff
-	(*ListingPosition)(nil),       // 10: escrowdb.wire.ListingPosition
-	(*ListingPage)(nil),           // 11: escrowdb.wire.ListingPage
-	(*FeedPage)(nil),              // 12: escrowdb.wire.FeedPage
-	(*Response)(nil),              // 13: escrowdb.wire.Response
-	(*AccountState)(nil),          // 14: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),         // 15: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),              // 16: escrowdb.wire.Position
-	(*CurrencySums)(nil),          // 17: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),            // 18: escrowdb.wire.ShardAudit
-	(*KeyQuery)(nil),              // 19: escrowdb.wire.KeyQuery
-	(*FoundPosting)(nil),          // 20: escrowdb.wire.FoundPosting
-	(*v1.Payee)(nil),              // 21: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 22: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                // 23: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),       // 24: escrowdb.v1.AdjustedHold
-	(*v1.HoldSettlement)(nil),     // 25: escrowdb.v1.HoldSettlement
-	(*v1.ReplayedRegions)(nil),    // 26: escrowdb.v1.ReplayedRegions
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 28: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 29: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 30: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 31: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 32: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 33: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 34: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 35: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 36: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),   // 37: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),  // 38: escrowdb.v1.UnpaidAdvanceList
-	(*v1.Timing)(nil),             // 39: escrowdb.v1.Timing
-	(*v1.ErrorDetails)(nil),       // 40: escrowdb.v1.ErrorDetails
-	(*v1.Freeze)(nil),             // 41: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 42: escrowdb.v1.PlacementHint
+	(*CoverageQuery)(nil),         // 7: escrowdb.wire.CoverageQuery
+	(*StatementQuery)(nil),        // 8: escrowdb.wire.StatementQuery
+	(*StatementPage)(nil),         // 9: escrowdb.wire.StatementPage
+	(*CutOff)(nil),                // 10: escrowdb.wire.CutOff
+	(*ListingPosition)(nil),       // 11: escrowdb.wire.ListingPosition
+	(*ListingPage)(nil),           // 12: escrowdb.wire.ListingPage
+	(*FeedPage)(nil),              // 13: escrowdb.wire.FeedPage
+	(*Response)(nil),              // 14: escrowdb.wire.Response
+	(*AccountState)(nil),          // 15: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 16: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 17: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 18: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 19: escrowdb.wire.ShardAudit
+	(*KeyQuery)(nil),              // 20: escrowdb.wire.KeyQuery
+	(*FoundPosting)(nil),          // 21: escrowdb.wire.FoundPosting
+	(*v1.Payee)(nil),              // 22: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 23: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 24: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),       // 25: escrowdb.v1.AdjustedHold
+	(*v1.HoldSettlement)(nil),     // 26: escrowdb.v1.HoldSettlement
+	(*v1.ReplayedRegions)(nil),    // 27: escrowdb.v1.ReplayedRegions
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 29: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 30: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 31: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 32: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 33: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 34: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 35: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 36: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 37: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),   // 38: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),  // 39: escrowdb.v1.UnpaidAdvanceList
+	(*v1.Timing)(nil),             // 40: escrowdb.v1.Timing
+	(*v1.ErrorDetails)(nil),       // 41: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),             // 42: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 43: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	21, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	22, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
 	3,  // 2: escrowdb.wire.Request.session:type_name -> escrowdb.wire.SessionRead
-	16, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	17, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
 	6,  // 4: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
-	7,  // 5: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
+	8,  // 5: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
 	5,  // 6: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	22, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	23, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
 	4,  // 8: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
-	19, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
-	9,  // 10: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
-	10, // 11: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
-	23, // 12: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
-	24, // 13: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	25, // 14: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	26, // 15: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	27, // 16: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	27, // 17: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	28, // 18: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	7,  // 19: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	27, // 20: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	29, // 21: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	30, // 22: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	10, // 23: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	1,  // 24: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	23, // 25: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	14, // 26: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	30, // 27: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	31, // 28: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	32, // 29: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	33, // 30: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	15, // 31: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	16, // 32: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	18, // 33: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	29, // 34: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	34, // 35: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	8,  // 36: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	12, // 37: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	35, // 38: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	36, // 39: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	20, // 40: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	37, // 41: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	38, // 42: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	11, // 43: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	39, // 44: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	40, // 45: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	41, // 46: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	42, // 47: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	17, // 48: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	20, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
+	10, // 10: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
+	11, // 11: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
+	24, // 12: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
+	25, // 13: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	26, // 14: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	27, // 15: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	7,  // 16: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
+	28, // 17: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	28, // 18: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	29, // 19: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	8,  // 20: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	28, // 21: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	30, // 22: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	31, // 23: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	11, // 24: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	1,  // 25: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	24, // 26: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	15, // 27: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	31, // 28: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	32, // 29: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	33, // 30: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	34, // 31: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	16, // 32: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	17, // 33: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	19, // 34: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	30, // 35: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	35, // 36: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	9,  // 37: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	13, // 38: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	36, // 39: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	37, // 40: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	21, // 41: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	38, // 42: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	39, // 43: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	12, // 44: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	40, // 45: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	41, // 46: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	42, // 47: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	43, // 48: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	18, // 49: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -2676,15 +2787,15 @@ func file_internal_wire_request_proto_init() {
 	}
 	file_internal_wire_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -263,6 +263,56 @@ func (PaymentKind) EnumDescriptor() ([]byte, []int) {
 	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
+// How many regions must have a write before it is answered. It is not part of the body, so a retry may ask for another.
+type Durability int32
+
+const (
+	// A majority of the replicas in the region that owns the ID.
+	Durability_one_region Durability = 0
+	// Also one other region, so that the outcome survives the loss of either. A refusal waits too. In a region that is cut off,
+	// the write takes effect, and gets the error not_replicated. Cluster version 6.
+	Durability_two_regions Durability = 1
+)
+
+// Enum value maps for Durability.
+var (
+	Durability_name = map[int32]string{
+		0: "one_region",
+		1: "two_regions",
+	}
+	Durability_value = map[string]int32{
+		"one_region":  0,
+		"two_regions": 1,
+	}
+)
+
+func (x Durability) Enum() *Durability {
+	p := new(Durability)
+	*p = x
+	return p
+}
+
+func (x Durability) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Durability) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[3].Descriptor()
+}
+
+func (Durability) Type() protoreflect.EnumType {
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[3]
+}
+
+func (x Durability) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Durability.Descriptor instead.
+func (Durability) EnumDescriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
 // What an account read must show.
 type Consistency int32
 
@@ -297,11 +347,11 @@ func (x Consistency) String() string {
 }
 
 func (Consistency) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_escrowdb_v1_ledger_proto_enumTypes[3].Descriptor()
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[4].Descriptor()
 }
 
 func (Consistency) Type() protoreflect.EnumType {
-	return &file_api_escrowdb_v1_ledger_proto_enumTypes[3]
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[4]
 }
 
 func (x Consistency) Number() protoreflect.EnumNumber {
@@ -310,7 +360,7 @@ func (x Consistency) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Consistency.Descriptor instead.
 func (Consistency) EnumDescriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 // Whether a hold is open, or what closed it.
@@ -357,11 +407,11 @@ func (x HoldState) String() string {
 }
 
 func (HoldState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_escrowdb_v1_ledger_proto_enumTypes[4].Descriptor()
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[5].Descriptor()
 }
 
 func (HoldState) Type() protoreflect.EnumType {
-	return &file_api_escrowdb_v1_ledger_proto_enumTypes[4]
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[5]
 }
 
 func (x HoldState) Number() protoreflect.EnumNumber {
@@ -370,7 +420,7 @@ func (x HoldState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldState.Descriptor instead.
 func (HoldState) EnumDescriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 // What a replay did with a write. Only recorded and applied change anything.
@@ -437,11 +487,11 @@ func (x ReplayOutcome) String() string {
 }
 
 func (ReplayOutcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_escrowdb_v1_ledger_proto_enumTypes[5].Descriptor()
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[6].Descriptor()
 }
 
 func (ReplayOutcome) Type() protoreflect.EnumType {
-	return &file_api_escrowdb_v1_ledger_proto_enumTypes[5]
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[6]
 }
 
 func (x ReplayOutcome) Number() protoreflect.EnumNumber {
@@ -450,7 +500,7 @@ func (x ReplayOutcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplayOutcome.Descriptor instead.
 func (ReplayOutcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 // The cause of an error, where a client can act on it.
@@ -472,19 +522,22 @@ const (
 	ErrorCause_concurrent_change ErrorCause = 6
 	// Another process has locked the node's configuration file. The call can be repeated.
 	ErrorCause_file_locked ErrorCause = 7
+	// The write has durability two_regions, and is decided in its own region. No second region has acknowledged it yet, so retry it.
+	ErrorCause_not_replicated ErrorCause = 15
 )
 
 // Enum value maps for ErrorCause.
 var (
 	ErrorCause_name = map[int32]string{
-		0: "cause_unspecified",
-		1: "invalid_field",
-		2: "token_lost",
-		3: "token_foreign",
-		4: "awaiting_replay",
-		5: "last_admin_token",
-		6: "concurrent_change",
-		7: "file_locked",
+		0:  "cause_unspecified",
+		1:  "invalid_field",
+		2:  "token_lost",
+		3:  "token_foreign",
+		4:  "awaiting_replay",
+		5:  "last_admin_token",
+		6:  "concurrent_change",
+		7:  "file_locked",
+		15: "not_replicated",
 	}
 	ErrorCause_value = map[string]int32{
 		"cause_unspecified": 0,
@@ -495,6 +548,7 @@ var (
 		"last_admin_token":  5,
 		"concurrent_change": 6,
 		"file_locked":       7,
+		"not_replicated":    15,
 	}
 )
 
@@ -509,11 +563,11 @@ func (x ErrorCause) String() string {
 }
 
 func (ErrorCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_escrowdb_v1_ledger_proto_enumTypes[6].Descriptor()
+	return file_api_escrowdb_v1_ledger_proto_enumTypes[7].Descriptor()
 }
 
 func (ErrorCause) Type() protoreflect.EnumType {
-	return &file_api_escrowdb_v1_ledger_proto_enumTypes[6]
+	return &file_api_escrowdb_v1_ledger_proto_enumTypes[7]
 }
 
 func (x ErrorCause) Number() protoreflect.EnumNumber {
@@ -522,7 +576,7 @@ func (x ErrorCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErrorCause.Descriptor instead.
 func (ErrorCause) EnumDescriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 type CreateAccountRequest struct {
@@ -538,7 +592,8 @@ type CreateAccountRequest struct {
 	// Freeze the account atomically with its opening. The freeze has the ID `<region>.opening-freeze`.
 	Frozen bool `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// The regions that keep the account's rights, its home first. Others may still borrow. Default: all, at home in the owner of id.
-	RightsRegions []string `protobuf:"bytes,7,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
+	RightsRegions []string   `protobuf:"bytes,7,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
+	Durability    Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +677,13 @@ func (x *CreateAccountRequest) GetRightsRegions() []string {
 	return nil
 }
 
+func (x *CreateAccountRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type DepositRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -631,6 +693,7 @@ type DepositRequest struct {
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +763,13 @@ func (x *DepositRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *DepositRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type WithdrawRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -711,6 +781,7 @@ type WithdrawRequest struct {
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata      map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +858,13 @@ func (x *WithdrawRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *WithdrawRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type Payee struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -853,6 +931,7 @@ type TransferRequest struct {
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +1022,13 @@ func (x *TransferRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *TransferRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type CreateHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -957,6 +1043,7 @@ type CreateHoldRequest struct {
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1134,13 @@ func (x *CreateHoldRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *CreateHoldRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type AdjustHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -1063,6 +1157,7 @@ type AdjustHoldRequest struct {
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1248,13 @@ func (x *AdjustHoldRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *AdjustHoldRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type CaptureHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -1172,7 +1274,8 @@ type CaptureHoldRequest struct {
 	// Splits the capture, as for a fee. The hold's payee must be one of them. Default: it gets the whole amount.
 	Payees []*Payee `protobuf:"bytes,9,rep,name=payees,proto3" json:"payees,omitempty"`
 	// Refuse an excess at once, with rights_unavailable, instead of waiting for another region.
-	LocalOnly     bool `protobuf:"varint,10,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	LocalOnly     bool       `protobuf:"varint,10,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	Durability    Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1380,13 @@ func (x *CaptureHoldRequest) GetLocalOnly() bool {
 	return false
 }
 
+func (x *CaptureHoldRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type VoidHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -1288,7 +1398,8 @@ type VoidHoldRequest struct {
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Confirm the void although the account has no confirmed hold with hold_id. A later hold with that ID is refused with hold_closed.
-	AllowMissing  bool `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	AllowMissing  bool       `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	Durability    Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1365,6 +1476,13 @@ func (x *VoidHoldRequest) GetAllowMissing() bool {
 	return false
 }
 
+func (x *VoidHoldRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type RefundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payee of the original payment, which the refund debits.
@@ -1381,6 +1499,7 @@ type RefundRequest struct {
 	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1471,6 +1590,13 @@ func (x *RefundRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *RefundRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type FreezeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -1479,6 +1605,7 @@ type FreezeRequest struct {
 	Reference string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata      map[string]string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,6 +1668,13 @@ func (x *FreezeRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *FreezeRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 type UnfreezeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -1550,7 +1684,8 @@ type UnfreezeRequest struct {
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata map[string]string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The ID of the freeze to lift. Default: the account's only freeze.
-	FreezeId      *string `protobuf:"bytes,5,opt,name=freeze_id,json=freezeId,proto3,oneof" json:"freeze_id,omitempty"`
+	FreezeId      *string    `protobuf:"bytes,5,opt,name=freeze_id,json=freezeId,proto3,oneof" json:"freeze_id,omitempty"`
+	Durability    Durability `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1755,13 @@ func (x *UnfreezeRequest) GetFreezeId() string {
 	return ""
 }
 
+func (x *UnfreezeRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
 // Of concurrent changes in two regions, the one with the later time holds everywhere.
 type SetRightsRegionsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1631,6 +1773,7 @@ type SetRightsRegionsRequest struct {
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
 	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,6 +1841,13 @@ func (x *SetRightsRegionsRequest) GetMetadata() map[string]string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *SetRightsRegionsRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
 }
 
 // RegionProgress tells which regions are known to have applied a write.
@@ -1773,9 +1923,11 @@ type WriteResponse struct {
 	// if the region did not know the time.
 	HoldDeadline *uint64 `protobuf:"fixed64,9,opt,name=hold_deadline,json=holdDeadline,proto3,oneof" json:"hold_deadline,omitempty"`
 	// As in Payment. A retry returns the name that the first request recorded.
-	TokenName     *string `protobuf:"bytes,20,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenName *string `protobuf:"bytes,20,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
+	// With durability two_regions: the owner of the ID, and then the other regions that are known to have the write. Otherwise empty.
+	ReplicatedRegions []string `protobuf:"bytes,15,rep,name=replicated_regions,json=replicatedRegions,proto3" json:"replicated_regions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -1876,6 +2028,13 @@ func (x *WriteResponse) GetTokenName() string {
 		return *x.TokenName
 	}
 	return ""
+}
+
+func (x *WriteResponse) GetReplicatedRegions() []string {
+	if x != nil {
+		return x.ReplicatedRegions
+	}
+	return nil
 }
 
 type GetAccountRequest struct {
@@ -6791,7 +6950,7 @@ var File_api_escrowdb_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/escrowdb/v1/ledger.proto\x12\vescrowdb.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1fgoogle/api/field_behavior.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdc\x02\n" +
+	"\x1capi/escrowdb/v1/ledger.proto\x12\vescrowdb.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1fgoogle/api/field_behavior.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x95\x03\n" +
 	"\x14CreateAccountRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1f\n" +
 	"\bcurrency\x18\x02 \x01(\tB\x03\xe0A\x02R\bcurrency\x12'\n" +
@@ -6799,20 +6958,26 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\treference\x18\x04 \x01(\tR\treference\x12K\n" +
 	"\bmetadata\x18\x05 \x03(\v2/.escrowdb.v1.CreateAccountRequest.MetadataEntryR\bmetadata\x12\x16\n" +
 	"\x06frozen\x18\x06 \x01(\bR\x06frozen\x12%\n" +
-	"\x0erights_regions\x18\a \x03(\tR\rrightsRegions\x1a;\n" +
+	"\x0erights_regions\x18\a \x03(\tR\rrightsRegions\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc1\x02\n" +
 	"\x0eDepositRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
 	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1b\n" +
 	"\x06amount\x18\x03 \x01(\x03B\x03\xe0A\x02R\x06amount\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12E\n" +
-	"\bmetadata\x18\x05 \x03(\v2).escrowdb.v1.DepositRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x05 \x03(\v2).escrowdb.v1.DepositRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x02\n" +
 	"\x0fWithdrawRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -6821,13 +6986,16 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x04 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x12F\n" +
-	"\bmetadata\x18\x06 \x03(\v2*.escrowdb.v1.WithdrawRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x06 \x03(\v2*.escrowdb.v1.WithdrawRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
 	"\x05Payee\x12\x13\n" +
 	"\x02to\x18\x01 \x01(\tB\x03\xe0A\x02R\x02to\x12\x1b\n" +
-	"\x06amount\x18\x02 \x01(\x03B\x03\xe0A\x02R\x06amount\"\xe0\x02\n" +
+	"\x06amount\x18\x02 \x01(\x03B\x03\xe0A\x02R\x06amount\"\x99\x03\n" +
 	"\x0fTransferRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -6838,10 +7006,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12F\n" +
-	"\bmetadata\x18\b \x03(\v2*.escrowdb.v1.TransferRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\b \x03(\v2*.escrowdb.v1.TransferRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf7\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x03\n" +
 	"\x11CreateHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -6852,10 +7023,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12H\n" +
-	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.CreateHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.CreateHoldRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x03\n" +
 	"\x11AdjustHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -6866,10 +7040,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12H\n" +
-	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.AdjustHoldRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\b \x03(\v2,.escrowdb.v1.AdjustHoldRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\x03\n" +
 	"\x12CaptureHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -6883,10 +7060,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x06payees\x18\t \x03(\v2\x12.escrowdb.v1.PayeeR\x06payees\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\n" +
-	" \x01(\bR\tlocalOnly\x1a;\n" +
+	" \x01(\bR\tlocalOnly\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe9\x02\n" +
 	"\x0fVoidHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x1c\n" +
@@ -6894,10 +7074,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12F\n" +
 	"\bmetadata\x18\x05 \x03(\v2*.escrowdb.v1.VoidHoldRequest.MetadataEntryR\bmetadata\x12#\n" +
-	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x1a;\n" +
+	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe4\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x03\n" +
 	"\rRefundRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -6909,44 +7092,56 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x12\x1c\n" +
 	"\treference\x18\a \x01(\tR\treference\x12D\n" +
-	"\bmetadata\x18\b \x03(\v2(.escrowdb.v1.RefundRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\b \x03(\v2(.escrowdb.v1.RefundRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe9\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x02\n" +
 	"\rFreezeRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
 	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\tR\treference\x12D\n" +
-	"\bmetadata\x18\x04 \x03(\v2(.escrowdb.v1.FreezeRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x04 \x03(\v2(.escrowdb.v1.FreezeRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd6\x02\n" +
 	"\x0fUnfreezeRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
 	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\tR\treference\x12F\n" +
 	"\bmetadata\x18\x04 \x03(\v2*.escrowdb.v1.UnfreezeRequest.MetadataEntryR\bmetadata\x12 \n" +
-	"\tfreeze_id\x18\x05 \x01(\tH\x00R\bfreezeId\x88\x01\x01\x1a;\n" +
+	"\tfreeze_id\x18\x05 \x01(\tH\x00R\bfreezeId\x88\x01\x01\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_freeze_id\"\xa4\x02\n" +
+	"_freeze_id\"\xdd\x02\n" +
 	"\x17SetRightsRegionsRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
 	"\x02id\x18\x02 \x01(\tB\x03\xe0A\x02R\x02id\x12%\n" +
 	"\x0erights_regions\x18\x03 \x03(\tR\rrightsRegions\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12N\n" +
-	"\bmetadata\x18\x05 \x03(\v22.escrowdb.v1.SetRightsRegionsRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x05 \x03(\v22.escrowdb.v1.SetRightsRegionsRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0eRegionProgress\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\tR\aapplied\x12\x18\n" +
-	"\apending\x18\x02 \x03(\tR\apending\"\xca\x03\n" +
+	"\apending\x18\x02 \x03(\tR\apending\"\xf9\x03\n" +
 	"\rWriteResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -6958,7 +7153,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x11lifted_freeze_ids\x18\b \x03(\tR\x0fliftedFreezeIds\x12(\n" +
 	"\rhold_deadline\x18\t \x01(\x06H\x01R\fholdDeadline\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"token_name\x18\x14 \x01(\tH\x02R\ttokenName\x88\x01\x01B\n" +
+	"token_name\x18\x14 \x01(\tH\x02R\ttokenName\x88\x01\x01\x12-\n" +
+	"\x12replicated_regions\x18\x0f \x03(\tR\x11replicatedRegionsB\n" +
 	"\n" +
 	"\b_regionsB\x10\n" +
 	"\x0e_hold_deadlineB\r\n" +
@@ -7490,7 +7686,12 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\bunfreeze\x10\v\x12\v\n" +
 	"\asummary\x10\f\x12\x13\n" +
 	"\x0fhold_adjustment\x10\r\x12\x11\n" +
-	"\rrights_change\x10\x14*,\n" +
+	"\rrights_change\x10\x14*-\n" +
+	"\n" +
+	"Durability\x12\x0e\n" +
+	"\n" +
+	"one_region\x10\x00\x12\x0f\n" +
+	"\vtwo_regions\x10\x01*,\n" +
 	"\vConsistency\x12\x10\n" +
 	"\flinearizable\x10\x00\x12\v\n" +
 	"\asession\x10\x01*`\n" +
@@ -7513,7 +7714,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\ainvalid\x10\a\x12\x0e\n" +
 	"\n" +
 	"unanswered\x10\b\x12\b\n" +
-	"\x04lost\x10\t*\xac\x01\n" +
+	"\x04lost\x10\t*\xc0\x01\n" +
 	"\n" +
 	"ErrorCause\x12\x15\n" +
 	"\x11cause_unspecified\x10\x00\x12\x11\n" +
@@ -7524,7 +7725,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x0fawaiting_replay\x10\x04\x12\x14\n" +
 	"\x10last_admin_token\x10\x05\x12\x15\n" +
 	"\x11concurrent_change\x10\x06\x12\x0f\n" +
-	"\vfile_locked\x10\a2\xb1\x1c\n" +
+	"\vfile_locked\x10\a\x12\x12\n" +
+	"\x0enot_replicated\x10\x0f2\xb1\x1c\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -7577,283 +7779,296 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_api_escrowdb_v1_ledger_proto_rawDescData
 }
 
-var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
 	(PaymentKind)(0),                         // 2: escrowdb.v1.PaymentKind
-	(Consistency)(0),                         // 3: escrowdb.v1.Consistency
-	(HoldState)(0),                           // 4: escrowdb.v1.HoldState
-	(ReplayOutcome)(0),                       // 5: escrowdb.v1.ReplayOutcome
-	(ErrorCause)(0),                          // 6: escrowdb.v1.ErrorCause
-	(*CreateAccountRequest)(nil),             // 7: escrowdb.v1.CreateAccountRequest
-	(*DepositRequest)(nil),                   // 8: escrowdb.v1.DepositRequest
-	(*WithdrawRequest)(nil),                  // 9: escrowdb.v1.WithdrawRequest
-	(*Payee)(nil),                            // 10: escrowdb.v1.Payee
-	(*TransferRequest)(nil),                  // 11: escrowdb.v1.TransferRequest
-	(*CreateHoldRequest)(nil),                // 12: escrowdb.v1.CreateHoldRequest
-	(*AdjustHoldRequest)(nil),                // 13: escrowdb.v1.AdjustHoldRequest
-	(*CaptureHoldRequest)(nil),               // 14: escrowdb.v1.CaptureHoldRequest
-	(*VoidHoldRequest)(nil),                  // 15: escrowdb.v1.VoidHoldRequest
-	(*RefundRequest)(nil),                    // 16: escrowdb.v1.RefundRequest
-	(*FreezeRequest)(nil),                    // 17: escrowdb.v1.FreezeRequest
-	(*UnfreezeRequest)(nil),                  // 18: escrowdb.v1.UnfreezeRequest
-	(*SetRightsRegionsRequest)(nil),          // 19: escrowdb.v1.SetRightsRegionsRequest
-	(*RegionProgress)(nil),                   // 20: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),                    // 21: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),                // 22: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                          // 23: escrowdb.v1.Account
-	(*Freeze)(nil),                           // 24: escrowdb.v1.Freeze
-	(*BatchGetAccountsRequest)(nil),          // 25: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),         // 26: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),                // 27: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                          // 28: escrowdb.v1.Payment
-	(*ListRefundsRequest)(nil),               // 29: escrowdb.v1.ListRefundsRequest
-	(*ListRefundsResponse)(nil),              // 30: escrowdb.v1.ListRefundsResponse
-	(*ListHoldsRequest)(nil),                 // 31: escrowdb.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),                // 32: escrowdb.v1.ListHoldsResponse
-	(*GetHoldRequest)(nil),                   // 33: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                             // 34: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),              // 35: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                        // 36: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),                // 37: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                          // 38: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),               // 39: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),              // 40: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),               // 41: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                            // 42: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),              // 43: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),                    // 44: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),                  // 45: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),                    // 46: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                            // 47: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),                 // 48: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                       // 49: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 50: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),                 // 51: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 52: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 53: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 54: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 55: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 56: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 57: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 58: escrowdb.v1.AnsweredWrite
-	(*ReplayedRegions)(nil),                  // 59: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 60: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 61: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 62: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 63: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 64: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 65: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 66: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 67: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 68: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 69: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 70: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 71: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 72: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 73: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 74: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 75: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 76: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 77: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 78: escrowdb.v1.Result
-	(*Timing)(nil),                           // 79: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 80: escrowdb.v1.ResultBatch
-	nil,                                      // 81: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 82: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 84: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 85: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 86: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 87: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 88: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 89: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 90: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 91: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 92: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 93: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 94: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 95: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 96: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 97: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 98: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 99: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 100: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 101: google.protobuf.Timestamp
+	(Durability)(0),                          // 3: escrowdb.v1.Durability
+	(Consistency)(0),                         // 4: escrowdb.v1.Consistency
+	(HoldState)(0),                           // 5: escrowdb.v1.HoldState
+	(ReplayOutcome)(0),                       // 6: escrowdb.v1.ReplayOutcome
+	(ErrorCause)(0),                          // 7: escrowdb.v1.ErrorCause
+	(*CreateAccountRequest)(nil),             // 8: escrowdb.v1.CreateAccountRequest
+	(*DepositRequest)(nil),                   // 9: escrowdb.v1.DepositRequest
+	(*WithdrawRequest)(nil),                  // 10: escrowdb.v1.WithdrawRequest
+	(*Payee)(nil),                            // 11: escrowdb.v1.Payee
+	(*TransferRequest)(nil),                  // 12: escrowdb.v1.TransferRequest
+	(*CreateHoldRequest)(nil),                // 13: escrowdb.v1.CreateHoldRequest
+	(*AdjustHoldRequest)(nil),                // 14: escrowdb.v1.AdjustHoldRequest
+	(*CaptureHoldRequest)(nil),               // 15: escrowdb.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),                  // 16: escrowdb.v1.VoidHoldRequest
+	(*RefundRequest)(nil),                    // 17: escrowdb.v1.RefundRequest
+	(*FreezeRequest)(nil),                    // 18: escrowdb.v1.FreezeRequest
+	(*UnfreezeRequest)(nil),                  // 19: escrowdb.v1.UnfreezeRequest
+	(*SetRightsRegionsRequest)(nil),          // 20: escrowdb.v1.SetRightsRegionsRequest
+	(*RegionProgress)(nil),                   // 21: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),                    // 22: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),                // 23: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                          // 24: escrowdb.v1.Account
+	(*Freeze)(nil),                           // 25: escrowdb.v1.Freeze
+	(*BatchGetAccountsRequest)(nil),          // 26: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),         // 27: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),                // 28: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                          // 29: escrowdb.v1.Payment
+	(*ListRefundsRequest)(nil),               // 30: escrowdb.v1.ListRefundsRequest
+	(*ListRefundsResponse)(nil),              // 31: escrowdb.v1.ListRefundsResponse
+	(*ListHoldsRequest)(nil),                 // 32: escrowdb.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),                // 33: escrowdb.v1.ListHoldsResponse
+	(*GetHoldRequest)(nil),                   // 34: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                             // 35: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),              // 36: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                        // 37: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),                // 38: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                          // 39: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),               // 40: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),              // 41: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),               // 42: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 43: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 44: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 45: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 46: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 47: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 48: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 49: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                       // 50: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 51: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),                 // 52: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 53: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 54: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 55: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 56: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 57: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 58: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 59: escrowdb.v1.AnsweredWrite
+	(*ReplayedRegions)(nil),                  // 60: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 61: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 62: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 63: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 64: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 65: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 66: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 67: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 68: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 69: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 70: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 71: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 72: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 73: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 74: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 75: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 76: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 77: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 78: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 79: escrowdb.v1.Result
+	(*Timing)(nil),                           // 80: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 81: escrowdb.v1.ResultBatch
+	nil,                                      // 82: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 83: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 84: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 85: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 86: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 87: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 89: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 90: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 91: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 92: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 93: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 94: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 95: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 96: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 97: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 98: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 99: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 100: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 101: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 102: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	81,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
-	82,  // 1: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
-	83,  // 2: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
-	10,  // 3: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	84,  // 4: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
-	100, // 5: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	85,  // 6: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	100, // 7: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	86,  // 8: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	87,  // 9: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	10,  // 10: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	88,  // 11: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	89,  // 12: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	90,  // 13: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	91,  // 14: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	92,  // 15: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	0,   // 16: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
-	1,   // 17: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	20,  // 18: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	3,   // 19: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
-	93,  // 20: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	94,  // 21: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	24,  // 22: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	44,  // 23: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	101, // 24: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
-	23,  // 25: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
-	0,   // 26: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
-	1,   // 27: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
-	2,   // 28: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	10,  // 29: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	101, // 30: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	95,  // 31: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	101, // 32: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	28,  // 33: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
-	34,  // 34: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
-	4,   // 35: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	101, // 36: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	101, // 37: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	96,  // 38: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	101, // 39: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	101, // 40: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	101, // 41: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	101, // 42: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	42,  // 43: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	101, // 44: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	101, // 45: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	101, // 46: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
-	28,  // 47: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	101, // 48: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,   // 49: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	10,  // 50: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	97,  // 51: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	42,  // 52: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	101, // 53: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
-	46,  // 54: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	101, // 55: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	101, // 56: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	56,  // 57: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	74,  // 58: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	21,  // 59: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	61,  // 60: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	60,  // 61: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	59,  // 62: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	4,   // 63: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	100, // 64: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	58,  // 65: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	5,   // 66: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	21,  // 67: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	66,  // 68: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	64,  // 69: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	65,  // 70: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	67,  // 71: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	63,  // 72: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	98,  // 73: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	50,  // 74: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	51,  // 75: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	99,  // 76: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	71,  // 77: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	49,  // 78: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	72,  // 79: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	7,   // 80: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	8,   // 81: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	9,   // 82: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	11,  // 83: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	22,  // 84: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	27,  // 85: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	12,  // 86: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	14,  // 87: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	15,  // 88: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	16,  // 89: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	17,  // 90: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	18,  // 91: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	13,  // 92: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	19,  // 93: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	74,  // 94: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	6,   // 95: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	76,  // 96: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	21,  // 97: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	23,  // 98: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	28,  // 99: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	77,  // 100: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	79,  // 101: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	78,  // 102: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	7,   // 103: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	22,  // 104: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	25,  // 105: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	8,   // 106: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	9,   // 107: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	11,  // 108: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	12,  // 109: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	13,  // 110: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	14,  // 111: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	15,  // 112: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	33,  // 113: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	31,  // 114: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	16,  // 115: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	17,  // 116: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	18,  // 117: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	35,  // 118: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	37,  // 119: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	39,  // 120: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	27,  // 121: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	29,  // 122: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	41,  // 123: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	19,  // 124: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	44,  // 125: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	45,  // 126: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	48,  // 127: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	52,  // 128: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	53,  // 129: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	55,  // 130: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	62,  // 131: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	69,  // 132: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	75,  // 133: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	21,  // 134: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	23,  // 135: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	26,  // 136: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	21,  // 137: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	21,  // 138: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	21,  // 139: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	21,  // 140: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	21,  // 141: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	21,  // 142: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	21,  // 143: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	34,  // 144: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	32,  // 145: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	21,  // 146: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	21,  // 147: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	21,  // 148: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	36,  // 149: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	38,  // 150: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	40,  // 151: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	28,  // 152: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	30,  // 153: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	43,  // 154: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	21,  // 155: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	44,  // 156: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	47,  // 157: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	73,  // 158: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	53,  // 159: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	54,  // 160: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	57,  // 161: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	68,  // 162: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	70,  // 163: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	80,  // 164: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	134, // [134:165] is the sub-list for method output_type
-	103, // [103:134] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	82,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	3,   // 1: escrowdb.v1.CreateAccountRequest.durability:type_name -> escrowdb.v1.Durability
+	83,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	3,   // 3: escrowdb.v1.DepositRequest.durability:type_name -> escrowdb.v1.Durability
+	84,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	3,   // 5: escrowdb.v1.WithdrawRequest.durability:type_name -> escrowdb.v1.Durability
+	11,  // 6: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
+	85,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	3,   // 8: escrowdb.v1.TransferRequest.durability:type_name -> escrowdb.v1.Durability
+	101, // 9: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	86,  // 10: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	3,   // 11: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
+	101, // 12: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	87,  // 13: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	3,   // 14: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
+	88,  // 15: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	11,  // 16: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
+	3,   // 17: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
+	89,  // 18: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	3,   // 19: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
+	90,  // 20: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	3,   // 21: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
+	91,  // 22: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	3,   // 23: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
+	92,  // 24: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	3,   // 25: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
+	93,  // 26: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	3,   // 27: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
+	0,   // 28: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
+	1,   // 29: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
+	21,  // 30: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	4,   // 31: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
+	94,  // 32: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	95,  // 33: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	25,  // 34: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
+	45,  // 35: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	102, // 36: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	24,  // 37: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	0,   // 38: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
+	1,   // 39: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
+	2,   // 40: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
+	11,  // 41: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	102, // 42: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	96,  // 43: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	102, // 44: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	29,  // 45: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
+	35,  // 46: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
+	5,   // 47: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	102, // 48: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	102, // 49: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	97,  // 50: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	102, // 51: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	102, // 52: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	102, // 53: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	102, // 54: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	43,  // 55: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	102, // 56: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	102, // 57: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	102, // 58: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	29,  // 59: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	102, // 60: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 61: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	11,  // 62: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	98,  // 63: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	43,  // 64: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	102, // 65: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	47,  // 66: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	102, // 67: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	102, // 68: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	57,  // 69: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	75,  // 70: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	22,  // 71: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	62,  // 72: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	61,  // 73: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	60,  // 74: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	5,   // 75: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	101, // 76: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	59,  // 77: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	6,   // 78: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	22,  // 79: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	67,  // 80: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	65,  // 81: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	66,  // 82: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	68,  // 83: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	64,  // 84: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	99,  // 85: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	51,  // 86: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	52,  // 87: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	100, // 88: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	72,  // 89: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	50,  // 90: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	73,  // 91: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	8,   // 92: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	9,   // 93: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	10,  // 94: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	12,  // 95: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	23,  // 96: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	28,  // 97: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	13,  // 98: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	15,  // 99: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	16,  // 100: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	17,  // 101: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	18,  // 102: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	19,  // 103: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	14,  // 104: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	20,  // 105: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	75,  // 106: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	7,   // 107: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	77,  // 108: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	22,  // 109: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	24,  // 110: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	29,  // 111: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	78,  // 112: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	80,  // 113: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	79,  // 114: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	8,   // 115: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	23,  // 116: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	26,  // 117: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	9,   // 118: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	10,  // 119: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	12,  // 120: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	13,  // 121: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	14,  // 122: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	15,  // 123: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	16,  // 124: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	34,  // 125: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	32,  // 126: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	17,  // 127: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	18,  // 128: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	19,  // 129: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	36,  // 130: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	38,  // 131: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	40,  // 132: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	28,  // 133: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	30,  // 134: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	42,  // 135: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	20,  // 136: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	45,  // 137: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	46,  // 138: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	49,  // 139: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	53,  // 140: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	54,  // 141: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	56,  // 142: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	63,  // 143: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	70,  // 144: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	76,  // 145: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	22,  // 146: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	24,  // 147: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	27,  // 148: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	22,  // 149: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	22,  // 150: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	22,  // 151: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	22,  // 152: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	22,  // 153: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	22,  // 154: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	22,  // 155: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	35,  // 156: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	33,  // 157: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	22,  // 158: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	22,  // 159: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	22,  // 160: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	37,  // 161: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	39,  // 162: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	41,  // 163: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	29,  // 164: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	31,  // 165: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	44,  // 166: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	22,  // 167: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	45,  // 168: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	48,  // 169: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	74,  // 170: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	54,  // 171: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	55,  // 172: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	58,  // 173: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	69,  // 174: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	71,  // 175: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	81,  // 176: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	146, // [146:177] is the sub-list for method output_type
+	115, // [115:146] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -7900,7 +8115,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,

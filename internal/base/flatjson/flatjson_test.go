@@ -16,7 +16,7 @@ import (
 
 const (
 	writeBody = `{"id":"us.k","status":"confirmed","reason":"","consistency_token":"AQEAAAAAAAAAABAAAAAA","cross_region":false,` +
-		`"timestamp":"1798761600000000000","lifted_freeze_ids":[]}`
+		`"timestamp":"1798761600000000000","lifted_freeze_ids":[],"replicated_regions":[]}`
 	accountBody = `{"id":"us.a","currency":"USD","balance":"1500","held":"0","available":"1500",` +
 		`"rights":{"af":"100","ap":"200","eu":"300","sa":"400","us":"500"},"frozen":false,"reference":"","metadata":{},"freezes":[],"rights_regions":[],"placement_hints":[]}`
 )

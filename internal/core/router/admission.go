@@ -43,7 +43,7 @@ type admission struct {
 	leastLatency, latencySum time.Duration
 	// peakCount is the most calls in flight during the period. Their number drops with every commit.
 	peakCount int
-	// blockedCount is the number of calls in flight that have reached blockedCallAge, or are committed freezes.
+	// blockedCount is the number of calls in flight that have reached blockedCallAge, or are known to wait for other regions.
 	blockedCount int
 	// priorityCount is the number of calls in flight that have bypassed the limit. They do not count toward it.
 	priorityCount int

@@ -84,7 +84,11 @@ func (r *Router) countPending() int { return len(r.slots) - len(r.freeSlots) }
 
 // callShard sends request to the leader of shard, and calls done with its response, or with a timeout by the deadline.
 func (r *Router) callShard(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
-	r.sendCall(r.addCall(shard, request, deadline, index, done))
+	call := r.addCall(shard, request, deadline, index, done)
+	if request.Operation == wire.Operation_AWAIT_COVERAGE {
+		r.markCallBlocked(call)
+	}
+	r.sendCall(call)
 }
 
 // addCall is callShard without the first attempt. The result is valid until the next call.
@@ -163,7 +167,7 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 	slot := getCallSlot(reply.Id)
 	switch {
 	case slot >= len(r.slots) || r.slots[slot].id != reply.Id || reply.Id == 0:
-	case reply.Response == nil: // The leader has committed a freeze or unfreeze, which now waits for other regions.
+	case reply.Response == nil: // The leader has committed the write, which now waits for other regions.
 		r.markCallBlocked(&r.slots[slot])
 	case reply.Response.Code == wire.Code_NOT_LEADER:
 		if call := &r.slots[slot]; call.request.Session == nil || !r.tryNextReplica(call) {

@@ -9,14 +9,17 @@ import (
 // Submit starts a client's validated request. It calls done with index and the response by the request's timeout.
 func (r *Router) Submit(request *wire.Request, index int, done func(index int, response *wire.Response)) {
 	deadline := r.turn.Now + time.Duration(request.TimeoutMs)*time.Millisecond
-	tokenFailure := r.resolveToken(request)
-	isPriority := tokenFailure == nil && hasPriority(request, r.countPending()) && r.admission.priorityCount < maxPriorityCalls
+	failure := r.resolveToken(request)
+	if failure == nil {
+		failure = r.checkDurability(request)
+	}
+	isPriority := failure == nil && hasPriority(request, r.countPending()) && r.admission.priorityCount < maxPriorityCalls
 	if isPriority {
 		done = r.admission.trackPriorityCall(done)
 	}
 	switch {
-	case tokenFailure != nil:
-		done(index, tokenFailure)
+	case failure != nil:
+		done(index, failure)
 	case !request.IsWrite() && r.countPending() >= maxPendingCallsForReads,
 		!isPriority && request.IsFreezeChange() && (r.admission.activeFreezeCount >= maxActiveFreezes || r.countPending() >= maxPendingCallsForReads),
 		!isPriority && !r.admission.admitRequest(request.Client, r.countPending()) && !r.admission.isWriteLoadLight(request, r.countPending()):

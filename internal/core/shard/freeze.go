@@ -14,8 +14,8 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// freezeReplyMargin is the part of a request's timeout that is kept for sending the reply.
-const freezeReplyMargin = 100 * time.Millisecond
+// replyMargin is the part of a request's timeout that is kept for sending the reply.
+const replyMargin = 100 * time.Millisecond
 
 // proposeUnfreeze answers a retry from the history, which works at any cluster version and in a partition. A new unfreeze
 // first waits for the owner of a freeze_id that is unknown here, since a refusal is final.
@@ -81,7 +81,7 @@ func (t *freezeTracker) withholdReply(operation *call.Operation, response *wire.
 	if !confirmsFreezeChange(operation, response) || response.Regions != nil || operation.Caller.IsRegion {
 		return false
 	}
-	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.clock.Now+link.UnreachableTimeout, operation.Deadline-freezeReplyMargin)})
+	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.clock.Now+link.UnreachableTimeout, operation.Deadline-replyMargin)})
 	return true
 }
 

@@ -70,9 +70,12 @@ type Leader struct {
 	expiry        holdExpiry
 	accountExpiry accountExpiry
 	freezes       freezeTracker
+	coverage      *coverageTracker
 	clockLag      clockLag
 	hintFences    hintFences
 
+	// durableCalls has the calls with a durableReply.
+	durableCalls map[callKey]bool
 	// proposed lists the writes that are not applied yet.
 	proposed   []*call.Operation
 	noticeTime time.Duration
@@ -117,6 +120,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.expiry = holdExpiry{turn: context, ledger: state, proposer: l.proposer}
 	l.accountExpiry = accountExpiry{turn: context, ledger: state, proposer: l.proposer, batchesByAccount: map[postings.AccountKey]*expiryBatch{}}
 	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
+	l.coverage, l.durableCalls = newCoverageTracker(context, state, l.links, l.reply), map[callKey]bool{}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
 		outbox: l.outbox, ledger: state, proposer: l.proposer, credits: l.credits, replication: l.replication,
@@ -157,6 +161,7 @@ func (l *Leader) observeApplied() {
 		l.pollBarrier()
 		l.reviewDebits()
 		l.replication.SendBatches()
+		l.coverage.reportToAwaitingPeers()
 	}
 }
 
@@ -193,6 +198,7 @@ func (l *Leader) handleTick() {
 
 func (l *Leader) fillStatus(region int, status *wire.LinkStatus) {
 	l.replication.FillStatus(region, status)
+	l.coverage.fillStatus(region, status)
 	status.HasExpiryBacklog = l.accountExpiry.hasBacklog()
 }
 
@@ -208,6 +214,7 @@ func (l *Leader) flush() {
 	l.outbox.AnnounceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
 	l.borrower.Flush()
 	l.serveQueuedWrites()
+	l.coverage.flush()
 	l.barrier.Flush()
 	l.creditBarrier.Flush()
 	l.links.Flush()
@@ -249,6 +256,7 @@ func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
 	if message.Status != nil {
 		if update, isNew := l.links.ReceiveStatus(peer, message.Status); isNew {
 			l.replication.ReceiveStatus(peer, update)
+			l.coverage.reportToAwaitingPeers()
 		}
 	}
 	if message.IsFollowerAck {

@@ -99,6 +99,8 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.servePayeeLookup(operation)
 	case wire.Operation_WAIT_FOR_CUT:
 		l.serveAfterCut(operation, operation.Token, l.reader.ReplyWithPosition)
+	case wire.Operation_AWAIT_COVERAGE:
+		l.coverage.serveQuery(operation)
 	case wire.Operation_READ_AT_CUT:
 		l.serveAfterCut(operation, nil, l.reader.ReplyWithSnapshot)
 	case wire.Operation_AUDIT_AT_CUT:
@@ -109,6 +111,9 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 }
 
 func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Response) {
+	if l.withholdUntilReplicated(operation, response) {
+		return
+	}
 	if err := l.addLiftedFreezes(operation, response); err != nil {
 		l.reader.HandleError(operation, err, func(operation *call.Operation) { l.replyToCaller(operation, response) })
 		return

@@ -94,7 +94,7 @@ func (c *Converter) ConvertCreateAccount(source *pb.CreateAccountRequest, target
 	if err := c.convertRightsRegions(source.GetRightsRegions(), target); err != nil {
 		return err
 	}
-	return convertAnnotation(source, target)
+	return convertCommonFields(source, target)
 }
 
 // ConvertDeposit converts to a DEPOSIT request.
@@ -228,7 +228,7 @@ func (c *Converter) ConvertGetStatus(message *pb.GetStatusRequest, target *wire.
 	return nil
 }
 
-// validateWrite checks the IDs of request, and adds the reference and metadata of source to it.
+// validateWrite checks the IDs of request, and adds the fields of source that every write has.
 func (c *Converter) validateWrite(source annotated, request *wire.Request) error {
 	if err := c.validateID("account_id", request.Account); err != nil {
 		return err
@@ -236,7 +236,7 @@ func (c *Converter) validateWrite(source annotated, request *wire.Request) error
 	if err := c.validateID("id", request.PaymentId); err != nil {
 		return err
 	}
-	return convertAnnotation(source, request)
+	return convertCommonFields(source, request)
 }
 
 func (c *Converter) validatePayment(source annotated, request *wire.Request) error {

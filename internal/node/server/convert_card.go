@@ -162,10 +162,23 @@ func (c *Converter) validateRelatedID(field string, request *wire.Request) error
 	return nil
 }
 
-// annotated is a request with a reference and metadata.
+// annotated is a request with the fields that every write has.
 type annotated interface {
 	GetReference() string
 	GetMetadata() map[string]string
+	GetDurability() pb.Durability
+}
+
+// convertCommonFields validates the durability, reference and metadata of source, and stores them in target.
+func convertCommonFields(source annotated, target *wire.Request) error {
+	switch durability := source.GetDurability(); durability {
+	case pb.Durability_one_region:
+	case pb.Durability_two_regions:
+		target.EnsureTerms().NeedsTwoRegions = true
+	default:
+		return newFieldError("durability", durability, "expected one_region or two_regions")
+	}
+	return convertAnnotation(source, target)
 }
 
 // convertAnnotation validates the reference and metadata of source, and stores them in target.

@@ -36,7 +36,7 @@ func TestJSONRoutesConvertRequestsAndResponses(t *testing.T) {
 	tokenText := formatTestToken(1, 9)
 	formatWrite := func(id string) string {
 		return fmt.Sprintf(`{"id":%q,"status":"confirmed","reason":"","consistency_token":%q,"cross_region":false,
-			"timestamp":"9","lifted_freeze_ids":[]}`, id, tokenText)
+			"timestamp":"9","lifted_freeze_ids":[],"replicated_regions":[]}`, id, tokenText)
 	}
 	account := `{"id":"us.a.b","currency":"USD","balance":"7","held":"0","available":"7","rights":{"us":"7","eu":"0"},` +
 		`"frozen":false,"freezes":[],"rights_regions":[],"placement_hints":[],"reference":"","metadata":{}}`
@@ -90,7 +90,7 @@ func TestJSONStatusCodes(t *testing.T) {
 	require.Equal(t, http.StatusPaymentRequired, httpStatus)
 	require.JSONEq(t,
 		`{"id":"us.k","status":"refused","reason":"insufficient_funds","consistency_token":"","cross_region":false,
-		"timestamp":"0","lifted_freeze_ids":[]}`, body)
+		"timestamp":"0","lifted_freeze_ids":[],"replicated_regions":[]}`, body)
 
 	for code, expectedStatus := range map[wire.Code]int{
 		wire.Code_INVALID: 400, wire.Code_NOT_FOUND: 404, wire.Code_CONFLICT: 409, wire.Code_OVERLOADED: 429,

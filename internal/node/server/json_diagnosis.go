@@ -50,8 +50,11 @@ func findValueForm(field protoreflect.FieldDescriptor) (valueForm, bool) {
 		typeName = string(field.Message().FullName())
 	}
 	form, found := valueForms[typeName]
-	if field.Enum() == pb.Consistency_session.Descriptor() {
+	switch field.Enum() {
+	case pb.Consistency_session.Descriptor():
 		form.description = "linearizable or session"
+	case pb.Durability_two_regions.Descriptor():
+		form.description = "one_region or two_regions"
 	}
 	return form, found
 }
@@ -170,6 +173,10 @@ func diagnoseStringMap(path string, object json.RawMessage) error {
 
 func diagnoseElement(path string, value json.RawMessage, field protoreflect.FieldDescriptor) error {
 	if form, found := findValueForm(field); found {
+		var name string
+		if field.Enum() != nil && json.Unmarshal(value, &name) == nil && field.Enum().Values().ByName(protoreflect.Name(name)) == nil {
+			return newJSONValueError(path, value, form.description)
+		}
 		return form.diagnoseValue(path, value)
 	}
 	if value[0] != '{' {

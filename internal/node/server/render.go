@@ -102,10 +102,25 @@ func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Resp
 	if response.TokenName != "" {
 		result.TokenName = new(response.TokenName)
 	}
+	if response.ReplicatedRegionMask != 0 {
+		result.ReplicatedRegions = c.listReplicatedRegions(response)
+	}
 	if response.HoldDeadline != 0 {
 		result.HoldDeadline = new(response.HoldDeadline)
 	}
 	if response.Reason != pb.Reason_none {
 		result.Status = pb.Status_refused
 	}
+}
+
+// listReplicatedRegions returns the names of the regions that have a write, its owner first.
+func (c *Converter) listReplicatedRegions(response *wire.Response) []string {
+	regions := c.cluster.Regions
+	names := append(make([]string, 0, len(regions)), regions[response.Origin].Name)
+	for index := range regions {
+		if response.ReplicatedRegionMask>>index&1 != 0 && index != int(response.Origin) {
+			names = append(names, regions[index].Name)
+		}
+	}
+	return names
 }

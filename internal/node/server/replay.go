@@ -127,6 +127,9 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	if err := c.ConvertOperation(source.GetRequest(), target); err != nil {
 		return err
 	}
+	if target.Terms != nil {
+		target.Terms.NeedsTwoRegions = false // The record has the client's request, whose durability says nothing about the replay.
+	}
 	answer, writeID := source.GetAnswer(), target.PaymentId
 	if target.Operation == wire.Operation_OPEN {
 		writeID = target.Account

@@ -36,6 +36,8 @@ type Options struct {
 	ControlTotals ControlTotals
 	// IgnoredColumns and AllowedCurrencies are those of the Schema.
 	IgnoredColumns, AllowedCurrencies []string
+	// Durability is that of every opening.
+	Durability pb.Durability
 	// CheckOnly stops after the file is checked.
 	CheckOnly bool
 	// Progress receives the progress bar. It may be nil.
@@ -200,7 +202,7 @@ func (i *importer) submitBatch() (*batch, error) {
 			row := &b.rows[index]
 			operations[position] = &pb.Operation{Request: &pb.Operation_CreateAccount{
 				CreateAccount: &pb.CreateAccountRequest{
-					Id: row.ID, Currency: row.Currency, OpeningBalance: row.OpeningBalance,
+					Id: row.ID, Currency: row.Currency, OpeningBalance: row.OpeningBalance, Durability: i.Durability,
 					Frozen: row.Frozen, Reference: row.Reference, Metadata: row.Metadata, RightsRegions: row.RightsRegions,
 				},
 			}}

@@ -69,6 +69,8 @@ type Options struct {
 	DeferRetries bool
 	// RandomIDShare is the share of the payments whose ID is a random UUID instead of a time-ordered one.
 	RandomIDShare float64
+	// TwoRegionsShare is the share of the payments with durability two_regions.
+	TwoRegionsShare float64
 	// Concurrency is the number of outstanding operations in a closed loop. 0 selects a default for the Interface.
 	Concurrency int
 	// SettleTimeout bounds each wait for the cluster before and after the load.
@@ -118,6 +120,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("settle timeout is %v, expected above 0", o.SettleTimeout)
 	case o.BatchInterval < 0 || o.BatchInterval > client.MaxBatchInterval:
 		return fmt.Errorf("batch interval is %v, expected 0 to %v", o.BatchInterval, client.MaxBatchInterval)
+	case !(o.TwoRegionsShare >= 0 && o.TwoRegionsShare <= 1):
+		return fmt.Errorf("two regions share is %v, expected 0 to 1", o.TwoRegionsShare)
 	case !(o.RandomIDShare >= 0 && o.RandomIDShare <= 1):
 		return fmt.Errorf("random ID share is %v, expected 0 to 1", o.RandomIDShare)
 	case o.ReuseAccounts && (o.AccountPrefix == "" || o.Exclusive):

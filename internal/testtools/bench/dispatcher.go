@@ -56,8 +56,9 @@ type request struct {
 	isReaction bool
 	shard      shardIndex
 	// sessionToken and previousRead are the customer's at the start of a session read.
-	sessionToken string
-	previousRead checker.ReadIndex
+	sessionToken    string
+	previousRead    checker.ReadIndex
+	needsTwoRegions bool
 }
 
 // answer is an attempt's result in the inbox. Receiving it does not touch the request, which another core has cached.
@@ -239,7 +240,11 @@ func (d *dispatcher) sendBatch(sender sender, region int, items []*request, cons
 // buildOperation is safe for concurrent use, since it reads only the checker's options.
 func (r *run) buildOperation(item *request) *pb.Operation {
 	if item.schedule.Kind != workload.Read {
-		return r.checker.BuildOperation(item.write)
+		operation := r.checker.BuildOperation(item.write)
+		if item.needsTwoRegions {
+			operation.SetDurability(pb.Durability_two_regions)
+		}
+		return operation
 	}
 	read := &pb.GetAccountRequest{
 		Id: r.workload.GetAccountID(item.schedule.Account), AllowPendingCredits: r.AllowPendingCredits && !item.isOpening(),
@@ -359,7 +364,9 @@ func (d *dispatcher) handleAnswer(item *request) {
 	}
 
 	hasPendingReaction := item.schedule.Reaction != workload.Reaction{} && d.checker.GetOutcome(item.writeIndex) == checker.Unknown
-	d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome)
+	if d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome); item.needsTwoRegions {
+		d.checker.RecordReplicatedRegions(item.writeIndex, item.attempt, item.result.GetWrite())
+	}
 	if outcome != checker.Unknown {
 		d.lastFinalAt = item.attempt.AnsweredAt
 	} else if !item.schedule.IsRetry && len(d.retryQueue) < maxRetryQueueLength && !d.DeferRetries {

@@ -349,6 +349,7 @@ func (r *run) buildRequest(operation workload.Operation, start time.Duration) *r
 			sendTime = time.Now()
 		}
 		item.write.ID = r.mintID(r.regions[operation.Owner], sendTime)
+		item.needsTwoRegions = r.TwoRegionsShare > 0 && rand.Float64() < r.TwoRegionsShare
 		item.write.Kind, item.write.Amount = paymentKinds[operation.Kind], operation.Amount
 		item.write.Payee, item.write.LocalOnly = checker.AccountIndex(operation.Payee), operation.IsLocalOnly
 		if write := &item.write; operation.Kind == workload.Hold {

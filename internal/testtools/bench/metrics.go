@@ -28,6 +28,7 @@ const (
 	flagAnswered uint8 = 1 << iota
 	flagLocal
 	flagConfirmedDuringLoad
+	flagTwoRegions
 )
 
 // recordIndex locates a paymentRecord.
@@ -82,6 +83,9 @@ func (m *loadMetrics) addPayment(item *request, sentAt time.Duration) recordInde
 		latencyMicroseconds: convertToMicroseconds(lag), class: uint16(operation.Class), shard: item.shard,
 		startMillisecond: uint16(max(0, operation.At-time.Duration(second)*time.Second).Milliseconds()),
 	})
+	if item.needsTwoRegions {
+		(*payments)[len(*payments)-1].flags = flagTwoRegions
+	}
 	return recordIndex{int32(second), int32(len(*payments) - 1)}
 }
 
@@ -95,7 +99,7 @@ func (m *loadMetrics) addAnswer(item *request, outcome checker.Outcome) {
 	}
 	m.answeredCount++
 	elapsed := item.attempt.AnsweredAt - m.start
-	record.latencyMicroseconds, record.flags = convertToMicroseconds(elapsed-item.schedule.At), flagAnswered
+	record.latencyMicroseconds, record.flags = convertToMicroseconds(elapsed-item.schedule.At), record.flags|flagAnswered
 	if !item.result.GetWrite().GetCrossRegion() {
 		record.flags |= flagLocal
 	}

@@ -2,9 +2,11 @@ package bench
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
@@ -14,6 +16,8 @@ type summarizer struct {
 	parts   []*loadMetrics
 	byClass []*accumulator
 	byShard shardAccumulators
+	// twoRegions has the payments with that durability, which are in byClass too.
+	twoRegions *accumulator
 	// timelines is indexed by shardIndex.
 	timelines       []timelineBuilder
 	worstLocalP99Ms float64
@@ -26,7 +30,7 @@ func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
 	workers := make([]*summarizer, min(windowCount, runtime.GOMAXPROCS(0)))
 	var group sync.WaitGroup
 	for index := range workers {
-		worker := &summarizer{run: r, parts: parts, timelines: make([]timelineBuilder, len(shardAccumulators{}))}
+		worker := &summarizer{run: r, parts: parts, twoRegions: newAccumulator(), timelines: make([]timelineBuilder, len(shardAccumulators{}))}
 		for range report.classNames {
 			worker.byClass = append(worker.byClass, newAccumulator())
 		}
@@ -45,6 +49,10 @@ func (r *run) summarizePayments(report *Report, parts []*loadMetrics) {
 	for class, name := range report.classNames {
 		report.PerClass[name] = merged.byClass[class].buildSummary(r.Duration)
 		total.merge(merged.byClass[class])
+	}
+	if summary := merged.twoRegions.buildSummary(r.Duration); summary.PaymentCount > 0 {
+		name := pb.Durability_two_regions.String()
+		report.PerClass[name], report.classNames = summary, append(slices.Clone(report.classNames), name)
 	}
 	report.Summary, report.WorstWindowLocalP99Ms = total.buildSummary(r.Duration), merged.worstLocalP99Ms
 	report.PerShard = r.buildShardReports(&merged.byShard, merged.timelines)
@@ -78,6 +86,9 @@ func (s *summarizer) addSecond(second int) *accumulator {
 			class := s.checker.GetClass(write)
 			payments.addPayment(class, payment.flags, latency)
 			s.byClass[payment.class].addPayment(class, payment.flags, latency)
+			if payment.flags&flagTwoRegions != 0 {
+				s.twoRegions.addPayment(class, payment.flags, latency)
+			}
 			s.byShard.getAccumulator(payment.shard).addPayment(class, payment.flags, latency)
 			start := time.Duration(second)*time.Second + time.Duration(payment.startMillisecond)*time.Millisecond
 			s.timelines[payment.shard].addPayment(class, payment.flags, start, latency)
@@ -91,6 +102,7 @@ func (s *summarizer) merge(other *summarizer) {
 	for class, payments := range other.byClass {
 		s.byClass[class].merge(payments)
 	}
+	s.twoRegions.merge(other.twoRegions)
 	for shard, payments := range &other.byShard {
 		if payments != nil {
 			s.byShard.getAccumulator(shardIndex(shard)).merge(payments)

@@ -134,7 +134,7 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 		{"ReplayWrites", `{"writes": [{
 			"request": {"deposit": {"account_id": "ACCOUNT", "id": "us.deposit", "amount": "100"}},
 			"answer": {"id": "us.deposit", "status": "confirmed", "reason": "", "timestamp": "1", "consistency_token": "",
-				"cross_region": false, "lifted_freeze_ids": []}
+				"cross_region": false, "lifted_freeze_ids": [], "replicated_regions": []}
 		}]}`, 200},
 		{"GetAccount", `{}`, 200}, {"GetHold", `{}`, 200}, {"GetPayment", `{}`, 200}, {"ListEntries", `{}`, 200},
 		{"ListHolds", `{"page_size": 5}`, 200}, {"ListRefunds", `{"page_size": 5}`, 200},

@@ -31,6 +31,9 @@ type client struct {
 	payments       []*payment
 	readLatencies  []time.Duration
 	feedReaders    []*feedReader
+	// With drawsDurability, attemptCount selects the attempts with durability two_regions.
+	drawsDurability bool
+	attemptCount    int
 }
 
 // payment is one write, openings included.
@@ -94,10 +97,12 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 	s, attemptCount := c.s, 0
 	var send func()
 	send = func() {
-		s.sendOperation(region, s.checker.BuildOperation(sent.Write), "", timeout, func(attempt checker.Attempt, result *pb.Result) {
+		operation := c.buildAttempt(sent)
+		s.sendOperation(region, operation, "", timeout, func(attempt checker.Attempt, result *pb.Result) {
 			outcome := checker.ParseResult(result)
 			s.checker.RecordAnswer(sent.index, attempt, outcome)
 			s.checker.RecordAppliedRegions(sent.index, attempt, result.GetWrite().GetRegions())
+			c.recordDurability(sent, operation, attempt, result)
 			s.checker.RecordLiftedFreezes(sent.index, result.GetWrite().GetLiftedFreezeIds())
 			if sent.Terms != nil || outcome == checker.AccountFrozen || outcome == checker.FreezeIDRequired {
 				s.counters["sim_card_"+outcome.String()]++

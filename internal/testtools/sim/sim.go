@@ -239,6 +239,11 @@ func (s *simulation) runFinalPhases(injector *injector) {
 	case s.options.Seed%2 == 1:
 		injector.runDiskPhases()
 	}
+	if s.options.Seed%durableLossSeedInterval == 0 && slices.Contains(s.options.Faults, "restore") && !s.options.ChangeMembership && !injector.losesRegion {
+		s.waitUntilRecovered()
+		s.undoObjectDamage()
+		s.loseRegionAfterDurableReply()
+	}
 }
 
 func (s *simulation) newLogger() *slog.Logger {

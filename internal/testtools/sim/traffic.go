@@ -114,6 +114,7 @@ func (t *randomTraffic) listOpenings() (openings []checker.Write) {
 
 func (t *randomTraffic) startLoad() {
 	t.s.checker.DeclareAccountSet(t.closedSet)
+	t.s.client.drawsDurability = true
 	feed := &feedReader{s: t.s, region: t.drawRegion()}
 	t.s.client.feedReaders = append(t.s.client.feedReaders, feed)
 	feed.followDuringLoad()

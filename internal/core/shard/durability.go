@@ -1,0 +1,118 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/core/router"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// maxCoverageWait ends a coverage query before its router would repeat it.
+	maxCoverageWait = router.ResendInterval * 2 / 3
+	anyRegionMask   = math.MaxUint32
+)
+
+// callKey identifies a call, whose repeats have the same one.
+type callKey struct {
+	caller call.Caller
+	id     uint64
+}
+
+// durableReply is the outcome of a write with durability two_regions. The write is committed and visible already. Its reply waits until one
+// region other than its owner covers it on every shard that has one of its postings. The payer's shard alone would not do: a restore could
+// find the credit only in a net change (journal/two-region-durability.md).
+type durableReply struct {
+	leader    *Leader
+	operation *call.Operation
+	response  *wire.Response
+	shards    []int
+	// endTime is when the caller is told that the outcome is unknown.
+	endTime time.Duration
+}
+
+// withholdUntilReplicated reports whether it has taken over response, which it later passes to l.reply again.
+//
+// A write must list in operation.ResolvedPayees every other shard on which it posts, with the timestamp of response.
+func (l *Leader) withholdUntilReplicated(operation *call.Operation, response *wire.Response) bool {
+	if !operation.Terms.GetNeedsTwoRegions() || response.Code != wire.Code_OK || response.ReplicatedRegionMask != 0 {
+		return false
+	}
+	key := callKey{operation.Caller, operation.CallID}
+	if l.durableCalls[key] {
+		return true
+	}
+	operation.CrossRegion = true
+	pending := &durableReply{
+		leader: l, operation: operation, response: response, shards: []int{l.shard},
+		endTime: operation.Deadline - min(replyMargin, (operation.Deadline-l.turn.Now)/4),
+	}
+	for _, payee := range operation.ResolvedPayees {
+		if response.Reason == pb.Reason_none && !slices.Contains(pending.shards, payee.Shard) {
+			pending.shards = append(pending.shards, payee.Shard)
+		}
+	}
+	if !l.router.HasRoomForCoverageQueries() {
+		l.turn.Counters["durability_overflows"]++
+		pending.sendFailure("too many writes wait for a second region")
+		return true
+	}
+	if l.durableCalls[key] = true; !operation.Caller.IsRegion {
+		// A reply without a response makes the router admit another write in its stead.
+		envelope := l.outbox.GetWriteEnvelope(operation.Caller.Node)
+		envelope.Replies = append(envelope.Replies, l.outbox.NewReply(operation.CallID, nil))
+	}
+	l.turn.Counters["durability_waits"]++
+	pending.queryShards(anyRegionMask)
+	return true
+}
+
+// queryShards asks each shard which regions cover the write, once one of candidateMask does.
+func (d *durableReply) queryShards(candidateMask uint32) {
+	l := d.leader
+	if l.turn.Now >= d.endTime {
+		d.failAtTimeout(nil)
+		return
+	}
+	request := &wire.Request{Operation: wire.Operation_AWAIT_COVERAGE, Terms: &wire.Terms{CoverageQuery: &wire.CoverageQuery{
+		Origin: d.response.Origin, Timestamp: d.response.Timestamp, CandidateMask: candidateMask,
+		WaitMs: uint32(min(maxCoverageWait, d.endTime-l.turn.Now).Milliseconds()) + 1,
+	}}}
+	l.callAll(d.operation, d.shards, slices.Repeat([]*wire.Request{request}, len(d.shards)), func(answers []*wire.Response) {
+		commonMask, ownMask := uint32(anyRegionMask), answers[0].ReplicatedRegionMask
+		for _, answer := range answers {
+			commonMask &= answer.ReplicatedRegionMask
+		}
+		switch {
+		case commonMask != 0:
+			d.response.ReplicatedRegionMask = commonMask | 1<<d.response.Origin
+			d.sendReply(d.response)
+		case candidateMask == anyRegionMask && ownMask != 0: // The shards may have heard from different regions first.
+			d.queryShards(ownMask & -ownMask)
+		default:
+			d.queryShards(anyRegionMask)
+		}
+	}, d.failAtTimeout)
+}
+
+func (d *durableReply) failAtTimeout(*wire.Response) {
+	d.leader.turn.Counters["durability_timeouts"]++
+	d.sendFailure("no second region has acknowledged it yet")
+}
+
+func (d *durableReply) sendFailure(cause string) {
+	failure := wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("id %q is decided in region %s, but its durability is two_regions, and %s; retry with the same ID",
+		d.operation.GetWriteID(), d.leader.turn.Cluster.Regions[d.response.Origin].Name, cause))
+	failure.Details = &pb.ErrorDetails{Cause: pb.ErrorCause_not_replicated}
+	d.sendReply(failure)
+}
+
+func (d *durableReply) sendReply(response *wire.Response) {
+	delete(d.leader.durableCalls, callKey{d.operation.Caller, d.operation.CallID})
+	d.leader.reply(d.operation, response)
+}

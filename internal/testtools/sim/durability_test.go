@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
+)
+
+func (r *clockRun) parseDurableWrite(format string, arguments ...any) *pb.Operation {
+	operation := new(pb.Operation)
+	require.NoError(r.t, prototext.Unmarshal(fmt.Appendf(nil, format, arguments...), operation))
+	operation.SetDurability(pb.Durability_two_regions)
+	return operation
+}
+
+func (r *clockRun) executeDurableWrite(region int, text string) *pb.Result {
+	return blockingCluster{r.simulation}.Execute(region, []*pb.Operation{r.parseDurableWrite("%s", text)})[0]
+}
+
+func TestDurabilityAppliesToEveryKindOfWrite(t *testing.T) {
+	r := startClockRun(t, 2)
+	for _, text := range []string{
+		`create_account {id: "us.new" currency: "USD"}`,
+		`deposit {account_id: "us.payer" id: "us.1" amount: 100}`,
+		`withdraw {account_id: "us.payer" id: "us.2" amount: 1}`,
+		`transfer {account_id: "us.payer" id: "us.3" payees {to: "us.shop" amount: 5} payees {to: "us.new" amount: 5}}`,
+		`create_hold {account_id: "us.payer" id: "us.4" to: "us.shop" amount: 10}`,
+		`adjust_hold {account_id: "us.payer" id: "us.5" hold_id: "us.4" amount: 12}`,
+		`capture_hold {account_id: "us.payer" id: "us.6" hold_id: "us.4" amount: 2 keep_open: true}`,
+		`void_hold {account_id: "us.payer" id: "us.7" hold_id: "us.4"}`,
+		`refund {account_id: "us.shop" id: "us.8" payer: "us.payer" payment_id: "us.3" amount: 1}`,
+		`freeze_account {account_id: "us.payer" id: "us.9"}`,
+		`unfreeze_account {account_id: "us.payer" id: "us.10"}`,
+		`set_rights_regions {account_id: "us.payer" id: "us.11" rights_regions: "us"}`,
+		`withdraw {account_id: "us.payer" id: "us.refused" amount: 1000000 local_only: true}`,
+		`deposit {account_id: "us.missing" id: "us.refused" amount: 1}`,
+	} {
+		startTime := r.now
+		answer := r.executeDurableWrite(regionUS, text).GetWrite()
+		require.Equal(t, []string{"us", "eu"}, answer.GetReplicatedRegions(), text)
+		require.Equal(t, answer.Id == "us.refused", answer.Status == pb.Status_refused, text)
+		require.True(t, answer.CrossRegion, text)
+		require.WithinRange(t, epoch.Add(r.now-startTime), epoch.Add(80*time.Millisecond), epoch.Add(300*time.Millisecond), text)
+		// The other region answers from its copy.
+		r.setBlockedCount(regionUS, 1)
+		require.Equal(t, []string{"us", "eu"}, r.executeDurableWrite(regionEU, text).GetWrite().GetReplicatedRegions(), text)
+		r.setBlockedCount(regionUS, 0)
+		r.runFor(time.Second)
+	}
+	forwarded := r.executeDurableWrite(regionUS, `deposit {account_id: "us.payer" id: "eu.1" amount: 1}`)
+	require.Equal(t, []string{"eu", "us"}, forwarded.GetWrite().GetReplicatedRegions())
+	require.Empty(t, r.executeOperation(regionUS, `{"deposit": {"account_id": "us.payer", "id": "us.1", "amount": 100}}`).GetWrite().GetReplicatedRegions())
+}
+
+func TestDurableWriteOfACutOffRegionIsUnknownUntilTheHeal(t *testing.T) {
+	const transfer = `transfer {account_id: "us.payer" id: "us.t" to: "us.shop" amount: 7}`
+	r := startClockRun(t, 3)
+	r.setBlockedCount(regionUS, 1)
+	for range 2 {
+		failure := r.executeDurableWrite(regionUS, transfer).GetError()
+		require.EqualValues(t, codes.Unavailable, failure.GetCode())
+		require.Equal(t, pb.ErrorCause_not_replicated, failure.GetDetails().GetCause())
+		require.Equal(t, "7", r.executeOperation(regionUS, `{"get_account": {"id": "us.shop"}}`).GetAccount().GetBalance())
+	}
+	r.setBlockedCount(regionUS, 0)
+	require.GreaterOrEqual(t, len(r.executeDurableWrite(regionUS, transfer).GetWrite().GetReplicatedRegions()), 2)
+	require.Equal(t, "7", r.executeOperation(regionUS, `{"get_account": {"id": "us.shop"}}`).GetAccount().GetBalance())
+	for _, target := range r.nodes {
+		target.collectCounters()
+	}
+	require.EqualValues(t, 3, r.counters["durability_waits"], "a router's repeats must not wait again")
+}
+
+func TestDurabilityNeedsClusterVersion6(t *testing.T) {
+	r := newClockRun(t, 2, func(s *scenario) { s.cluster.ClusterVersion = version.V5 })
+	r.openAccounts()
+	require.Contains(t, r.executeDurableWrite(regionUS, `deposit {account_id: "us.shop" id: "us.d" amount: 1}`).GetError().GetMessage(), "durability two_regions")
+	require.Equal(t, "0", r.executeOperation(regionUS, `{"get_account": {"id": "us.shop"}}`).GetAccount().GetBalance())
+}
+
+func TestDurabilityNeedsASecondRegion(t *testing.T) {
+	r := startClockRun(t, 1)
+	failure := r.executeDurableWrite(regionUS, `deposit {account_id: "us.shop" id: "us.d" amount: 1}`).GetError()
+	require.EqualValues(t, codes.InvalidArgument, failure.GetCode())
+	require.Equal(t, "durability", failure.GetDetails().GetField())
+}
+
+// More writes wait than the nodes have room for. They must leave room for ordinary ones.
+func TestDurableWritesOfACutOffRegionAreBounded(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
+	r := startClockRun(t, 2)
+	r.setBlockedCount(regionUS, 1)
+	countsByCode := map[codes.Code]int{}
+	for index := range 400_000 {
+		operation := r.parseDurableWrite(`deposit {account_id: "us.payer" id: "us.d%d" amount: 1}`, index)
+		r.sendOperation(regionUS, operation, "", 20*time.Second, func(_ checker.Attempt, result *pb.Result) { countsByCode[codes.Code(result.GetError().GetCode())]++ })
+		if index%2000 == 0 {
+			startTime := r.now
+			r.depositFunds(regionUS)
+			require.Less(t, r.now-startTime, 200*time.Millisecond)
+		}
+	}
+	require.Greater(t, countsByCode[codes.Unavailable]+countsByCode[codes.ResourceExhausted], 200_000)
+	require.Zero(t, countsByCode[codes.OK])
+}
+
+func runDurableLossAlone(seed uint64) (map[string]uint64, error) {
+	s := newSimulation(Options{Seed: seed})
+	return s.counters, s.catchFailure(func() {
+		for s.scenario = drawScenario(s.random, s.options); len(s.scenario.topology.Regions) > 3 || s.scenario.cluster.ShardCount < 2; {
+			s.scenario = drawScenario(s.random, s.options)
+		}
+		s.startCluster()
+		s.waitUntilRecovered()
+		s.loseRegionAfterDurableReply()
+	})
+}
+
+func TestDurableWritesSurviveTheLossOfTheirRegion(t *testing.T) {
+	t.Parallel()
+	missing := []string{"sim_durable_survivors", "sim_durable_loss_summarized_periods"}
+	for seed := uint64(1); seed <= *restoreSeedCount || len(missing) > 0 && seed <= 100; seed++ {
+		counters, err := runDurableLossAlone(seed)
+		require.NoError(t, err, "seed %d", seed)
+		missing = slices.DeleteFunc(missing, func(name string) bool { return counters[name] > 0 })
+	}
+	require.Empty(t, missing)
+}
