@@ -14,8 +14,10 @@ import (
 // Every format version must keep this trailer, by which an older binary distinguishes it from corruption.
 const (
 	formatVersion = 1
-	trailerSize   = 8
-	blockSize     = 4096
+	// taggedFormatVersion is that of a block of the write-ahead log whose sectors have tags.
+	taggedFormatVersion = 2
+	trailerSize         = 8
+	blockSize           = 4096
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -26,9 +28,11 @@ func getNameSeed(name string) uint32 {
 }
 
 // putTrailer overwrites the last trailerSize bytes of unit.
-func putTrailer(unit []byte, seed uint32) {
+func putTrailer(unit []byte, seed uint32) { putVersionedTrailer(unit, seed, formatVersion) }
+
+func putVersionedTrailer(unit []byte, seed, unitVersion uint32) {
 	end := len(unit)
-	binary.LittleEndian.PutUint32(unit[end-trailerSize:], formatVersion)
+	binary.LittleEndian.PutUint32(unit[end-trailerSize:], unitVersion)
 	binary.LittleEndian.PutUint32(unit[end-4:], crc32.Update(seed, castagnoliTable, unit[:end-4]))
 }
 
@@ -46,7 +50,7 @@ func verifyTrailer(unit []byte, seed uint32) error {
 	if stored == 0 || binary.LittleEndian.Uint32(unit[end-4:]) != crc32.Update(seed, castagnoliTable, unit[:end-4]) {
 		return errBadChecksum
 	}
-	return version.Range{Min: formatVersion, Max: formatVersion}.Check("format version", stored)
+	return version.Range{Min: formatVersion, Max: taggedFormatVersion}.Check("format version", stored)
 }
 
 // addTrailer returns a copy of payload followed by a trailer.

@@ -32,7 +32,7 @@ func FuzzRemoveTrailer(f *testing.F) {
 
 func FuzzScanFrames(f *testing.F) {
 	blocks := make([]byte, 2*blockSize)
-	encodeFrame(blocks, frameHeader{2, 1, blockSize}, make([]byte, blockSize), 0)
+	taggedLayout.encodeFrame(blocks, frameHeader{2, 1, blockSize}, make([]byte, blockSize), 0)
 	f.Add(blocks)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frames, highestSequence, err := scanFrames(addBlockTrailers(data, blockSize), 0)
@@ -48,7 +48,7 @@ func FuzzDecodeRecords(f *testing.F) {
 	f.Add(appendRecord(appendRecord(nil, 1<<31, true, []byte("base")), 2, false, nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		reencode := func(payload []byte) (encoded []byte, isWellFormed bool) {
-			isWellFormed = decodeRecords(payload, func(key uint32, base bool, record []byte) {
+			isWellFormed = decodeRecords(payload, func(_ int, key uint32, base bool, record []byte) {
 				encoded = appendRecord(encoded, key, base, record)
 			})
 			return encoded, isWellFormed

@@ -34,19 +34,18 @@ func SalvageWAL(fs FS) (map[uint32][][]byte, error) {
 			frames[f.sequence] = f
 		}
 	}
-	records, isContiguous := map[uint32][][]byte{}, map[uint32]bool{}
+	collector, records := recordCollector{}, map[uint32][][]byte{}
 	for _, sequence := range slices.Sorted(maps.Keys(frames)) {
-		if _, found := frames[sequence-1]; !found {
-			clear(isContiguous)
+		collector.addFrame(frames[sequence])
+	}
+	for key, found := range collector {
+		if found.hasBase {
+			lostSequence := found.start.sequence
+			for frames[lostSequence].blocks != nil {
+				lostSequence++
+			}
+			records[key] = found.listRecords(lostSequence)
 		}
-		decodeRecords(frames[sequence].copyPayload(), func(key uint32, base bool, record []byte) {
-			if base {
-				records[key], isContiguous[key] = nil, true
-			}
-			if isContiguous[key] {
-				records[key] = append(records[key], record)
-			}
-		})
 	}
 	return records, nil
 }

@@ -16,7 +16,7 @@ import (
 // putNewerTrailer is putTrailer of a release with the next format version.
 func putNewerTrailer(unit []byte, seed uint32) {
 	end := len(unit)
-	binary.LittleEndian.PutUint32(unit[end-trailerSize:], formatVersion+1)
+	binary.LittleEndian.PutUint32(unit[end-trailerSize:], taggedFormatVersion+1)
 	binary.LittleEndian.PutUint32(unit[end-4:], crc32.Update(seed, castagnoliTable, unit[:end-4]))
 }
 
@@ -56,7 +56,7 @@ func TestNewerFormatVersionIsNotCorruption(t *testing.T) {
 		for _, err := range []error{openError, readBlocks(file, name, seed, unit, 0, len(unit))} {
 			require.ErrorIs(t, err, version.ErrUnsupported)
 			require.NotErrorIs(t, err, ErrCorrupt)
-			require.ErrorContains(t, err, name+": format version is 2, expected 1")
+			require.ErrorContains(t, err, name+": format version is 3, expected 1")
 		}
 		requireFileContent(t, fs, name, content)
 	}

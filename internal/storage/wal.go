@@ -36,11 +36,12 @@ func (o WALOptions) getSegmentSize() int64 {
 // can be torn. Frames overwrite segments that were pre-written or have been recycled, which changes no file metadata.
 // Segments have no order on disk: a manifest lists their files, and recovery sorts the frames that it finds by
 // sequence. Each frame names the oldest frame that is still needed. Recovery requires all frames from that one on and
-// ignores older ones, so a segment is recycled by overwriting it with filler in the background.
+// ignores older ones, so a segment of tagged blocks is recycled as it is. Any other is first overwritten with filler.
 type WAL struct {
 	fs          FS
 	scheduler   Scheduler
 	segmentSize int64
+	layout      *blockLayout // of new frames
 
 	sequence    uint64 // last durable frame
 	isSyncing   bool
@@ -49,6 +50,8 @@ type WAL struct {
 	blocks      []byte // encoding buffer, owned by LaneWAL
 	waiters     []syncWaiter
 	bases       map[uint32]baseRecord
+	// basePositions has the position of each BeginBase that no base record has followed.
+	basePositions map[uint32]recordPosition
 
 	live          []*segment // oldest first; frames are appended to the last
 	spares        []*segment
@@ -73,6 +76,9 @@ type baseRecord struct {
 	size     int
 }
 
+// EnableSectorTags selects the format of cluster version 6 for all later frames. An earlier release cannot open the WAL afterwards.
+func (w *WAL) EnableSectorTags() { w.layout = taggedLayout }
+
 // Append copies record into the next frame.
 func (w *WAL) Append(key uint32, base bool, record []byte) {
 	w.trackRecord(key, base, len(record), w.getPendingSequence())
@@ -82,6 +88,9 @@ func (w *WAL) Append(key uint32, base bool, record []byte) {
 func (w *WAL) trackRecord(key uint32, base bool, size int, sequence uint64) {
 	if _, exists := w.bases[key]; base || !exists {
 		w.bases[key] = baseRecord{sequence, size}
+	}
+	if base {
+		delete(w.basePositions, key)
 	}
 }
 
@@ -121,9 +130,9 @@ func (w *WAL) Flush() {
 	for _, base := range w.bases {
 		header.firstSequence = min(header.firstSequence, base.sequence)
 	}
-	payload = appendFrameHash(payload, header, payload)
-	header.payloadLength = uint64(len(payload))
-	target, offset := w.allocateFrame(header.sequence, int64(getFrameSize(len(payload))))
+	header.payloadLength = uint64(len(payload) + frameHashRecordSize)
+	layout, frameSize := w.layout, w.layout.getFrameSize(int(header.payloadLength))
+	target, offset := w.allocateFrame(header.sequence, int64(frameSize))
 	oldSize, newSize := target.durableSize, target.size
 	w.scheduler.Schedule(LaneWAL, func() error {
 		if newSize > oldSize {
@@ -131,8 +140,9 @@ func (w *WAL) Flush() {
 				return err
 			}
 		}
-		blocks := w.getBlocks(getFrameSize(len(payload)))
-		encodeFrame(blocks, header, payload, target.seed+uint32(offset/blockSize))
+		blocks := w.getBlocks(frameSize)
+		payload = appendFrameHash(payload, header, payload)
+		layout.encodeFrame(blocks, header, payload, target.seed+uint32(offset/blockSize))
 		return writeDurably(target.file, blocks, offset)
 	}, func() {
 		if cap(payload) <= maxRetainedBufferSize {

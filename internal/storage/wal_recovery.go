@@ -32,7 +32,10 @@ func FormatWAL(fs FS, o WALOptions) error {
 // The error wraps os.ErrNotExist if fs has no WAL, and ErrCorrupt if a segment or a
 // needed frame is damaged or missing.
 func OpenWAL(fs FS, s Scheduler, o WALOptions) (*WAL, map[uint32][][]byte, error) {
-	w := &WAL{fs: fs, scheduler: s, segmentSize: o.getSegmentSize(), bases: map[uint32]baseRecord{}}
+	w := &WAL{
+		fs: fs, scheduler: s, segmentSize: o.getSegmentSize(), layout: untaggedLayout,
+		bases: map[uint32]baseRecord{}, basePositions: map[uint32]recordPosition{},
+	}
 	records, err := w.recoverState(o)
 	if err != nil {
 		for _, opened := range w.live {
@@ -80,7 +83,7 @@ func (w *WAL) recoverState(o WALOptions) (map[uint32][][]byte, error) {
 		err = o.CheckRecords(records)
 	}
 	if err == nil {
-		err = w.recordUncertainTail(contents, o.ExpectsFiller != nil && o.ExpectsFiller(records))
+		err = w.recordUncertainTail(contents, frames[w.sequence].firstSequence, o.ExpectsFiller != nil && o.ExpectsFiller(records))
 	}
 	if err != nil {
 		return nil, err
@@ -178,24 +181,22 @@ func (w *WAL) replayFrames(frames map[uint64]frame) (map[uint32][][]byte, error)
 	if last, exists := frames[w.sequence]; exists {
 		firstSequence = last.firstSequence
 	}
+	collector := recordCollector{}
 	for sequence := firstSequence; sequence <= w.sequence; sequence++ {
 		f, exists := frames[sequence]
 		if !exists {
 			return nil, newCorruptError("frame %d is damaged or missing, but a later frame exists", sequence)
 		}
-		isWellFormed := decodeRecords(f.copyPayload(), func(key uint32, base bool, record []byte) {
-			if key == frameHashKey {
-				return
-			}
-			w.trackRecord(key, base, len(record), sequence)
-			if base {
-				records[key] = nil
-			}
-			records[key] = append(records[key], record)
-		})
-		if !isWellFormed {
+		if !collector.addFrame(f) {
 			return nil, newCorruptError("frame %d has a malformed record", sequence)
 		}
+	}
+	for key, found := range collector {
+		if found.start.sequence < firstSequence {
+			return nil, newCorruptError("key %d needs frame %d, but the log starts at frame %d", key, found.start.sequence, firstSequence)
+		}
+		records[key] = found.listRecords(w.sequence + 1)
+		w.trackRecord(key, true, len(records[key][0]), found.start.sequence)
 	}
 	return records, nil
 }
@@ -209,7 +210,6 @@ func (s *segment) prepareForWriting(fs FS, content []byte, lastSequence uint64) 
 		return err
 	}
 	s.file = file
-	s.isErased = isFiller(content)
 	isTorn := func(offset int) bool {
 		if offset+blockSize > len(content) || isFiller(content[offset:][:blockSize]) {
 			return false
@@ -228,6 +228,9 @@ func (s *segment) prepareForWriting(fs FS, content []byte, lastSequence uint64) 
 				return err
 			}
 			start = end
+		}
+		if block := content[min(start, len(content)):]; len(block) >= blockSize && getBlockLayout(block) != taggedLayout && !isFiller(block[:blockSize]) {
+			s.hasUntaggedBlocks = true
 		}
 	}
 	return s.storeCorrections(content)

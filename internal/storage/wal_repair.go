@@ -28,13 +28,17 @@ func appendFrameHash(buffer []byte, header frameHeader, records []byte) []byte {
 	return appendRecord(buffer, frameHashKey, false, binary.LittleEndian.AppendUint64(fields[:0], xxhash.Sum64(fields[:])))
 }
 
-func (f frame) hasValidHash() bool {
+// hasValidHash takes the checksum seed of the frame's segment.
+func (f frame) hasValidHash(seed uint32) bool {
 	payload := f.copyPayload()
 	end := len(payload) - frameHashRecordSize
-	// The hash omits the zeros that fill the last block.
-	paddingSize := len(f.blocks)/blockSize*frameBlockPayloadSize - len(payload)
-	padding := f.blocks[len(f.blocks)-trailerSize-paddingSize:][:paddingSize]
-	return end >= 0 && len(bytes.TrimLeft(padding, "\x00")) == 0 && bytes.Equal(payload[end:], appendFrameHash(nil, f.frameHeader, payload[:end]))
+	if end < 0 || !bytes.Equal(payload[end:], appendFrameHash(nil, f.frameHeader, payload[:end])) {
+		return false
+	}
+	// The hash omits the tags, and the zeros that fill the last block.
+	expected := make([]byte, len(f.blocks))
+	f.getLayout().encodeFrame(expected, f.frameHeader, payload, seed+uint32((int(f.endOffset)-len(f.blocks))/blockSize))
+	return bytes.Equal(f.blocks, expected)
 }
 
 // findFlippedBit returns the index of the bit whose inversion makes the checksum of unit match. CRC32C has a Hamming
@@ -141,7 +145,7 @@ func flipConfirmedBits(content []byte, seed uint32, indexes []int) []int {
 	var rejected []int
 	indexes = slices.DeleteFunc(indexes, func(index int) bool {
 		isConfirmed := slices.ContainsFunc(frames, func(f frame) bool {
-			return int(f.endOffset)-len(f.blocks) <= index/8 && index/8 < int(f.endOffset) && f.hasValidHash()
+			return int(f.endOffset)-len(f.blocks) <= index/8 && index/8 < int(f.endOffset) && f.hasValidHash(seed)
 		})
 		if !isConfirmed {
 			rejected = append(rejected, index)
@@ -222,7 +226,7 @@ func (w *WAL) listDamagedKeys() (keys []uint32) {
 			damagedSequence = s.lastSequence
 		}
 	}
-	if damagedSequence == 0 || w.live[len(w.live)-1].isDamaged() && w.findErasedSpare() < 0 {
+	if damagedSequence == 0 || w.live[len(w.live)-1].isDamaged() && w.findReadySpare() < 0 {
 		return nil
 	}
 	for key, base := range w.bases {

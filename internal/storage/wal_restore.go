@@ -40,10 +40,10 @@ func (w *WAL) writeOnlySegment(payload []byte) error {
 	header := frameHeader{sequence: w.sequence + 1, firstSequence: w.sequence + 1}
 	payload = appendFrameHash(payload, header, payload)
 	header.payloadLength = uint64(len(payload))
-	frameSize := getFrameSize(len(payload))
+	frameSize := w.layout.getFrameSize(len(payload))
 	only := newSegment(manifestEntry{w.nextSegmentID, int64(frameSize + blockSize)})
 	content := make([]byte, frameSize, only.size)
-	encodeFrame(content, header, payload, only.seed)
+	w.layout.encodeFrame(content, header, payload, only.seed)
 	content = append(content, slices.Repeat(fillerSector, blockSize/sectorSize)...)
 	if err := writeAtomically(w.fs, only.getName(), content); err != nil {
 		return errors.Join(err, removeIfPresent(w.fs, only.getName()+temporarySuffix))

@@ -64,8 +64,8 @@ type segment struct {
 	firstSequence, lastSequence uint64
 	// durableOffset and durableSize are writeOffset and size as of the last finished commit.
 	durableOffset, durableSize int64
-	// isErased means that a spare holds only filler, and so can take frames.
-	isErased bool
+	// hasUntaggedBlocks keeps a spare from taking frames until it is overwritten with filler.
+	hasUntaggedBlocks bool
 	// onSuperseded is set for a damaged segment, and is called once the manifest no longer lists it.
 	onSuperseded func()
 	// correctedBits lists the bits that recovery has corrected.
@@ -109,7 +109,7 @@ func (s *segment) create(fs FS, manifest []byte) error {
 func (w *WAL) allocateFrame(sequence uint64, size int64) (target *segment, offset int64) {
 	target = w.live[len(w.live)-1]
 	isFull := target.writeOffset+size >= target.size && target.writeOffset > 0
-	if index := w.findErasedSpare(); (isFull || target.isDamaged()) && index >= 0 {
+	if index := w.findReadySpare(); (isFull || target.isDamaged()) && index >= 0 {
 		target = w.spares[index]
 		w.spares = slices.Delete(w.spares, index, index+1)
 		w.live = append(w.live, target)
@@ -121,7 +121,7 @@ func (w *WAL) allocateFrame(sequence uint64, size int64) (target *segment, offse
 	if target.writeOffset+blockSize > target.size {
 		target.size = target.writeOffset + min(w.segmentSize, preparationWriteSize)
 	}
-	target.lastSequence, target.isErased = sequence, false
+	target.lastSequence, target.hasUntaggedBlocks = sequence, target.hasUntaggedBlocks || w.layout == untaggedLayout
 	return target, offset
 }
 
@@ -137,7 +137,7 @@ func (w *WAL) prepareSpare() {
 	w.manifest = append(w.manifest, spare.manifestEntry)
 	manifest := encodeManifest(w.manifest)
 	w.scheduler.Schedule(LaneBulk, func() error { return spare.create(w.fs, manifest) }, func() {
-		w.isPreparing, spare.isErased = false, true
+		w.isPreparing = false
 		w.spares = append(w.spares, spare)
 	})
 }
@@ -158,15 +158,15 @@ func (w *WAL) recycleSegments(firstSequence uint64) {
 	}
 }
 
-// findErasedSpare returns an index into w.spares, or -1.
-func (w *WAL) findErasedSpare() int {
-	return slices.IndexFunc(w.spares, func(spare *segment) bool { return spare.isErased })
+// findReadySpare returns an index into w.spares, or -1.
+func (w *WAL) findReadySpare() int {
+	return slices.IndexFunc(w.spares, func(spare *segment) bool { return !spare.hasUntaggedBlocks })
 }
 
 func (w *WAL) eraseSpare(spare *segment) {
-	if !spare.isErased {
+	if spare.hasUntaggedBlocks {
 		end := spare.size - spare.size%blockSize
-		w.scheduler.Schedule(LaneBulk, func() error { return writeFiller(spare.file, 0, end) }, func() { spare.isErased = true })
+		w.scheduler.Schedule(LaneBulk, func() error { return writeFiller(spare.file, 0, end) }, func() { spare.hasUntaggedBlocks = false })
 	}
 }
 

@@ -2,13 +2,14 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 )
 
-// A frame overwrites only filler, and a power loss leaves each sector either old or new. So a torn frame, which was never acknowledged,
-// has a sector of filler in its first incomplete block. Without one, the frame may have been durable and then damaged, and the tail of the
-// log is uncertain.
+// A frame overwrites only filler and the tagged sectors of older frames, and a power loss leaves each sector either old or new. So a torn
+// frame, which was never acknowledged, has such a sector in its first incomplete block. Without one, the frame may have been durable and
+// then damaged, and the tail of the log is uncertain.
 
 const (
 	sectorSize = 512
@@ -45,12 +46,33 @@ func writeFiller(file File, start, end int64) error {
 	return file.Sync()
 }
 
-// mayHoldDurableFrame reports whether the blocks from s.writeOffset on may be a completely written frame of the given sequence.
-func (s *segment) mayHoldDurableFrame(content []byte, sequence uint64) bool {
-	for offset := s.writeOffset; offset+blockSize <= int64(len(content)); offset += blockSize {
-		block := content[offset:][:blockSize]
-		if verifyTrailer(block, s.seed+uint32(offset/blockSize)) != nil {
-			return countFillerSectors(block) == 0
+// hasOlderSector reports whether the block with the checksum seed has an intact tagged sector of a frame before sequence.
+func hasOlderSector(block []byte, seed uint32, sequence uint64) bool {
+	for sector, part := range taggedLayout.ranges {
+		// The checksum of a sector of zeros matches for one seed.
+		tag := binary.LittleEndian.Uint64(block[part.end:])
+		if tag != 0 && uint32(tag>>32) == computeSectorChecksum(block, sector, seed) && int32(uint32(tag)-uint32(sequence)) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// findNextFrameOffset returns where the frame after the frame lastSequence would be in s. It follows that one, or begins a segment that
+// has no frame from firstSequence on.
+func (s *segment) findNextFrameOffset(lastSequence, firstSequence uint64) (offset int64, found bool) {
+	if s.lastSequence == lastSequence {
+		return s.writeOffset, true
+	}
+	return 0, s.lastSequence < firstSequence
+}
+
+// mayHoldDurableFrame reports whether the blocks from offset on may be a completely written frame of the given sequence.
+func (s *segment) mayHoldDurableFrame(content []byte, offset int64, sequence uint64) bool {
+	for ; offset+blockSize <= int64(len(content)); offset += blockSize {
+		block, seed := content[offset:][:blockSize], s.seed+uint32(offset/blockSize)
+		if verifyTrailer(block, seed) != nil {
+			return countFillerSectors(block) == 0 && !hasOlderSector(block, seed, sequence)
 		}
 		if header, _ := decodeFrameHeader(block); header.sequence != sequence {
 			return false
@@ -60,7 +82,7 @@ func (s *segment) mayHoldDurableFrame(content []byte, sequence uint64) bool {
 }
 
 // recordUncertainTail sets w.isTailUncertain, and makes that durable before recovery erases the evidence.
-func (w *WAL) recordUncertainTail(contents [][]byte, expectsFiller bool) error {
+func (w *WAL) recordUncertainTail(contents [][]byte, firstSequence uint64, expectsFiller bool) error {
 	names, err := w.fs.List()
 	if err != nil {
 		return err
@@ -69,9 +91,8 @@ func (w *WAL) recordUncertainTail(contents [][]byte, expectsFiller bool) error {
 	// The log of an earlier release has no filler, and its unwritten blocks look damaged.
 	if expectsFiller || slices.ContainsFunc(contents, func(content []byte) bool { return bytes.Contains(content, fillerSector) }) {
 		for index, s := range w.live {
-			// The next frame follows the last one, or begins an erased segment.
-			if s.lastSequence == w.sequence || s.lastSequence == 0 {
-				w.isTailUncertain = w.isTailUncertain || s.mayHoldDurableFrame(contents[index], w.sequence+1)
+			if offset, found := s.findNextFrameOffset(w.sequence, firstSequence); found {
+				w.isTailUncertain = w.isTailUncertain || s.mayHoldDurableFrame(contents[index], offset, w.sequence+1)
 			}
 		}
 	}

@@ -25,10 +25,14 @@ type walFixture struct {
 	t         *testing.T
 	fs        *memfs.FS
 	scheduler *memfs.Scheduler
+	// untaggedOpenCount is the number of further calls of openWAL that keep the format of cluster version 5.
+	untaggedOpenCount int
 }
 
-func newWALFixture(t *testing.T) *walFixture {
-	f := &walFixture{t: t, fs: memfs.New()}
+func newWALFixture(t *testing.T) *walFixture { return newUpgradingWALFixture(t, 0) }
+
+func newUpgradingWALFixture(t *testing.T, untaggedOpenCount int) *walFixture {
+	f := &walFixture{t: t, fs: memfs.New(), untaggedOpenCount: untaggedOpenCount}
 	require.NoError(t, storage.FormatWAL(f.fs, smallWALOptions))
 	require.Empty(t, f.reopenWAL())
 	return f
@@ -37,6 +41,9 @@ func newWALFixture(t *testing.T) *walFixture {
 func (f *walFixture) openWAL() (records map[uint32][][]byte, err error) {
 	f.scheduler = &memfs.Scheduler{}
 	f.WAL, records, err = storage.OpenWAL(f.fs, f.scheduler, smallWALOptions)
+	if f.untaggedOpenCount--; err == nil && f.untaggedOpenCount < 0 {
+		f.EnableSectorTags()
+	}
 	return records, err
 }
 
@@ -71,7 +78,7 @@ func replayRecords(history []walRecord) map[uint32][][]byte {
 
 func TestWALRecoversDurablePrefixAfterCrashes(t *testing.T) {
 	runSeeds(t, 100, func(t *testing.T, random *rand.Rand) {
-		f := newWALFixture(t)
+		f := newUpgradingWALFixture(t, random.IntN(15))
 		var history []walRecord
 		frameEnds := []int{0} // by sequence, the length of history
 		durableCount := 0

@@ -20,17 +20,12 @@ func (s *segment) readAroundErrors(fs FS, size int) ([]byte, error) {
 	return content, errors.Join(err, file.Close())
 }
 
-// checkUnreadableBlocks returns ErrCorrupt if the frame after the last complete one may have been durable, and so acknowledged. It would
-// follow that one, or begin a segment that has no frame from firstSequence on. A readable block without its sequence rules either out.
+// checkUnreadableBlocks returns ErrCorrupt if the frame after the last complete one may have been durable, and so acknowledged.
+// A readable block without its sequence rules that out.
 func (w *WAL) checkUnreadableBlocks(contents [][]byte, firstSequence uint64) error {
 	for index, s := range w.live {
-		offset := int64(0)
-		if s.lastSequence == w.sequence {
-			offset = s.writeOffset
-		} else if s.lastSequence >= firstSequence {
-			continue
-		}
-		for ; offset+blockSize <= int64(len(contents[index])); offset += blockSize {
+		offset, found := s.findNextFrameOffset(w.sequence, firstSequence)
+		for ; found && offset+blockSize <= int64(len(contents[index])); offset += blockSize {
 			if slices.Contains(s.unreadableOffsets, offset) {
 				return newCorruptError("file %s is unreadable at offset %d, where frame %d may be", s.getName(), offset, w.sequence+1)
 			}

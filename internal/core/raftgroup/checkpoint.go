@@ -31,12 +31,15 @@ func (g *Group) StartCheckpoint() {
 		g.Node.Fail(fmt.Errorf("checkpoint group %d: %w", g.Group, err))
 		return
 	}
+	// The sync can last for most of a checkpoint interval. The entries that arrive meanwhile stay where they are in the write-ahead log.
+	logAtStart := g.describeLogAfter(g.applied)
+	g.Node.BeginBaseRecord(g.Group)
 	g.checkpoints.running, g.checkpoints.appliedBytes = true, 0
 	g.machine.SyncFiles(func(files []byte, release func()) {
 		g.transfer.files = files
 		// An install stores a later checkpoint over the same files.
 		if !g.finishTransfer() {
-			g.storeCheckpoint(snapshot, files)
+			g.storeCheckpoint(snapshot, files, logAtStart)
 		}
 		g.Node.AfterSync(func() {
 			if !g.stopped {
@@ -47,26 +50,39 @@ func (g *Group) StartCheckpoint() {
 	})
 }
 
-// storeCheckpoint writes a base record: snapshot, with the rest of the log.
-func (g *Group) storeCheckpoint(snapshot *raftpb.Snapshot, files []byte) {
-	index := snapshot.Metadata.GetIndex()
+// describeLogAfter returns a record of the hard state and of the entries after index. It returns nil after a failure.
+func (g *Group) describeLogAfter(index uint64) *wire.GroupRecord {
 	var entries []*raftpb.Entry
 	lastIndex, err := g.log.LastIndex()
 	if err == nil && lastIndex > index {
 		entries, err = g.log.Entries(index+1, lastIndex+1, math.MaxUint64)
 	}
-	if err == nil {
-		// The entries since the previous checkpoint stay in memory for slow followers.
-		err = g.compactLog(index)
-	}
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		g.Node.Fail(fmt.Errorf("checkpoint group %d: %w", g.Group, err))
-		return
+		return nil
 	}
-	record := g.log.newRecord(entries)
-	record.Checkpoint, record.Files = encodeSnapshot(snapshot), files
-	g.log.checkpoint, g.log.files = record.Checkpoint, files
-	g.Node.AppendRecord(g.Group, true, wire.Marshal(record))
+	return g.log.newRecord(entries)
+}
+
+// storeCheckpoint writes a base record: snapshot, with the rest of the log. logAtStart, unless nil, is that rest at BeginBaseRecord.
+func (g *Group) storeCheckpoint(snapshot *raftpb.Snapshot, files []byte, logAtStart *wire.GroupRecord) {
+	index, checkpoint := snapshot.Metadata.GetIndex(), encodeSnapshot(snapshot)
+	encodeBase := func(record *wire.GroupRecord) []byte {
+		record.Checkpoint, record.Files = checkpoint, files
+		return wire.Marshal(record)
+	}
+	if logAtStart == nil || !g.Node.FinishBaseRecord(g.Group, encodeBase(logAtStart)) {
+		record := g.describeLogAfter(index)
+		if record == nil {
+			return
+		}
+		g.Node.AppendRecord(g.Group, true, encodeBase(record))
+	}
+	g.log.checkpoint, g.log.files = checkpoint, files
+	// The entries since the previous checkpoint stay in memory for slow followers.
+	if err := g.compactLog(index); err != nil && !errors.Is(err, raft.ErrCompacted) {
+		g.Node.Fail(fmt.Errorf("checkpoint group %d: %w", g.Group, err))
+	}
 	g.Node.IncrementCounter("checkpoints")
 	g.checkpoints.index = index
 }

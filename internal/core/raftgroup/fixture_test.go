@@ -144,6 +144,9 @@ func (n *testNode) GetEnvelope(to config.NodeID, _ bool) *wire.Envelope {
 	return n.outbox[to]
 }
 
+func (*testNode) BeginBaseRecord(uint32)               {}
+func (*testNode) FinishBaseRecord(uint32, []byte) bool { return false }
+
 func (n *testNode) AppendRecord(_ uint32, base bool, record []byte) {
 	record = slices.Clone(record)
 	n.AfterSync(func() {

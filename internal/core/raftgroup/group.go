@@ -47,6 +47,9 @@ type Node interface {
 	GetEnvelope(to config.NodeID, bulk bool) *wire.Envelope
 	// AppendRecord copies a record to the write-ahead log. A base record supersedes the group's earlier ones.
 	AppendRecord(group uint32, base bool, record []byte)
+	// BeginBaseRecord and FinishBaseRecord are storage.WAL.BeginBase and FinishBase.
+	BeginBaseRecord(group uint32)
+	FinishBaseRecord(group uint32, record []byte) bool
 	// AfterSync calls done once all appended records are durable.
 	AfterSync(done func())
 	// GetIncarnation returns the newest known incarnation of a node, or 0.

@@ -138,7 +138,7 @@ func (g *Group) installSnapshot(message *raftpb.Message) {
 	}
 	if err == nil {
 		g.applied, g.snapshotIndex, g.log.members = metadata.GetIndex(), metadata.GetIndex(), metadata.ConfState
-		g.storeCheckpoint(message.Snapshot, g.transfer.files)
+		g.storeCheckpoint(message.Snapshot, g.transfer.files, nil)
 		// Last, so that Suspend returns a log that matches the commit index if this fails.
 		err = g.machine.RestoreState(message.Snapshot.Data)
 	}

@@ -68,6 +68,14 @@ func (n *groupNode) AppendRecord(group uint32, base bool, record []byte) {
 	n.disk.append(group, base, record)
 }
 
+func (n *groupNode) BeginBaseRecord(group uint32) { n.disk.wal.BeginBase(group) }
+
+func (n *groupNode) FinishBaseRecord(group uint32, record []byte) bool {
+	isAppended := n.disk.wal.FinishBase(group, record)
+	n.disk.hasUnflushed = n.disk.hasUnflushed || isAppended
+	return isAppended
+}
+
 func (n *groupNode) AfterSync(done func())        { n.disk.wal.AfterSync(done) }
 func (n *groupNode) IsStopping() bool             { return n.isStopping }
 func (n *groupNode) IncrementCounter(name string) { n.counters[name]++ }

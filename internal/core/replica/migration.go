@@ -30,6 +30,9 @@ func (d *disk) migrateTo(clusterVersion version.Number) {
 		d.record.FormatVersion = clusterVersion
 		d.storeNodeRecord()
 	}
+	if d.record.FormatVersion >= version.V6 {
+		d.wal.EnableSectorTags()
+	}
 }
 
 func (h *Host) raiseClusterVersion(clusterVersion version.Number) {
