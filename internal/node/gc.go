@@ -34,7 +34,10 @@ func configureGC(ctx context.Context) (ballast []byte) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil // A ballast would count against the limit.
 	}
-	return make([]byte, ballastSize)
+	// The ballast comes first, since the runtime would clear it in address space that it reuses.
+	ballast = make([]byte, ballastSize)
+	requestHugePages(readMemorySize(procMountPoint, cgroupMountPoint))
+	return ballast
 }
 
 func adjustGCPercent(ctx context.Context) {

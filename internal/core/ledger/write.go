@@ -218,11 +218,16 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 func (l *Ledger) prefetchWrites(writes []Write) {
 	var prefetcher accounts.Prefetcher
 	var indexKeys [accounts.PrefetchBatchSize]storage.IndexKey
+	payeeKeys := make([]postings.AccountKey, 0, accounts.PrefetchBatchSize)
 	for index := range writes {
+		if payees := writes[index].Payees; len(payees) > 0 && payees[0].Shard == l.options.Shard && l.Accounts.HasAccount(payees[0].Key) {
+			payeeKeys = append(payeeKeys, payees[0].Key)
+		}
 		prefetcher.Add(&l.Accounts, writes[index].AccountID)
 		indexKeys[index] = lookup.NewPaymentKey(prefetcher.GetIDHash(index), l.options.Region, &writes[index].PaymentName).IndexKey
 	}
 	l.Index.Keys.Prefetch(indexKeys[:len(writes)])
+	l.Accounts.PrefetchRows(payeeKeys)
 	prefetcher.Load()
 }
 
