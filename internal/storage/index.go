@@ -174,7 +174,7 @@ func (x *Index) findValues(key IndexKey, values []uint64, probeWeight uint64) ([
 	for _, table := range x.flushing {
 		values = table.findValues(key, values)
 	}
-	prefetchedMask := x.prefetched.getMask(key.Hash)
+	prefetchedMask := x.prefetched.takeMask(key.Hash)
 	for _, r := range x.runs {
 		if r.orders.contains(key.Order) {
 			if r.probeCount += probeWeight; r.excludedKeys&prefetchedMask != 0 {

@@ -12,23 +12,29 @@ const MaxPrefetchKeys = 32
 type prefetchedKeys struct {
 	hashes [MaxPrefetchKeys]uint64
 	count  int
-	homes  [MaxPrefetchKeys]uint64
-	lines  [MaxPrefetchKeys][filterLineSize]byte
+	// nextIndex follows that of the hash that was found last.
+	nextIndex int
+	homes     [MaxPrefetchKeys]uint64
+	lines     [MaxPrefetchKeys][filterLineSize]byte
 }
 
-// getMask returns the bit of run.excludedKeys for hash, or 0 if the last Prefetch did not have it.
-func (p *prefetchedKeys) getMask(hash uint64) uint32 {
-	if index := slices.Index(p.hashes[:p.count], hash); index >= 0 {
-		return 1 << index
+// takeMask returns the bit of run.excludedKeys for hash, or 0 if the last Prefetch did not have it. Most callers find their keys in order.
+func (p *prefetchedKeys) takeMask(hash uint64) uint32 {
+	index := p.nextIndex
+	if index >= p.count || p.hashes[index] != hash {
+		if index = slices.Index(p.hashes[:p.count], hash); index < 0 {
+			return 0
+		}
 	}
-	return 0
+	p.nextIndex = index + 1
+	return 1 << index
 }
 
 // Prefetch prepares Find and Insert for up to MaxPrefetchKeys keys, so that their cache misses overlap. It loads their memtable
 // slots, and probes the mapped filters. It changes no result.
 func (x *Index) Prefetch(keys []IndexKey) {
 	prefetched := &x.prefetched
-	prefetched.count = len(keys)
+	prefetched.count, prefetched.nextIndex = len(keys), 0
 	var orders orderRange
 	for index, key := range keys {
 		prefetched.hashes[index] = key.Hash

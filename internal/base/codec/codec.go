@@ -108,6 +108,15 @@ func (r *Reader) ReadUvarint(limit uint64) uint64 {
 	return value
 }
 
+// ReadShortUvarint is ReadUvarint for a value that is nearly always below 128.
+func (r *Reader) ReadShortUvarint(limit uint64) uint64 {
+	if r.HasMore() && uint64(r.data[r.offset]) <= min(limit, 0x7f) {
+		r.offset++
+		return uint64(r.data[r.offset-1])
+	}
+	return r.ReadUvarint(limit)
+}
+
 // ReadBytes reads what AppendBytes wrote.
 func (r *Reader) ReadBytes() []byte {
 	var length int

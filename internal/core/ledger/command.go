@@ -75,7 +75,8 @@ type Write struct {
 	// ignoresFreezes marks a write that was confirmed before any freeze that applies now.
 	ignoresFreezes bool
 	// evidence is the command that CollectEvidence has produced, if any.
-	evidence []byte
+	evidence   []byte
+	prefetched prefetchedWrite
 }
 
 // paysCurrency reports whether all of w.Payees have currency.
@@ -210,10 +211,11 @@ func (l *Ledger) Apply(entry []byte) error {
 
 func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
 	write.ReadFields(reader, false)
-	write.Reserve, write.Payees = int64(reader.ReadUvarint(math.MaxInt64)), write.Payees[:0]
-	for range reader.ReadUvarint(math.MaxUint8) {
+	write.prefetched.hasAccount = false
+	write.Reserve, write.Payees = int64(reader.ReadShortUvarint(math.MaxInt64)), write.Payees[:0]
+	for range reader.ReadShortUvarint(math.MaxUint8) {
 		write.Payees = append(write.Payees, Payee{
-			Shard:    int(reader.ReadUvarint(uint64(l.countShards() - 1))),
+			Shard:    int(reader.ReadShortUvarint(uint64(l.countShards() - 1))),
 			Key:      postings.AccountKey(reader.ReadUvarint(math.MaxUint32)),
 			Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
 		})

@@ -131,7 +131,8 @@ func (l *Ledger) GetCreditCursor(shard int) stream.Cursor { return l.credits[sha
 // AppendPosting appends a posting of this region to its stream, and applies it.
 func (l *Ledger) AppendPosting(posting *postings.Posting) error {
 	l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
-	record := postings.Record{Posting: *posting}
+	var record postings.Record
+	record.Posting = *posting // A composite literal would be copied twice.
 	return l.postEncoded(&record, l.payloadBuffer)
 }
 

@@ -144,3 +144,41 @@ func evictFiles(b *testing.B, directory string) {
 		require.NoError(b, file.Close())
 	}
 }
+
+// BenchmarkApplyTransfers times the transfers of this region between uniformly chosen accounts. A third of the payees are on the payer's shard.
+func BenchmarkApplyTransfers(b *testing.B) {
+	const shardCount = 3
+	disk, err := storage.NewOSFS(b.TempDir())
+	require.NoError(b, err)
+	defer func() { require.NoError(b, disk.Close()) }()
+	s := &benchmarkShard{b: b, now: uint64(time.Now().UnixNano())}
+	s.Ledger, err = ledger.Open(ledger.Options{RegionCount: benchmarkRegionCount, ShardCount: shardCount, FS: disk, Scheduler: &s.scheduler}, nil, nil)
+	require.NoError(b, err)
+	for s.Accounts.CountAccounts() < *benchmarkAccountCount {
+		s.applyPostings(s.newOpening)
+	}
+	drawKey := func() postings.AccountKey {
+		origin := 1 + rand.IntN(benchmarkRegionCount-1)
+		return postings.NewAccountKey(origin, rand.IntN(s.Accounts.GetCounts()[origin]))
+	}
+	for s.applyDuration = 0; b.Loop(); s.now += uint64(time.Millisecond) {
+		entry := ledger.AppendClock(nil, s.now)
+		for range postingsPerEntry {
+			_, name := ids.Split(ids.MintOrdered("us", time.Unix(0, int64(s.now)), rand.Uint64))
+			payee := ledger.Payee{Shard: rand.IntN(shardCount), Key: drawKey(), Currency: money.PackCurrency("USD")}
+			write := NewTransfer(fmt.Sprintf("eu.%010d", drawKey()), name, fmt.Sprintf("eu.%010d", payee.Key), 1)
+			write.Payees = []ledger.Payee{payee}
+			entry = ledger.AppendWrite(entry, &write)
+		}
+		startTime := time.Now()
+		require.NoError(b, s.Apply(entry))
+		s.applyDuration += time.Since(startTime)
+		results, _ := s.GetResults()
+		require.True(b, results[0].IsConfirmed())
+		require.NoError(b, s.scheduler.RunAll())
+		for shard := range shardCount {
+			s.GetCreditBacklog(shard).Trim(s.GetCreditBacklog(shard).GetEnd().Offset)
+		}
+	}
+	b.ReportMetric(float64(s.applyDuration)/float64(b.N*postingsPerEntry), "ns/transfer")
+}

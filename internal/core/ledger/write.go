@@ -7,21 +7,18 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
-	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
-	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
-	"woodhaven.example/escrowdb/internal/storage"
 )
 
 // applyWrite decides a write: it loads, checks every refusal, and only then changes state.
 func (l *Ledger) applyWrite(write *Write) error {
-	key, exists := l.Accounts.FindAccount(write.AccountID)
+	key, exists := l.findWriteAccount(write)
 	if write.Account = key; write.Kind == postings.KindHint {
 		return l.postHint(write, exists)
 	}
 	if exists || write.Kind != postings.KindOpening {
 		var first postings.Record
-		found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
+		found, err := l.findEarlierAttempt(write, &first)
 		if err != nil {
 			return err
 		}
@@ -212,23 +209,6 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 	grant.Timestamp, grant.Detail = l.clock, postings.AppendShareList(list[:0], amounts[:l.History.CountRegions()])
 	l.grants = append(l.grants, GrantResult{Amount: grant.Amount, Timestamp: grant.Timestamp})
 	return l.AppendPosting(&grant)
-}
-
-// prefetchWrites loads the accounts and index slots of writes.
-func (l *Ledger) prefetchWrites(writes []Write) {
-	var prefetcher accounts.Prefetcher
-	var indexKeys [accounts.PrefetchBatchSize]storage.IndexKey
-	payeeKeys := make([]postings.AccountKey, 0, accounts.PrefetchBatchSize)
-	for index := range writes {
-		if payees := writes[index].Payees; len(payees) > 0 && payees[0].Shard == l.options.Shard && l.Accounts.HasAccount(payees[0].Key) {
-			payeeKeys = append(payeeKeys, payees[0].Key)
-		}
-		prefetcher.Add(&l.Accounts, writes[index].AccountID)
-		indexKeys[index] = lookup.NewPaymentKey(prefetcher.GetIDHash(index), l.options.Region, &writes[index].PaymentName).IndexKey
-	}
-	l.Index.Keys.Prefetch(indexKeys[:len(writes)])
-	l.Accounts.PrefetchRows(payeeKeys)
-	prefetcher.Load()
 }
 
 // postHint executes a write of KindHint, which has no ID.

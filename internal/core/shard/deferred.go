@@ -17,15 +17,24 @@ import (
 type deferredWrites struct {
 	recent, older map[uint64]struct{}
 	rotationTime  time.Duration
+	// filter has a bit for each hash of both generations, and recentFilter of one. Every write is looked up twice, and most miss.
+	filter, recentFilter [deferredFilterBitCount / 64]uint64
 }
+
+const deferredFilterBitCount = 1 << 17
 
 func (d *deferredWrites) recordResults(results []ledger.Result, now time.Duration) {
 	if now >= d.rotationTime || len(d.recent) >= borrow.MaxWaitingDebits {
 		d.recent, d.older, d.rotationTime = map[uint64]struct{}{}, d.recent, now+timing.MaxRequestTimeout
+		d.filter = d.recentFilter
+		clear(d.recentFilter[:])
 	}
 	for index := range results {
 		if result := &results[index]; result.Outcome.IsDeferred() {
 			d.recent[result.IDHash] = struct{}{}
+			bit := result.IDHash % deferredFilterBitCount
+			d.filter[bit/64] |= 1 << (bit % 64)
+			d.recentFilter[bit/64] |= 1 << (bit % 64)
 		}
 	}
 }
@@ -36,6 +45,9 @@ func (d *deferredWrites) containsWrite(operation *call.Operation) bool {
 	}
 	_, paymentName := ids.Split(operation.PaymentId)
 	hash := ledger.HashWriteID(operation.Account, paymentName)
+	if bit := hash % deferredFilterBitCount; d.filter[bit/64]&(1<<(bit%64)) == 0 {
+		return false
+	}
 	_, isRecent := d.recent[hash]
 	_, isOlder := d.older[hash]
 	return isRecent || isOlder

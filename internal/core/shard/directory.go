@@ -93,7 +93,8 @@ func (d *Directory) findPayee(accountID string) (ledger.Payee, bool) {
 	return d.cache.find(accountID)
 }
 
-// PrefetchPayees loads the payees of the first accounts.PrefetchBatchSize calls, so that their cache misses overlap.
+// PrefetchPayees loads the payees, and the accounts that are read, of the first accounts.PrefetchBatchSize calls, so that their cache
+// misses overlap.
 func PrefetchPayees[Call interface{ GetRequest() *wire.Request }](d *Directory, calls []Call) {
 	if len(calls) == 1 {
 		return
@@ -101,7 +102,13 @@ func PrefetchPayees[Call interface{ GetRequest() *wire.Request }](d *Directory, 
 	var prefetcher accounts.Prefetcher
 	copiedIDs := make([]string, 0, accounts.PrefetchBatchSize)
 	for _, call := range calls[:min(len(calls), accounts.PrefetchBatchSize)] {
-		for _, payee := range call.GetRequest().GetPayees() {
+		request := call.GetRequest()
+		if request.GetOperation() == wire.Operation_GET_ACCOUNT {
+			if replica := d.replicas[d.turn.GetShard(request.Account)]; replica != nil {
+				prefetcher.Add(&replica.Accounts, []byte(request.Account))
+			}
+		}
+		for _, payee := range request.GetPayees() {
 			if replica := d.replicas[d.turn.GetShard(payee.GetTo())]; replica != nil {
 				prefetcher.Add(&replica.Accounts, []byte(payee.GetTo()))
 			} else if len(copiedIDs) < cap(copiedIDs) {

@@ -58,6 +58,11 @@ func (p *Prefetcher) Add(table *Table, accountID []byte) {
 // GetIDHash returns the HashID of the account that was gathered at index.
 func (p *Prefetcher) GetIDHash(index int) uint32 { return shortenIDHash(p.lookups[index].hash) }
 
+// GetCandidateKey returns, after Load, the key of the first account with the hash of the one that was gathered at index.
+func (p *Prefetcher) GetCandidateKey(index int) (postings.AccountKey, bool) {
+	return p.lookups[index].key, p.lookups[index].found
+}
+
 // Load loads the slots, then the rows, then the IDs of the gathered accounts, and empties p.
 func (p *Prefetcher) Load() {
 	lookups, touched := p.lookups[:p.count], uint64(0)

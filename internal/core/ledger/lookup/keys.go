@@ -111,19 +111,24 @@ func (x *Index) FindPayment(accountID []byte, origin int, paymentName []byte, re
 // FindNamedPayment is FindPayment for a parsed name.
 func (x *Index) FindNamedPayment(accountID []byte, origin int, name *postings.Name, record *postings.Record) (bool, error) {
 	key := NewPaymentKey(accounts.HashID(accountID), origin, name)
+	return x.FindKeyedPayment(&key, accountID, name, record)
+}
+
+// FindKeyedPayment is FindNamedPayment for a caller that has the NewPaymentKey.
+func (x *Index) FindKeyedPayment(key *Key, accountID []byte, name *postings.Name, record *postings.Record) (bool, error) {
 	matches := func() bool {
 		recordAccountID := record.AccountID
 		if !record.IsRefused() {
 			recordAccountID = x.accounts.GetAccountID(record.Account)
 		}
-		return record.IsRequested() && record.Origin == origin &&
+		return record.IsRequested() && record.Origin == key.origin &&
 			record.PaymentName.IsEqual(name) && string(recordAccountID) == string(accountID)
 	}
 	record.AnswerTimestamp, record.TokenTimestamp = 0, 0
-	found, err := x.findRecord(key, record, matches)
+	found, err := x.findRecord(*key, record, matches)
 	// A hold that a replay has reopened has a later part, whatever the role of its first. So may a tombstone.
 	if found != 0 && (record.Role != 0 || (record.Kind == postings.KindHold && len(x.candidates) > 1)) {
-		err = x.mergeParts(key, record, matches)
+		err = x.mergeParts(*key, record, matches)
 	}
 	return found != 0 && err == nil, err
 }

@@ -56,8 +56,8 @@ func AppendRefundDetail(buffer []byte, originalName string, payees []*pb.Payee) 
 }
 
 // NewCredit returns a credit of the debit, capture or refund p, without its account and amount.
-func (p *Posting) NewCredit(payerID []byte, timestamp cut.Timestamp) Posting {
-	credit := Posting{Kind: KindCredit, Timestamp: timestamp, PaymentName: p.PaymentName, Detail: payerID, Annotation: p.Annotation}
+func (p *Posting) NewCredit(payerID []byte, timestamp cut.Timestamp) (credit Posting) {
+	credit.Kind, credit.Timestamp, credit.PaymentName, credit.Detail, credit.Annotation = KindCredit, timestamp, p.PaymentName, payerID, p.Annotation
 	if p.Kind == KindCapture || p.Kind == KindRefund {
 		credit.Derived = append([]byte{p.getCreditSource()}, p.GetRelatedName()...)
 	}
