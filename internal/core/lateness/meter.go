@@ -22,6 +22,9 @@ const (
 	// From busyCPUShare of a core, the work for a process's packets can exhaust the CPU quota of a one-core machine. Its host then
 	// freezes the machine for less than maxQuotaShare of the time.
 	busyCPUShare, maxQuotaShare = 0.35, 0.25
+	// Load explains a tick's delay if the process has run for overloadCPUShare of it, or if overloadTickShare of about the last
+	// tickSmoothing ticks were late, as on a core that many processes share.
+	overloadCPUShare, overloadTickShare, tickSmoothing = 0.125, 0.25, 16
 	// A backoff is twice the last one if it starts within backoffResetPeriodCount of that one's end.
 	minBackoffPeriodCount, maxBackoffPeriodCount, backoffResetPeriodCount = 120, 3840, 480
 )
@@ -47,6 +50,8 @@ type Meter struct {
 	// tickTime, cpuTime and tickStall are those of the last tick.
 	tickTime, cpuTime time.Duration
 	tickStall         time.Duration
+	isOverloaded      bool
+	lateTickShare     float64
 	current           sample
 	// window holds the last complete periods, the oldest first.
 	window [windowPeriodCount]sample
@@ -88,6 +93,10 @@ func (m *Meter) ObserveTick(now time.Duration, tick Tick) (hasEndedPeriod bool) 
 	elapsed, cpuTime := now-m.tickTime, tick.CPUTime-m.cpuTime
 	lateTime := min(elapsed, max(0, tick.Delay-tickTolerance, tick.SyncAge-syncTolerance))
 	m.tickTime, m.cpuTime, m.tickStall = now, tick.CPUTime, 0
+	m.isOverloaded = float64(cpuTime) >= overloadCPUShare*float64(elapsed) || m.lateTickShare >= overloadTickShare
+	if m.lateTickShare -= m.lateTickShare / tickSmoothing; tick.Delay > tickTolerance {
+		m.lateTickShare += 1.0 / tickSmoothing
+	}
 	m.current.duration += elapsed
 	m.current.cpuTime += min(cpuTime, elapsed)
 	if m.current.lateTime += lateTime; 2*cpuTime < elapsed {
@@ -119,6 +128,9 @@ func (m *Meter) summarizeStalledPeriods() (count int, mean shares) {
 
 // GetTickStall returns the delay of the last tick if a stall has caused it, and otherwise 0.
 func (m *Meter) GetTickStall() time.Duration { return m.tickStall }
+
+// IsOverloaded reports whether load explains the delay of the last tick, rather than an isolated freeze of the machine.
+func (m *Meter) IsOverloaded() bool { return m.isOverloaded }
 
 // GetStallShare returns the share of the time that the node has lost to its machine.
 func (m *Meter) GetStallShare() float64 { return m.mean.stall }

@@ -22,8 +22,9 @@ const (
 	quorumTimeout = 480 * time.Millisecond
 	// maxTickStep limits what one tick adds to the silence, so that a replica's own stall does not count as the leader's.
 	maxTickStep = 40 * time.Millisecond
-	// The timeout grows by twice the excess of the longest recent stall over healthyStall, as on a saturated machine. A
-	// stall is forgotten at the rate of 1/stallDecay. One above maxStall is a fault, not load, and does not count.
+	// An overloaded replica predicts that the leader is overloaded too, and it would lead no better. So it campaigns later, by twice the
+	// excess of its longest recent stall over healthyStall. A stall is forgotten at the rate of 1/stallDecay. One above maxStall is a fault,
+	// not load, and does not count. The leader's stalls never count: a healthy follower should replace it (journal/failover.md).
 	maxStall   = 800 * time.Millisecond
 	stallDecay = 64
 	// For catchUpPeriod after its start or such a fault, a replica applies a backlog, so its stalls predict no others.
@@ -37,17 +38,10 @@ type timers struct {
 	// silence is the time since the last message from a leader.
 	silence         time.Duration
 	campaignSilence time.Duration
-	// longestStall is the longest recent gap in the leader's messages, or between this replica's own ticks. Replicas
-	// apply the same entries, so each predicts the other.
+	// longestStall is the longest recent gap between this replica's ticks that Node.IsOverloaded explains.
 	longestStall    time.Duration
 	isStallExpected bool
 	catchUpEnd      time.Duration
-}
-
-func (t *timers) observeStall(stall time.Duration) {
-	if stall <= maxStall {
-		t.longestStall = max(t.longestStall, stall)
-	}
 }
 
 func (t *timers) getExtraTimeout() time.Duration {
@@ -72,15 +66,20 @@ func (g *Group) resetElectionTimer() {
 	g.timers.silence, g.timers.campaignSilence = 0, leaderTimeout+time.Duration(rank+1)*campaignStagger
 }
 
-// observeMessage postpones the campaign if message is from the leader, or from a candidate that is ahead.
+// observeMessage postpones the campaign if message is from the leader, or from a candidate that is ahead. It advances the campaign if
+// the other follower has lost the leader too, but lacks entries and so cannot win.
 func (g *Group) observeMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= g.GetTerm() {
-			if message.GetFrom() == g.state.Lead {
-				g.timers.observeStall(g.timers.silence)
-			}
 			g.resetElectionTimer()
+		}
+	case raftpb.MsgPreVote:
+		lastIndex, _ := g.log.LastIndex()
+		lastTerm, _ := g.log.Term(lastIndex)
+		isBehind := slices.Compare([]uint64{message.GetLogTerm(), message.GetIndex()}, []uint64{lastTerm, lastIndex}) < 0
+		if isBehind && message.GetTerm() > g.GetTerm() && g.state.RaftState == raft.StateFollower {
+			g.timers.campaignSilence = leaderTimeout - g.timers.getExtraTimeout()
 		}
 	case raftpb.MsgVote:
 		if message.GetTerm() > g.GetTerm() {
@@ -95,8 +94,8 @@ func (g *Group) Tick(now time.Duration) {
 	g.timers.longestStall -= elapsed / stallDecay
 	if stall := now - g.now; stall > maxStall {
 		g.timers.catchUpEnd = now + catchUpPeriod
-	} else if now >= g.timers.catchUpEnd {
-		g.timers.observeStall(stall)
+	} else if now >= g.timers.catchUpEnd && g.Node.IsOverloaded() {
+		g.timers.longestStall = max(g.timers.longestStall, stall)
 	}
 	g.now = now
 	g.announceID()
@@ -123,7 +122,7 @@ func (g *Group) Tick(now time.Duration) {
 
 	g.timers.silence += elapsed
 	silence := g.timers.silence - g.timers.getExtraTimeout()
-	if silence >= leaderTimeout && g.state.Lead != raft.None {
+	if g.timers.silence >= leaderTimeout && g.state.Lead != raft.None {
 		_ = g.raft.ForgetLeader() // It cannot fail on a follower.
 	}
 	if silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() && g.machine.IsReadyToLead() && !g.IsTailUncertain() {

@@ -112,3 +112,22 @@ func TestHealthyStallOfAnIdleLeaderCausesNoElection(t *testing.T) {
 		require.Equal(t, term, c.nodes[1].group.GetTerm(), "offset %v", offset)
 	}
 }
+
+func TestOneHealthyFollowerReplacesTheLeaderWithoutDelay(t *testing.T) {
+	for name, test := range map[string]struct{ isOverloaded, isAhead bool }{
+		"both followers were frozen": {}, "the other is overloaded": {isOverloaded: true}, "the overloaded one must lead": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.runFor(2 * catchUpPeriod)
+			c.nodes[2].isOverloaded = test.isOverloaded
+			c.now += 700 * time.Millisecond
+			c.runFor(time.Second)
+			c.nodes[1].isIsolated = test.isAhead
+			c.commitEntry(c.nodes[0], "a")
+			c.nodes[0].isIsolated, c.nodes[1].isIsolated = true, false
+			c.runFor(220 * time.Millisecond)
+			require.Equal(t, [2]bool{!test.isAhead, test.isAhead}, [2]bool{c.nodes[1].isLeading, c.nodes[2].isLeading})
+		})
+	}
+}

@@ -43,9 +43,9 @@ type testNode struct {
 
 	isLeading, isIsolated, isStalled, isStopping, isUnreadyToLead, isBacklogged bool
 	// otherLedCount is the number of other groups that the node leads.
-	otherLedCount             int
-	lateness                  *wire.Lateness
-	hasStartedBackoff, isBusy bool
+	otherLedCount                           int
+	lateness                                *wire.Lateness
+	hasStartedBackoff, isBusy, isOverloaded bool
 	// syncTime is the duration of a sync. syncingWrites run at syncEnd.
 	syncTime, syncEnd time.Duration
 	syncingWrites     []func()
@@ -177,7 +177,8 @@ func (n *testNode) CountLedGroups(node config.NodeID) int {
 func (n *testNode) GetLateness(node config.NodeID) *wire.Lateness {
 	return n.cluster.nodes[node].lateness
 }
-func (n *testNode) StartBackoff() { n.hasStartedBackoff = true }
+func (n *testNode) IsOverloaded() bool { return n.isOverloaded }
+func (n *testNode) StartBackoff()      { n.hasStartedBackoff = true }
 
 func (n *testNode) GetAvoidableStallShare() (share float64, isBusy bool) {
 	if !n.lateness.GetIsSlow() {

@@ -71,6 +71,7 @@ func TestOwnStallDelaysElectionUnlessReplicaIsCatchingUp(t *testing.T) {
 	for _, uptime := range []time.Duration{time.Second, 2 * catchUpPeriod} {
 		c := startCluster(t)
 		c.runFor(uptime)
+		c.nodes[1].isOverloaded, c.nodes[2].isOverloaded = true, true
 		c.now += 400 * time.Millisecond
 		c.runFor(time.Second)
 		c.nodes[0].isIsolated = true

@@ -75,6 +75,8 @@ func (t *latenessTable) GetLateness(node config.NodeID) *wire.Lateness {
 	return t.received[node]
 }
 
+func (t *latenessTable) IsOverloaded() bool { return t.meter.IsOverloaded() }
+
 func (t *latenessTable) StartBackoff() {
 	t.meter.StartBackoff()
 	t.updateReport()

@@ -62,6 +62,9 @@ var scenarioBugs = []plantedBug{
 	{"withdraw_without_capacity", "", []substitution{
 		{"core/withdrawal/planner.go", "work > utilization*", "work > 100*utilization*"},
 	}},
+	{"freezes_delay_elections", "", []substitution{
+		{"core/raftgroup/election.go", " && g.Node.IsOverloaded()", ""},
+	}},
 	{"hand_back_to_slow_node", "", []substitution{
 		{"core/raftgroup/leader_choice.go", "return g.isAvoided(preferred) && ", "return false && "},
 	}},
