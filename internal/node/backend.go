@@ -36,6 +36,8 @@ type backend struct {
 	mutex sync.Mutex
 	// accepted holds the submissions that expireRequests has not yet seen.
 	accepted []*submission
+	// nextAccepted is set while expireRequests has no submission. The next one closes it.
+	nextAccepted chan struct{}
 }
 
 // submission is one call of Submit. The event loop and the expiry goroutine race to answer each of its requests.
@@ -83,7 +85,10 @@ func (b *backend) Submit(requests []*wire.Request, receiveTime time.Time, done f
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.accepted = append(b.accepted, s)
+	if b.accepted = append(b.accepted, s); b.nextAccepted != nil {
+		close(b.nextAccepted)
+		b.nextAccepted = nil
+	}
 }
 
 // answerRequest passes the first response for a request to the caller of Submit, and ignores later ones.
@@ -138,16 +143,25 @@ func (s *submission) expireRequests(now time.Time) bool {
 	return true
 }
 
-// expireRequests enforces deadlines until ctx ends. A periodic scan is cheaper than a timer per request.
+// expireRequests enforces deadlines until ctx ends. A periodic scan is cheaper than a timer per request, and a node without clients needs none.
 func (b *backend) expireRequests(ctx context.Context) {
 	var pending []*submission
-	timing.RunPeriodically(ctx, expiryInterval, func() {
+	for timing.WaitFor(ctx, expiryInterval) {
 		b.mutex.Lock()
 		pending = append(pending, b.accepted...)
 		clear(b.accepted)
-		b.accepted = b.accepted[:0]
+		if b.accepted = b.accepted[:0]; len(pending) == 0 {
+			b.nextAccepted = make(chan struct{})
+		}
+		nextAccepted := b.nextAccepted
 		b.mutex.Unlock()
+		if nextAccepted != nil {
+			select {
+			case <-nextAccepted:
+			case <-ctx.Done():
+			}
+		}
 		now := time.Now()
 		pending = slices.DeleteFunc(pending, func(s *submission) bool { return s.expireRequests(now) })
-	})
+	}
 }

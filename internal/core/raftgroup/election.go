@@ -6,20 +6,25 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // Raft draws its election timeouts from crypto/rand, which would make runs irreproducible. So only a leader's Raft
 // clock ticks, and followers keep the timers below.
 const (
-	heartbeatInterval = 40 * time.Millisecond
+	// heartbeatInterval is below the 40 ms after which Linux acknowledges the last response with a packet of its own.
+	heartbeatInterval = 35 * time.Millisecond
+	// A leader shortens the interval by up to maxHeartbeatAdvance, until it is in phase with the node's other groups and shares their packets.
+	maxHeartbeatAdvance = 10 * time.Millisecond
 	// healthyStall is the longest stall of a healthy one-core machine.
 	healthyStall = 100 * time.Millisecond
 	// leaderTimeout is the silence after which a follower grants pre-votes. It campaigns one campaignStagger later for
 	// each follower up to itself in the placement, so that votes rarely split.
-	leaderTimeout   = heartbeatInterval + healthyStall
+	leaderTimeout   = heartbeatInterval + timing.TickInterval + healthyStall
 	campaignStagger = 30 * time.Millisecond
 	// quorumTimeout is the silence of a majority after which a leader steps down. It also limits a handover.
-	quorumTimeout = 480 * time.Millisecond
+	quorumTimeout = 490 * time.Millisecond
 	// maxTickStep limits what one tick adds to the silence, so that a replica's own stall does not count as the leader's.
 	maxTickStep = 40 * time.Millisecond
 	// An overloaded replica predicts that the leader is overloaded too, and it would lead no better. So it campaigns later, by twice the
@@ -112,7 +117,7 @@ func (g *Group) Tick(now time.Duration) {
 		g.resetElectionTimer()
 		g.heartbeats.sendDueHeartbeats(now, g.sendMessage)
 		if now >= g.timers.heartbeatTime {
-			g.timers.heartbeatTime = now + heartbeatInterval
+			g.timers.heartbeatTime = now + heartbeatInterval - min(now%heartbeatInterval, maxHeartbeatAdvance)
 			g.heartbeats.startInterval(now)
 			g.raft.Tick()
 			g.superviseFollowers()

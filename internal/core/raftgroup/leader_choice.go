@@ -21,7 +21,7 @@ const (
 	// lateLeaderDelay replaces it after a gap of lateHeartbeatGap between two heartbeats, if the leader's node leads two groups more. That
 	// node is becoming saturated, and then no longer sees any follower as eligible.
 	lateLeaderDelay  = 300 * time.Millisecond
-	lateHeartbeatGap = heartbeatInterval * 5 / 4
+	lateHeartbeatGap = heartbeatInterval + 2*timing.TickInterval
 )
 
 // handover is the last one that this replica began.

@@ -18,6 +18,8 @@ const (
 	// silenceTimeout is how long a peer may send nothing after a message to it, before its link is checked. A relay must be
 	// found well within link.UnreachableTimeout.
 	silenceTimeout = 300 * time.Millisecond
+	// announcementGrace is added to silenceTimeout for a wire.IsAnnouncement, since its receiver answers only one per second.
+	announcementGrace = time.Second
 	// The interval between two rounds of probes doubles from minProbeInterval to maxProbeInterval while nothing answers.
 	minProbeInterval, maxProbeInterval = 100 * time.Millisecond, 2 * time.Second
 	// relayProbeInterval is the interval while a relay is in use, and relayTimeout the silence after which that is given up.
@@ -49,7 +51,7 @@ type Network struct {
 
 type peer struct {
 	node config.NodeID
-	// unansweredTime is that of the first message to the peer since the last one arrived directly, or 0.
+	// unansweredTime is that of the first message to the peer since the last one arrived directly, or 0. It includes announcementGrace.
 	unansweredTime time.Duration
 	// activityTime is that of the last message to the peer, or through a relay from it.
 	activityTime time.Duration
@@ -85,9 +87,12 @@ func (n *Network) getPeer(node config.NodeID) *peer {
 
 // Send implements outbox.Network.
 func (n *Network) Send(to config.NodeID, bulk bool, payload []byte) {
-	target := n.getPeer(to)
-	if target.activityTime = n.turn.Now; target.unansweredTime == 0 {
-		target.unansweredTime = n.turn.Now
+	target, unansweredTime := n.getPeer(to), n.turn.Now
+	if wire.IsAnnouncement(payload) {
+		unansweredTime += announcementGrace
+	}
+	if target.activityTime = n.turn.Now; target.unansweredTime == 0 || unansweredTime < target.unansweredTime {
+		target.unansweredTime = unansweredTime
 	} else if n.turn.Now-target.unansweredTime >= silenceTimeout && !n.turn.IsGateway(to) {
 		// A gateway answers no notice. It checks the link itself when they are missing.
 		n.startCheck(target)

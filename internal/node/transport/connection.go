@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const tlsRecordSize = 16 << 10
@@ -35,11 +36,11 @@ type connection struct {
 	unverified *batch
 	// hasReceived belongs to the reading goroutine.
 	hasReceived bool
-	// sent and carriedPayload record activity since the last maintenance tick.
-	sent, carriedPayload atomic.Bool
+	// sent, carriedPayload and carriedMessage record activity since the last maintenance tick. A message is a payload that is no announcement.
+	sent, carriedPayload, carriedMessage atomic.Bool
 	// The maintenance goroutine counts ticks, not time, so a pause of this process does not count against its peers.
-	ticksInUse, ticksSinceReceive, ticksSinceSend, ticksSincePayload atomic.Int64
-	isClosed                                                         atomic.Bool
+	ticksInUse, ticksSinceReceive, ticksSinceSend, ticksSincePayload, ticksSinceMessage atomic.Int64
+	isClosed                                                                            atomic.Bool
 }
 
 func (c *connection) readFrames() {
@@ -52,17 +53,33 @@ func (c *connection) readFrames() {
 		}
 		c.link.observeReceive(c)
 		if len(payload) > 0 {
-			c.carriedPayload.Store(true)
+			c.observePayload(payload)
 			c.link.transport.options.Receive(c.link.peer, payload)
 		}
 	}
 }
 
+func (c *connection) observePayload(payload []byte) {
+	if c.carriedPayload.Store(true); !c.carriedMessage.Load() && !wire.IsAnnouncement(payload) {
+		c.carriedMessage.Store(true)
+	}
+}
+
+// getInitialTickCount returns the value at which a count of ticks restarts: a negative one after quietTickCount ticks without a message.
+func (c *connection) getInitialTickCount(quietTickCount int64) int64 {
+	if c.wireVersion >= version.V6 && c.ticksSinceMessage.Load() >= quietTickCount {
+		return -quietExtraTickCount
+	}
+	return 0
+}
+
 // encryptBatch appends the frames of batch to the socket's output. It blocks only if batch exceeds maxInlineBatchSize.
 func (c *connection) encryptBatch(batch batch) {
 	c.sent.Store(true)
-	if batch.size > frameHeaderSize*len(batch.payloads) {
-		c.carriedPayload.Store(true)
+	for _, payload := range batch.payloads {
+		if len(payload) > 0 {
+			c.observePayload(payload)
+		}
 	}
 	if err := writeFrames(c.writer, batch.payloads); err != nil {
 		c.close(err)
@@ -85,12 +102,13 @@ func (c *connection) checkLiveness(mayBeDormant bool) {
 	if c.isStandby() {
 		return
 	}
-	countTick(&c.ticksSinceSend, &c.sent)
-	countTick(&c.ticksSincePayload, &c.carriedPayload)
+	countTick(&c.ticksSincePayload, &c.carriedPayload, 0)
+	countTick(&c.ticksSinceMessage, &c.carriedMessage, 0)
+	countTick(&c.ticksSinceSend, &c.sent, c.getInitialTickCount(quietSendTickCount))
 	isCurrent := c.link.current.Load() == c
 	isDormant := mayBeDormant && isCurrent && c.ticksSincePayload.Load() >= dormantTickCount
 	if !isDormant {
-		countTick(&c.ticksSinceReceive, &c.socket.received)
+		countTick(&c.ticksSinceReceive, &c.socket.received, c.getInitialTickCount(quietReceiveTickCount))
 	}
 	if c.ticksInUse.Add(1)%standbyDialTickCount == 0 && c.isResponsive() {
 		c.link.ensureStandby()
@@ -106,11 +124,12 @@ func (c *connection) checkLiveness(mayBeDormant bool) {
 	}
 }
 
-func countTick(tickCount *atomic.Int64, active *atomic.Bool) {
+// countTick also raises a count that is below initialCount, so that the first message after a quiet time has the usual timeouts.
+func countTick(tickCount *atomic.Int64, active *atomic.Bool, initialCount int64) {
 	if active.Swap(false) {
-		tickCount.Store(0)
+		tickCount.Store(initialCount)
 	} else {
-		tickCount.Add(1)
+		tickCount.Store(max(tickCount.Load(), initialCount) + 1)
 	}
 }
 

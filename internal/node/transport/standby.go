@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
@@ -39,9 +40,10 @@ type probeToken [16]byte
 
 // prober holds the UDP socket, which has the address of the listener, and the live links' standbys.
 type prober struct {
-	socket   net.PacketConn
-	mutex    sync.Mutex
-	standbys map[probeToken]probeTarget
+	socket    net.PacketConn
+	mutex     sync.Mutex
+	standbys  map[probeToken]probeTarget
+	isProbing atomic.Bool
 }
 
 type probeTarget struct {
@@ -60,7 +62,6 @@ func (t *Transport) startProber() {
 	}
 	t.startPresenceProber()
 	go t.prober.receiveProbes(&t.presence)
-	go t.prober.sendProbes(t.context)
 }
 
 // addStandby makes a new standby of a live link known to the prober.
@@ -87,14 +88,27 @@ func (p *prober) listTargets() []probeTarget {
 	return slices.Collect(maps.Values(p.standbys))
 }
 
-func (p *prober) sendProbes(ctx context.Context) {
-	timing.RunPeriodically(ctx, probeInterval, func() {
-		for _, target := range p.listTargets() {
-			if target.connection.isStandby() && target.connection.link.needsConnection() {
-				_, _ = p.socket.WriteTo(append([]byte{probeRequest}, target.token[:]...), target.address)
+// startProbes runs at every maintenance tick, so the prober has a timer only while a link needs a connection.
+func (p *prober) startProbes(ctx context.Context) {
+	if !p.isProbing.Load() && p.sendProbes() {
+		p.isProbing.Store(true)
+		go func() {
+			defer p.isProbing.Store(false)
+			for hasSent := true; hasSent; {
+				hasSent = timing.WaitFor(ctx, probeInterval) && p.sendProbes()
 			}
+		}()
+	}
+}
+
+func (p *prober) sendProbes() (hasSent bool) {
+	for _, target := range p.listTargets() {
+		if target.connection.isStandby() && target.connection.link.needsConnection() {
+			_, _ = p.socket.WriteTo(append([]byte{probeRequest}, target.token[:]...), target.address)
+			hasSent = true
 		}
-	})
+	}
+	return hasSent
 }
 
 func (p *prober) receiveProbes(presence *presenceProber) {

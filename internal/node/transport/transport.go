@@ -29,7 +29,10 @@ const (
 	silenceTickCount    = 8
 	// In a large region, and with a gateway, a connection sends no keepalives after dormantTickCount ticks without a payload.
 	dormantTickCount = 2
-	idleTickCount    = int64(2 * time.Minute / maintenanceInterval)
+	// A connection is quiet while it carries at most announcements. It then sends and expects keepalives quietExtraTickCount ticks
+	// later, so the answers to the announcements replace them. Each end expects that before the other makes use of it.
+	quietReceiveTickCount, quietSendTickCount, quietExtraTickCount = 2, 4, 4
+	idleTickCount                                                  = int64(2 * time.Minute / maintenanceInterval)
 
 	liveQueueLimit = 16 << 20
 	bulkQueueLimit = 64 << 20
@@ -228,6 +231,7 @@ func (t *Transport) maintainConnections() {
 				connection.checkLiveness(peer.Region() == region && idleScale > 1 || cluster.IsGateway(peer) || cluster.IsGateway(t.options.Node))
 			}
 		}
+		t.prober.startProbes(t.context)
 		tickCount++
 	})
 }

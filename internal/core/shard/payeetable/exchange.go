@@ -101,6 +101,9 @@ func (e *Exchange) Tick() {
 	if replicaCount == 0 {
 		return // The node cannot lead.
 	}
+	if openedCount > 0 {
+		e.fetcher.observeOpening()
+	}
 	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
 	memorySize := e.turn.Tuning.MemorySize
 	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*accounts.AccountMemorySize))

@@ -14,6 +14,8 @@ import (
 const (
 	// pollInterval is the time between two requests of a node whose table is complete, whatever the number of shards.
 	pollInterval = 100 * time.Millisecond
+	// idlePollInterval replaces it once the node has seen no opening for idleDelay. A payee that is missing meanwhile costs a lookup.
+	idlePollInterval, idleDelay = 500 * time.Millisecond, 5 * time.Second
 	// Accounts are hashed to shards, so a page with importAccountCount accounts implies as many in every other shard. The
 	// next poll then follows after importPollInterval.
 	importAccountCount, importPollInterval = 32, 10 * time.Millisecond
@@ -41,6 +43,8 @@ type fetcher struct {
 	pages       []*wire.PayeePage
 	polledShard int
 	pollTime    time.Duration
+	// openingTime is when the node last had a new account, in the table or in a replica.
+	openingTime time.Duration
 }
 
 // cursor is the progress of the copy of one shard.
@@ -102,7 +106,9 @@ func (f *fetcher) sendRequests() {
 		f.requestedShards = slices.DeleteFunc(f.requestedShards, f.expireRequest)
 	}
 	if f.turn.Now >= f.pollTime {
-		f.pollTime = f.turn.Now + pollInterval
+		if f.pollTime = f.turn.Now + pollInterval; f.turn.Now-f.openingTime >= idleDelay {
+			f.pollTime = f.turn.Now + idlePollInterval
+		}
 		f.pollNextShard()
 	}
 	for ; len(f.dueShards) > 0 && len(f.requestedShards) < maxRequestCount; f.dueShards = f.dueShards[1:] {
@@ -110,6 +116,10 @@ func (f *fetcher) sendRequests() {
 			f.sendRequest(shard)
 		}
 	}
+}
+
+func (f *fetcher) observeOpening() {
+	f.openingTime, f.pollTime = f.turn.Now, min(f.pollTime, f.turn.Now+pollInterval)
 }
 
 // expireRequest reports whether the request for shard has timed out. The next one then goes to another follower.
@@ -176,6 +186,7 @@ func (f *fetcher) insertPage(page *wire.PayeePage) {
 	isNext := len(page.Accounts) > 0 && owner < len(progress.startKeys) && page.StartKey == progress.startKeys[owner]
 	if isNext && !f.isFull() {
 		f.observeClock(page.Clock)
+		f.observeOpening()
 		count, end := f.table.insertAccounts(page.Accounts, start)
 		progress.startKeys[owner], progress.insertedCount = uint32(end), progress.insertedCount+count
 		if count >= importAccountCount {
