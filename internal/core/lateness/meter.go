@@ -22,9 +22,10 @@ const (
 	// From busyCPUShare of a core, the work for a process's packets can exhaust the CPU quota of a one-core machine. Its host then
 	// freezes the machine for less than maxQuotaShare of the time.
 	busyCPUShare, maxQuotaShare = 0.35, 0.25
-	// Load explains a tick's delay if the process has run for overloadCPUShare of it, or if overloadTickShare of about the last
-	// tickSmoothing ticks were late, as on a core that many processes share.
-	overloadCPUShare, overloadTickShare, tickSmoothing = 0.125, 0.25, 16
+	// A node is overloaded if overloadTickShare of about its last tickSmoothing ticks were late, as on a core that many processes
+	// share. It is also after a tick that was late by overloadDelay, if the process has run for overloadCPUShare of that time.
+	overloadTickShare, tickSmoothing = 0.5, 16
+	overloadDelay, overloadCPUShare  = 100 * time.Millisecond, 0.125
 	// A backoff is twice the last one if it starts within backoffResetPeriodCount of that one's end.
 	minBackoffPeriodCount, maxBackoffPeriodCount, backoffResetPeriodCount = 120, 3840, 480
 )
@@ -93,7 +94,7 @@ func (m *Meter) ObserveTick(now time.Duration, tick Tick) (hasEndedPeriod bool) 
 	elapsed, cpuTime := now-m.tickTime, tick.CPUTime-m.cpuTime
 	lateTime := min(elapsed, max(0, tick.Delay-tickTolerance, tick.SyncAge-syncTolerance))
 	m.tickTime, m.cpuTime, m.tickStall = now, tick.CPUTime, 0
-	m.isOverloaded = float64(cpuTime) >= overloadCPUShare*float64(elapsed) || m.lateTickShare >= overloadTickShare
+	m.isOverloaded = m.lateTickShare >= overloadTickShare || tick.Delay >= overloadDelay && float64(cpuTime) >= overloadCPUShare*float64(elapsed)
 	if m.lateTickShare -= m.lateTickShare / tickSmoothing; tick.Delay > tickTolerance {
 		m.lateTickShare += 1.0 / tickSmoothing
 	}
@@ -129,7 +130,7 @@ func (m *Meter) summarizeStalledPeriods() (count int, mean shares) {
 // GetTickStall returns the delay of the last tick if a stall has caused it, and otherwise 0.
 func (m *Meter) GetTickStall() time.Duration { return m.tickStall }
 
-// IsOverloaded reports whether load explains the delay of the last tick, rather than an isolated freeze of the machine.
+// IsOverloaded reports whether load has delayed the last tick or most recent ones. An isolated freeze of the machine does not count.
 func (m *Meter) IsOverloaded() bool { return m.isOverloaded }
 
 // GetStallShare returns the share of the time that the node has lost to its machine.

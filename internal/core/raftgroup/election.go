@@ -27,9 +27,9 @@ const (
 	quorumTimeout = 490 * time.Millisecond
 	// maxTickStep limits what one tick adds to the silence, so that a replica's own stall does not count as the leader's.
 	maxTickStep = 40 * time.Millisecond
-	// An overloaded replica predicts that the leader is overloaded too, and it would lead no better. So it campaigns later, by twice the
-	// excess of its longest recent stall over healthyStall. A stall is forgotten at the rate of 1/stallDecay. One above maxStall is a fault,
-	// not load, and does not count. The leader's stalls never count: a healthy follower should replace it (journal/failover.md).
+	// The timeout of an overloaded replica, which would lead no better, grows by twice the excess of the longest recent stall over
+	// healthyStall. That of a healthy one does not: it should replace a leader that stalls (journal/failover.md). A stall is forgotten
+	// at the rate of 1/stallDecay. One above maxStall is a fault, not load, and does not count.
 	maxStall   = 800 * time.Millisecond
 	stallDecay = 64
 	// For catchUpPeriod after its start or such a fault, a replica applies a backlog, so its stalls predict no others.
@@ -43,10 +43,16 @@ type timers struct {
 	// silence is the time since the last message from a leader.
 	silence         time.Duration
 	campaignSilence time.Duration
-	// longestStall is the longest recent gap between this replica's ticks that Node.IsOverloaded explains.
+	// longestStall is the longest recent gap in the leader's messages, or between this replica's own ticks, while its node was overloaded.
 	longestStall    time.Duration
 	isStallExpected bool
 	catchUpEnd      time.Duration
+}
+
+func (g *Group) observeStall(stall time.Duration) {
+	if stall <= maxStall && g.Node.IsOverloaded() {
+		g.timers.longestStall = max(g.timers.longestStall, stall)
+	}
 }
 
 func (t *timers) getExtraTimeout() time.Duration {
@@ -77,6 +83,9 @@ func (g *Group) observeMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= g.GetTerm() {
+			if message.GetFrom() == g.state.Lead {
+				g.observeStall(g.timers.silence)
+			}
 			g.resetElectionTimer()
 		}
 	case raftpb.MsgPreVote:
@@ -84,7 +93,7 @@ func (g *Group) observeMessage(message *raftpb.Message) {
 		lastTerm, _ := g.log.Term(lastIndex)
 		isBehind := slices.Compare([]uint64{message.GetLogTerm(), message.GetIndex()}, []uint64{lastTerm, lastIndex}) < 0
 		if isBehind && message.GetTerm() > g.GetTerm() && g.state.RaftState == raft.StateFollower {
-			g.timers.campaignSilence = leaderTimeout - g.timers.getExtraTimeout()
+			g.timers.campaignSilence = leaderTimeout
 		}
 	case raftpb.MsgVote:
 		if message.GetTerm() > g.GetTerm() {
@@ -99,8 +108,8 @@ func (g *Group) Tick(now time.Duration) {
 	g.timers.longestStall -= elapsed / stallDecay
 	if stall := now - g.now; stall > maxStall {
 		g.timers.catchUpEnd = now + catchUpPeriod
-	} else if now >= g.timers.catchUpEnd && g.Node.IsOverloaded() {
-		g.timers.longestStall = max(g.timers.longestStall, stall)
+	} else if now >= g.timers.catchUpEnd {
+		g.observeStall(stall)
 	}
 	g.now = now
 	g.announceID()
@@ -127,7 +136,7 @@ func (g *Group) Tick(now time.Duration) {
 
 	g.timers.silence += elapsed
 	silence := g.timers.silence - g.timers.getExtraTimeout()
-	if g.timers.silence >= leaderTimeout && g.state.Lead != raft.None {
+	if silence >= leaderTimeout && g.state.Lead != raft.None {
 		_ = g.raft.ForgetLeader() // It cannot fail on a follower.
 	}
 	if silence >= g.timers.campaignSilence && g.isVoter(g.id) && g.machine.CanApply() && g.machine.IsReadyToLead() && !g.IsTailUncertain() {

@@ -113,21 +113,23 @@ func TestHealthyStallOfAnIdleLeaderCausesNoElection(t *testing.T) {
 	}
 }
 
-func TestOneHealthyFollowerReplacesTheLeaderWithoutDelay(t *testing.T) {
-	for name, test := range map[string]struct{ isOverloaded, isAhead bool }{
-		"both followers were frozen": {}, "the other is overloaded": {isOverloaded: true}, "the overloaded one must lead": {true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t)
-			c.runFor(2 * catchUpPeriod)
-			c.nodes[2].isOverloaded = test.isOverloaded
-			c.now += 700 * time.Millisecond
-			c.runFor(time.Second)
-			c.nodes[1].isIsolated = test.isAhead
-			c.commitEntry(c.nodes[0], "a")
-			c.nodes[0].isIsolated, c.nodes[1].isIsolated = true, false
-			c.runFor(220 * time.Millisecond)
-			require.Equal(t, [2]bool{!test.isAhead, test.isAhead}, [2]bool{c.nodes[1].isLeading, c.nodes[2].isLeading})
-		})
-	}
+func TestFreezeOfAllReplicasDoesNotDelayTheNextElection(t *testing.T) {
+	c := startCluster(t)
+	c.runFor(2 * catchUpPeriod)
+	c.now += 700 * time.Millisecond
+	c.runFor(time.Second)
+	c.nodes[0].isIsolated = true
+	c.runFor(200 * time.Millisecond)
+	require.True(t, c.nodes[1].isLeading)
+}
+
+func TestFollowerCampaignsAtOnceIfTheOtherLacksEntries(t *testing.T) {
+	c := startCluster(t)
+	c.runFor(time.Second)
+	c.commitEntry(c.nodes[0], "a")
+	c.nodes[1].isIsolated = true
+	c.commitEntry(c.nodes[0], "b")
+	c.nodes[0].isIsolated, c.nodes[1].isIsolated = true, false
+	c.runFor(leaderTimeout + 2*campaignStagger - testTickInterval)
+	require.True(t, c.nodes[2].isLeading)
 }

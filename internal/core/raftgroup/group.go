@@ -67,7 +67,7 @@ type Node interface {
 	// GetAvoidableStallShare returns the share of the time that this node loses to a slow machine. It is 0 if the machine is not
 	// slow, or if another would be as slow under the same load. isBusy means that the node's load may be the cause.
 	GetAvoidableStallShare() (share float64, isBusy bool)
-	// IsOverloaded reports whether load explains the delay of the current tick, rather than an isolated freeze of this machine.
+	// IsOverloaded reports whether load delays this node's ticks. An isolated freeze of its machine does not count.
 	IsOverloaded() bool
 	// StartBackoff is called when this node hands over a group because it is late.
 	StartBackoff()
