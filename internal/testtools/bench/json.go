@@ -61,9 +61,10 @@ type jsonConnection struct {
 }
 
 type paymentBody struct {
-	ID     string `json:"id"`
-	To     string `json:"to,omitempty"`
-	Amount int64  `json:"amount,string"`
+	ID         string `json:"id"`
+	To         string `json:"to,omitempty"`
+	Amount     int64  `json:"amount,string"`
+	Durability string `json:"durability,omitempty"`
 }
 
 // messageBody sends a request message as it is.
@@ -121,14 +122,18 @@ func (c *jsonConnection) closeConnection() {
 // encodeJSONRequest returns the path after accountsPath, and the body of a POST or nil for a GET.
 func encodeJSONRequest(operation *pb.Operation) (path string, content []byte, err error) {
 	var body any
+	var durability string
+	if requested := operation.GetDurability(); requested != pb.Durability_one_region {
+		durability = requested.String()
+	}
 	switch request := operation.GetRequest().(type) {
 	case *pb.Operation_Transfer:
 		transfer := request.Transfer
-		path, body = transfer.GetAccountId()+"/transfers", paymentBody{transfer.GetId(), transfer.GetTo(), transfer.GetAmount()}
+		path, body = transfer.GetAccountId()+"/transfers", paymentBody{transfer.GetId(), transfer.GetTo(), transfer.GetAmount(), durability}
 	case *pb.Operation_Deposit:
-		path, body = request.Deposit.GetAccountId()+"/deposits", paymentBody{request.Deposit.GetId(), "", request.Deposit.GetAmount()}
+		path, body = request.Deposit.GetAccountId()+"/deposits", paymentBody{request.Deposit.GetId(), "", request.Deposit.GetAmount(), durability}
 	case *pb.Operation_Withdraw:
-		path, body = request.Withdraw.GetAccountId()+"/withdrawals", paymentBody{request.Withdraw.GetId(), "", request.Withdraw.GetAmount()}
+		path, body = request.Withdraw.GetAccountId()+"/withdrawals", paymentBody{request.Withdraw.GetId(), "", request.Withdraw.GetAmount(), durability}
 	case *pb.Operation_CreateHold:
 		path, body = request.CreateHold.GetAccountId()+"/holds", messageBody{request.CreateHold}
 	case *pb.Operation_CaptureHold:

@@ -50,7 +50,7 @@ func TestDurabilityInTwoRegions(t *testing.T) {
 
 	var report bench.Report
 	require.NoError(t, json.Unmarshal(runCommand("bench", "--workload", "retail", "--accounts", "200", "--rate", "100", "--duration", "1s",
-		"--interface", "grpc", "--two-regions-share", "0.5", "--json"), &report))
+		"--interface", "json", "--two-regions-share", "0.5", "--json"), &report))
 	require.Positive(t, report.PerClass["two_regions"].ConfirmedCount)
 	require.Less(t, report.PerClass["two_regions"].PaymentCount, report.PaymentCount)
 	require.Zero(t, report.PerClass["two_regions"].LocalShare)

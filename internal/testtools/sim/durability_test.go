@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/longtests"
+	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 func (r *clockRun) parseDurableWrite(format string, arguments ...any) *pb.Operation {
@@ -135,4 +137,44 @@ func TestDurableWritesSurviveTheLossOfTheirRegion(t *testing.T) {
 		missing = slices.DeleteFunc(missing, func(name string) bool { return counters[name] > 0 })
 	}
 	require.Empty(t, missing)
+}
+
+var measuresDurability = flag.Bool("measure-durability", false, "print the simulated latency of payments with durability two_regions")
+
+func TestMeasureDurability(t *testing.T) {
+	if !*measuresDurability {
+		t.Skip("needs -measure-durability")
+	}
+	spec, err := workload.Load("peak")
+	require.NoError(t, err)
+	for _, isSingleCore := range []bool{false, true} {
+		for _, rate := range []float64{1, 3000} {
+			options := Options{Seed: 1, Workload: spec, AccountCount: 5000, Rate: rate, IsSingleCore: isSingleCore, RouteToLeaders: true}
+			r, latencies := startScriptedRun(t, options, func(*scenario) {}), [defaultRegionCount][]time.Duration{}
+			for _, name := range r.scenario.topology.Regions {
+				requests := []*pb.CreateAccountRequest{{Id: name + ".payer", OpeningBalance: 1 << 40}, {Id: name + ".payee"}}
+				for _, request := range requests {
+					request.Currency = "USD"
+					r.requireSuccess(r.getOwner(request.Id), &pb.Operation{Request: &pb.Operation_CreateAccount{CreateAccount: request}})
+				}
+			}
+			for index := range 300 {
+				region := index % defaultRegionCount
+				name := r.cluster.Regions[region].Name
+				request := &pb.TransferRequest{AccountId: name + ".payer", Id: r.mintOrderedID(region), To: name + ".payee", Amount: 1, Durability: pb.Durability_two_regions}
+				r.sendOperation(region, &pb.Operation{Request: &pb.Operation_Transfer{Transfer: request}}, "", time.Second, func(attempt checker.Attempt, result *pb.Result) {
+					require.Equal(t, pb.Status_confirmed, result.GetWrite().GetStatus())
+					latencies[region] = append(latencies[region], attempt.AnsweredAt-attempt.SentAt)
+				})
+				r.runLoad(r.random.drawUniform(150 * time.Millisecond))
+			}
+			r.client.waitForCalls()
+			line := fmt.Sprintf("single core %v, %v/s, p50 and maximum in ms:", isSingleCore, rate)
+			for region, values := range latencies {
+				slices.Sort(values)
+				line += fmt.Sprintf(" %s %.0f %.0f", r.cluster.Regions[region].Name, getQuantileMillis(values, 0.5), getQuantileMillis(values, 0.999))
+			}
+			t.Log(line)
+		}
+	}
 }
