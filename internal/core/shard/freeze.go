@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -11,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/core/waitqueue"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -67,13 +67,12 @@ type freezeTracker struct {
 	ledger   *ledger.Ledger
 	links    *link.Table
 	reply    call.ReplyFunc
-	waiters  []freezeWaiter
+	waiters  waitqueue.Queue[freezeWaiter]
 }
 
 type freezeWaiter struct {
 	operation *call.Operation
 	response  *wire.Response
-	replyTime time.Duration
 }
 
 // withholdReply takes over response if it confirms a freeze or unfreeze to a client and lists no regions yet.
@@ -81,31 +80,35 @@ func (t *freezeTracker) withholdReply(operation *call.Operation, response *wire.
 	if !confirmsFreezeChange(operation, response) || response.Regions != nil || operation.Caller.IsRegion {
 		return false
 	}
-	t.waiters = append(t.waiters, freezeWaiter{operation, response, min(t.clock.Now+link.UnreachableTimeout, operation.Deadline-replyMargin)})
+	t.waiters.AddItem(freezeWaiter{operation, response}, min(t.clock.Now+link.UnreachableTimeout, operation.Deadline-replyMargin))
 	return true
 }
 
 func (t *freezeTracker) handleTick() {
-	t.waiters = slices.DeleteFunc(t.waiters, func(waiter freezeWaiter) bool {
-		origin := int(waiter.response.Origin)
-		hasApplied := func(region int) bool {
-			return region == origin || t.ledger.History.GetMarker(region).Vector[origin] >= waiter.response.Timestamp
-		}
+	t.waiters.Poll(t.clock.Now, func(waiter freezeWaiter) bool {
 		for region := range t.topology.RegionCount {
-			if !hasApplied(region) && t.clock.Now < waiter.replyTime && t.links.GetState(region) != link.Unreachable {
+			if !t.hasApplied(region, waiter.response) && t.links.GetState(region) != link.Unreachable {
 				return false
 			}
 		}
-		regions := new(pb.RegionProgress)
-		for region := range t.topology.RegionCount {
-			if name := t.topology.Cluster.Regions[region].Name; hasApplied(region) {
-				regions.Applied = append(regions.Applied, name)
-			} else {
-				regions.Pending = append(regions.Pending, name)
-			}
-		}
-		waiter.response.Regions, waiter.operation.CrossRegion = regions, t.topology.RegionCount > 1
-		t.reply(waiter.operation, waiter.response)
+		t.sendReply(waiter)
 		return true
 	})
+}
+
+func (t *freezeTracker) hasApplied(region int, response *wire.Response) bool {
+	return region == int(response.Origin) || t.ledger.History.GetMarker(region).Vector[response.Origin] >= response.Timestamp
+}
+
+func (t *freezeTracker) sendReply(waiter freezeWaiter) {
+	regions := new(pb.RegionProgress)
+	for region := range t.topology.RegionCount {
+		if name := t.topology.Cluster.Regions[region].Name; t.hasApplied(region, waiter.response) {
+			regions.Applied = append(regions.Applied, name)
+		} else {
+			regions.Pending = append(regions.Pending, name)
+		}
+	}
+	waiter.response.Regions, waiter.operation.CrossRegion = regions, t.topology.RegionCount > 1
+	t.reply(waiter.operation, waiter.response)
 }

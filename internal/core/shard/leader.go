@@ -120,6 +120,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.expiry = holdExpiry{turn: context, ledger: state, proposer: l.proposer}
 	l.accountExpiry = accountExpiry{turn: context, ledger: state, proposer: l.proposer, batchesByAccount: map[postings.AccountKey]*expiryBatch{}}
 	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
+	l.freezes.waiters.OnExpiry = l.freezes.sendReply
 	l.coverage, l.durableCalls = newCoverageTracker(context, state, l.links, l.reply), map[callKey]bool{}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
