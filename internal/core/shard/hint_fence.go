@@ -6,6 +6,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/waitqueue"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -26,7 +27,7 @@ type hintFences struct {
 	// posted has the last hint that this leader has committed, by account and region.
 	posted map[hintTarget]postedHint
 	// waiters wait for the commit of a hint with a higher fence.
-	waiters []*call.Operation
+	waiters waitqueue.Queue[*call.Operation]
 }
 
 type hintTarget struct {
@@ -65,7 +66,7 @@ func (l *Leader) checkHintFence(operation *call.Operation, key postings.AccountK
 	for index := 0; index < len(l.proposed) && mayPost; index++ {
 		if other := l.proposed[index]; other.Hint != nil && other.Hint.Region == hint.Region && other.Account == operation.Account {
 			if other.Hint.GetFence() > fence {
-				l.hintFences.waiters = append(l.hintFences.waiters, operation)
+				l.hintFences.waiters.AddItem(operation, operation.Deadline)
 				return false
 			}
 			mayPost = other.Hint.GetFence() != 0 && other.Hint.GetFence() < fence
@@ -87,12 +88,4 @@ func (l *Leader) observePostedHint(operation *call.Operation, timestamp cut.Time
 }
 
 // resumeHintWaiters is called after each entry, once its writes have left l.proposed.
-func (l *Leader) resumeHintWaiters() {
-	waiters := l.hintFences.waiters
-	l.hintFences.waiters = nil
-	for _, operation := range waiters {
-		if !operation.IsExpired(l.turn.Now) {
-			l.proposeHint(operation)
-		}
-	}
-}
+func (l *Leader) resumeHintWaiters() { l.hintFences.waiters.ResumeAll(l.turn.Now, l.proposeHint) }
