@@ -8,6 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/shard/query"
+	"woodhaven.example/escrowdb/internal/core/waitqueue"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -17,9 +18,9 @@ type sessionReads struct {
 	replica *Replica
 	reader  *query.Reader
 	// entryWaiters lack a posting of this region, and cutWaiters a cut. The latter can be many, for as long as a partition lasts.
-	entryWaiters, cutWaiters []*call.Operation
+	entryWaiters, cutWaiters waitqueue.Queue[*call.Operation]
 	// gatewayReads wait for the next commit of this leader, if one is coming; see flush.
-	gatewayReads []*call.Operation
+	gatewayReads waitqueue.Queue[*call.Operation]
 	cutNumber    uint64
 	sweepTimer   timing.Timer
 }
@@ -37,7 +38,7 @@ func (s *sessionReads) serveCall(from call.Caller, received *wire.Call) {
 		Deadline: r.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond,
 	}
 	if r.leader != nil && r.turn.IsGateway(from.Node) {
-		s.gatewayReads = append(s.gatewayReads, operation)
+		s.gatewayReads.AddItem(operation, operation.Deadline)
 	} else {
 		s.serveRead(operation)
 	}
@@ -61,9 +62,9 @@ func (s *sessionReads) serveRead(operation *call.Operation) {
 	case !s.canAnswer():
 		s.declineRead(operation)
 	case !r.History.GetCut().Vector.Covers(new(cut.NewVector(operation.Token))):
-		s.cutWaiters = append(s.cutWaiters, operation)
+		s.cutWaiters.AddItem(operation, operation.Deadline)
 	case !s.hasPostings(operation.Session):
-		s.entryWaiters = append(s.entryWaiters, operation)
+		s.entryWaiters.AddItem(operation, operation.Deadline)
 	case !s.reader.DeferAccountRead(operation, s.replyWithAccount):
 		s.replyWithAccount(operation)
 	}
@@ -143,12 +144,8 @@ func (s *sessionReads) observeApplied() {
 	s.pollWaiters(&s.gatewayReads)
 }
 
-func (s *sessionReads) pollWaiters(list *[]*call.Operation) {
-	waiters := *list
-	*list = nil
-	for _, operation := range waiters {
-		s.serveRead(operation)
-	}
+func (s *sessionReads) pollWaiters(waiters *waitqueue.Queue[*call.Operation]) {
+	waiters.ResumeAll(s.replica.turn.Now, s.serveRead)
 }
 
 // handleTick drops the expired reads, and declines the others if the replica has fallen behind.
