@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -13,6 +12,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/shard/credit"
 	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/core/waitqueue"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -41,14 +41,13 @@ type cutTracker struct {
 	reportTime time.Duration
 	// dirtyReportCount is the number of reports sent for isDirty since the last cut was applied.
 	dirtyReportCount int
-	waiters          []cutWaiter
+	waiters          waitqueue.Queue[cutWaiter]
 }
 
 type cutWaiter struct {
-	operation *call.Operation
-	required  cut.Vector
-	number    uint64
-	resume    func()
+	required cut.Vector
+	number   uint64
+	resume   func()
 }
 
 func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
@@ -71,30 +70,24 @@ func (t *cutTracker) observeApplied() bool {
 		return false
 	}
 	t.appliedNumber, t.dirtyReportCount = t.ledger.History.GetCut().Number, 0
-	t.pollWaiters()
+	t.waiters.Poll(t.clock.Now, t.tryResume)
 	return true
 }
 
 // waitForCut calls resume once the applied cut covers required and has at least the given number.
 func (t *cutTracker) waitForCut(operation *call.Operation, required cut.Vector, number uint64, resume func()) {
-	waiter := cutWaiter{operation, required, number, resume}
-	if applied := t.ledger.History.GetCut(); applied.Number >= number && applied.Vector.Covers(&required) {
-		resume()
-	} else if !operation.IsExpired(t.clock.Now) {
-		t.waiters = append(t.waiters, waiter)
+	if waiter := (cutWaiter{required, number, resume}); !t.tryResume(waiter) {
+		t.waiters.AddItem(waiter, operation.Deadline)
 	}
 }
 
-func (t *cutTracker) pollWaiters() {
-	waiters := t.waiters
-	t.waiters = nil
-	for _, waiter := range waiters {
-		t.waitForCut(waiter.operation, waiter.required, waiter.number, waiter.resume)
+func (t *cutTracker) tryResume(waiter cutWaiter) bool {
+	applied := t.ledger.History.GetCut()
+	isCovered := applied.Number >= waiter.number && applied.Vector.Covers(&waiter.required)
+	if isCovered {
+		waiter.resume()
 	}
-}
-
-func (t *cutTracker) dropExpiredWaiters() {
-	t.waiters = slices.DeleteFunc(t.waiters, func(waiter cutWaiter) bool { return waiter.operation.IsExpired(t.clock.Now) })
+	return isCovered
 }
 
 func (t *cutTracker) flush() {

@@ -206,7 +206,7 @@ func (l *Leader) fillStatus(region int, status *wire.LinkStatus) {
 // sweepWaiters expires or repeats the work for which no event has arrived.
 func (l *Leader) sweepWaiters() {
 	l.creditBarrier.PollWaiters()
-	l.cuts.dropExpiredWaiters()
+	l.cuts.waiters.ExpireItems(l.turn.Now)
 	l.forwarder.SweepCalls()
 	l.expiry.isBlocked = false
 }
