@@ -11,6 +11,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/waitqueue"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -50,7 +51,7 @@ type Barrier struct {
 	// ticketCount counts the tickets for the next barrier.
 	ticketCount int
 	peers       []barrierPeer
-	waiters     []ownerWaiter
+	waiters     waitqueue.Queue[ownerWaiter]
 }
 
 type barrierPeer struct {
@@ -299,7 +300,7 @@ func (b *Barrier) AwaitOwner(operation *call.Operation, accountID string, resume
 	operation.CrossRegion = true
 	ticket := b.IssueTicket()
 	b.RequestBarrier(ticket)
-	b.waiters = append(b.waiters, ownerWaiter{operation, accountID, ticket, resume})
+	b.waiters.AddItem(ownerWaiter{operation, accountID, ticket, resume}, operation.Deadline)
 }
 
 // PollAnswers takes note of covered answers, and resumes the operations that have passed. It calls onCovered first if a
@@ -310,21 +311,19 @@ func (b *Barrier) PollAnswers(onCovered func()) {
 		b.links.ObserveCut(peer, applied)
 		b.recordCoveredAnswers(&b.peers[peer], applied, onCovered)
 	}
-	waiters := b.waiters
-	b.waiters = nil
-	for _, waiter := range waiters {
+	b.waiters.Poll(b.turn.Now, func(waiter ownerWaiter) bool {
 		owner := b.turn.GetOwner(waiter.accountID)
 		switch state := b.getPeerState(waiter.ticket, owner); {
-		case waiter.operation.IsExpired(b.turn.Now):
 		case state == peerCovered:
 			waiter.resume()
 		case state != peerPending || b.links.GetState(owner) == link.Unreachable: // The failure is retryable, so it need not wait.
 			b.reply(waiter.operation, call.NewUnreachableFailure(waiter.accountID))
 		default:
-			b.waiters = append(b.waiters, waiter)
 			b.RequestBarrier(waiter.ticket)
+			return false
 		}
-	}
+		return true
+	})
 }
 
 func (b *Barrier) recordCoveredAnswers(peer *barrierPeer, applied cut.Timestamp, onCovered func()) {
