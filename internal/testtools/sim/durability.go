@@ -59,10 +59,14 @@ type durableLoss struct {
 	isLost   bool
 }
 
-func (s *simulation) loseRegionAfterDurableReply() {
-	l := &durableLoss{regionLoss: regionLoss{
-		restoreWorkload: restoreWorkload{s: s, region: s.random.IntN(len(s.regions)), budgets: map[string]int64{}}, balances: map[string]int64{},
+func (s *simulation) newDurableLoss(region int) *durableLoss {
+	return &durableLoss{regionLoss: regionLoss{
+		restoreWorkload: restoreWorkload{s: s, region: region, budgets: map[string]int64{}}, balances: map[string]int64{},
 	}}
+}
+
+func (s *simulation) loseRegionAfterDurableReply() {
+	l := s.newDurableLoss(s.random.IntN(len(s.regions)))
 	isInCatchUp := s.random.drawChance(0.7)
 	s.logger.Info("loss after a durable reply", "region", l.region, "is_in_catch_up", isInCatchUp)
 	l.runRound([]*replayedWrite{l.newOpening(l.region), l.newOpening(l.region), l.newOpening((l.region + 1) % len(s.regions))})
@@ -88,7 +92,11 @@ func (s *simulation) loseRegionAfterDurableReply() {
 		}
 	}
 	l.writeUntilLoss(append(retries, l.drawRound()...), drawElement(s.random, 1, 1, 1+s.random.IntN(20)))
+	l.restoreAndCheck()
+}
 
+func (l *durableLoss) restoreAndCheck() {
+	s := l.s
 	l.report, _ = s.restoreRegion(l.region, nil)
 	s.counters["sim_durable_losses"]++
 	s.counters["sim_durable_loss_summarized_periods"] += uint64(len(l.report.SummarizedPeriods))
@@ -178,7 +186,9 @@ func (l *durableLoss) sumEntries(region int, accountID, paymentID string) (sum i
 					sum += entry.GetAmount()
 				}
 			}
-			return sum
+			if request.PageToken = page.GetNextPageToken(); request.PageToken == "" {
+				return sum
+			}
 		} else if l.s.now > deadline {
 			requireRestoreStep(err)
 		}

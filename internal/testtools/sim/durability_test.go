@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/longtests"
@@ -116,6 +118,39 @@ func TestDurableWritesOfACutOffRegionAreBounded(t *testing.T) {
 	require.Zero(t, countsByCode[codes.OK])
 }
 
+// Only the payee's shard lags enough for a net change. A transfer from the partition must wait for its backfill, and a later one must not.
+func TestDurableTransferSurvivesALossDuringThePayeesBackfill(t *testing.T) {
+	for name, isRetry := range map[string]bool{"retry": true, "new": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newClockRun(t, 2, func(s *scenario) { s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 8<<10, time.Nanosecond })
+			r.openAccounts()
+			require.NotEqual(t, ids.GetShard("us.payer", r.cluster.ShardCount), ids.GetShard("us.shop", r.cluster.ShardCount))
+			l := r.newDurableLoss(regionUS)
+			transfer := l.newWrite("us.payer")
+			transfer.addPayee("us.shop", 7)
+			transfer.operation.Request = &pb.Operation_Transfer{Transfer: &pb.TransferRequest{AccountId: "us.payer", Id: transfer.id, Payees: transfer.payees}}
+			l.changeIsolation(1)
+			r.runFor(2 * time.Second)
+			var deposits []*pb.Operation
+			for range 1000 {
+				request := &pb.DepositRequest{AccountId: "us.shop", Id: r.newID(regionUS), Amount: 1, Metadata: map[string]string{"note": strings.Repeat("x", 1000)}}
+				deposits = append(deposits, &pb.Operation{Request: &pb.Operation_Deposit{Deposit: request}})
+			}
+			if (blockingCluster{r.simulation}).Execute(regionUS, deposits); isRetry {
+				l.runWrites([]*replayedWrite{transfer})
+			}
+			r.runFor(time.Second)
+			l.changeIsolation(-1)
+			require.NotNil(t, r.waitForCounterIncrease("nets_staged"))
+			require.NoError(t, r.catchFailure(func() {
+				l.writeUntilLoss([]*replayedWrite{transfer}, 1)
+				l.restoreAndCheck()
+			}))
+			require.Equal(t, isRetry, len(l.report.SummarizedPeriods) == 0, "the backfill has ended before the answer")
+		})
+	}
+}
+
 func runDurableLossAlone(seed uint64) (map[string]uint64, error) {
 	s := newSimulation(Options{Seed: seed})
 	return s.counters, s.catchFailure(func() {
@@ -130,13 +165,11 @@ func runDurableLossAlone(seed uint64) (map[string]uint64, error) {
 
 func TestDurableWritesSurviveTheLossOfTheirRegion(t *testing.T) {
 	t.Parallel()
-	missing := []string{"sim_durable_survivors", "sim_durable_loss_summarized_periods"}
-	for seed := uint64(1); seed <= *restoreSeedCount || len(missing) > 0 && seed <= 100; seed++ {
+	for seed := uint64(1); seed <= *restoreSeedCount; seed++ {
 		counters, err := runDurableLossAlone(seed)
 		require.NoError(t, err, "seed %d", seed)
-		missing = slices.DeleteFunc(missing, func(name string) bool { return counters[name] > 0 })
+		require.Positive(t, counters["sim_durable_survivors"])
 	}
-	require.Empty(t, missing)
 }
 
 var measuresDurability = flag.Bool("measure-durability", false, "print the simulated latency of payments with durability two_regions")
