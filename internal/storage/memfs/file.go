@@ -3,6 +3,7 @@ package memfs
 import (
 	"bytes"
 	"io"
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -28,6 +29,9 @@ type undoRecord struct {
 }
 
 func (n *inode) resize(size int) {
+	if size > cap(n.data) { // append grows by a quarter, and would copy a write-ahead log's segment four times over.
+		n.data = append(make([]byte, 0, 1<<bits.Len(uint(size-1))), n.data...)
+	}
 	n.data = append(n.data[:min(size, len(n.data))], make([]byte, max(size-len(n.data), 0))...)
 }
 

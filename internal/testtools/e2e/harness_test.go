@@ -6,7 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +21,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 const (
@@ -44,8 +44,11 @@ func TestMain(m *testing.M) {
 	if testing.Short() {
 		return
 	}
-	var err error
-	if workDirectory, err = os.MkdirTemp("", "escrowdb-e2e-"); err != nil {
+	err := longtests.LeaveToSubpackage(longtests.EndToEndPattern)
+	if err == nil {
+		workDirectory, err = os.MkdirTemp("", "escrowdb-e2e-")
+	}
+	if err != nil {
 		fmt.Println(err)
 		os.Exit(1)
 	}
@@ -60,12 +63,8 @@ func TestMain(m *testing.M) {
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {
-	// The test cache does not see the inputs of `go build`. It does see directories that a test lists.
-	for _, directory := range []string{"api", "client", "cmd", "internal"} {
-		err := filepath.WalkDir(filepath.Join(moduleRoot, directory), func(_ string, _ fs.DirEntry, err error) error { return err })
-		if err != nil {
-			return "", err
-		}
+	if err := longtests.ListSources(moduleRoot); err != nil {
+		return "", err
 	}
 	path := filepath.Join(workDirectory, "escrowdb")
 	if output, err := exec.Command("go", "build", "-o", path, moduleRoot+"/cmd/escrowdb").CombinedOutput(); err != nil {
