@@ -18,7 +18,10 @@ func AppendMessage(destination []byte, message proto.Message) (encoded []byte, i
 	fields := reflected.Descriptor().Fields()
 	e := encoder{output: append(destination, '{')}
 	for index := 0; index < fields.Len() && !e.isDeclined; index++ {
-		if field := fields.Get(index); field.ContainingOneof() == nil || reflected.Has(field) {
+		if field := fields.Get(index); field.IsList() { // Get would allocate an empty list.
+			e.appendName(field.TextName())
+			e.output, e.isDeclined = append(e.output, "[]"...), reflected.Has(field)
+		} else if field.ContainingOneof() == nil || reflected.Has(field) {
 			e.appendName(field.TextName())
 			e.appendValue(field, reflected.Get(field))
 		}
@@ -59,8 +62,6 @@ func (e *encoder) appendName(name string) {
 
 func (e *encoder) appendValue(field protoreflect.FieldDescriptor, value protoreflect.Value) {
 	switch kind := field.Kind(); {
-	case field.IsList():
-		e.output, e.isDeclined = append(e.output, "[]"...), value.List().Len() > 0
 	case kind == protoreflect.Fixed64Kind:
 		e.appendString(strconv.FormatUint(value.Uint(), 10))
 	case kind == protoreflect.StringKind:
