@@ -62,7 +62,8 @@ func (q *Queue[T]) Poll(now time.Duration, tryFinish func(item T) bool) {
 		if unused = q.entries; len(unused) == 0 || firstDeadline < q.firstDeadline {
 			q.firstDeadline = firstDeadline
 		}
-		q.entries = append(polled[:keptCount], unused...)
+		q.entries = polled[:keptCount]
+		q.entries = append(q.entries, unused...)
 		clear(unused)
 	}
 	if cap(unused) <= maxSpareCapacity {
