@@ -77,7 +77,7 @@ func (s *simulation) followLeaders() {
 			} else if routed.pausedUntil > s.now {
 				continue
 			}
-			if leader := routed.process.host.Leaders[shard]; leader.Term != 0 && leader.Node != routed.id {
+			if leader := routed.process.host.Leaders[shard]; leader.Term != 0 && leader.Node != routed.id && home.nodes[leader.Node.Index()].process != nil {
 				s.scheduleAfter(2*s.drawHopDelay(), func() {
 					s.scheduleAfter(max(0, routed.pausedUntil-s.now)+s.drawHopDelay(), func() {
 						if index := slices.Index(replicas, leader.Node); index >= 0 {
