@@ -1,12 +1,16 @@
 package config
 
-import "slices"
+import (
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/base/version"
+)
 
 // placeInitialGroups returns the replicas of every Raft group of a region in a new cluster: the shards at indexes
 // 0 to ShardCount-1, and the coordinator at index ShardCount. A group has ReplicaCount replicas in different zones,
 // and element 0 is its preferred leader. Replicas and leaders are spread as evenly as the zone sizes permit.
 //
-// The result depends only on the configuration. Stored data relies on it, so the algorithm must not change.
+// The result depends only on the configuration. Stored data relies on the members of each group, so their choice must not change.
 func (c *Cluster) placeInitialGroups(region int) [][]NodeID {
 	zones := c.Regions[region].groupByZone()
 	replicaCounts := make([]int, len(c.Regions[region].Nodes))
@@ -14,6 +18,9 @@ func (c *Cluster) placeInitialGroups(region int) [][]NodeID {
 	groups := placeReplicas(region, zones, replicaCounts, c.ShardCount)
 	groups = append(groups, placeReplicas(region, zones, replicaCounts, 1)...)
 	chooseLeaders(groups, len(replicaCounts))
+	if last := len(groups) - 1; c.ClusterVersion >= version.V6 {
+		c.Regions[region].spreadLeadersOverZones(groups[:last], groups[last][0])
+	}
 	return groups
 }
 

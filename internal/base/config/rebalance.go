@@ -129,7 +129,7 @@ func (c *Cluster) balanceShardLeaders(regionIndex int) (isChanged bool) {
 	for index := range placement {
 		placement[index] = placement[index][:ReplicaCount]
 	}
-	sumSquaredLoads := func() (sum int) {
+	sumSquaredLoads := func(placement [][]NodeID) (sum int) {
 		loads := make([]int, len(region.Nodes))
 		for _, nodes := range placement {
 			sum += 2*loads[nodes[0].Index()] + 1
@@ -137,8 +137,14 @@ func (c *Cluster) balanceShardLeaders(regionIndex int) (isChanged bool) {
 		}
 		return sum
 	}
-	previousSum := sumSquaredLoads()
-	if chooseLeaders(placement, len(region.Nodes)); sumSquaredLoads() >= previousSum {
+	previousSum, balanced := sumSquaredLoads(placement), make([][]NodeID, len(placement))
+	for index, nodes := range placement {
+		balanced[index] = slices.Clone(nodes)
+	}
+	if chooseLeaders(balanced, len(region.Nodes)); sumSquaredLoads(balanced) < previousSum {
+		placement, isChanged = balanced, true
+	}
+	if !region.spreadLeadersOverZones(placement, c.PlaceGroups(regionIndex)[len(placement)][0]) && !isChanged {
 		return false
 	}
 	for group, nodes := range placement {
