@@ -124,6 +124,7 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	if g.IsRaftLeader() {
 		g.resetElectionTimer()
+		g.releaseAppends()
 		g.heartbeats.sendDueHeartbeats(now, g.sendMessage)
 		if now >= g.timers.heartbeatTime {
 			g.timers.heartbeatTime = now + heartbeatInterval - min(now%heartbeatInterval, maxHeartbeatAdvance)

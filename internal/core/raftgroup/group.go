@@ -130,6 +130,7 @@ type Group struct {
 	checkpoints   checkpointState
 	transfer      transferState
 	pacedCopy     pacedCopy
+	catchUp       pacedAppends
 	membership    membershipState
 	announcements announcements
 	warmUp        warmUpReports
@@ -159,7 +160,7 @@ func Start(options Options, stored *Stored, machine StateMachine, now time.Durat
 		HeartbeatTick: 1, ElectionTick: int(quorumTimeout / heartbeatInterval),
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 256, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 1 << 20,
+		MaxSizePerMsg: maxAppendSize, MaxInflightMsgs: 256, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 1 << 20,
 	})
 	// The preferred leader campaigns at once, which saves a handover later. Pre-votes do not disturb a running leader.
 	if g.resetElectionTimer(); g.Placement[0] == g.Self {
@@ -208,6 +209,7 @@ func (g *Group) Propose(entry []byte) bool {
 		return false
 	}
 	g.reads.attachToEntry()
+	g.catchUp.observeProposal(len(entry))
 	return true
 }
 
@@ -239,6 +241,7 @@ func (g *Group) setState(state raft.SoftState) {
 	}
 	g.state, g.heartbeats, g.warmUp.timer = state, heartbeatFilter{}, timing.Timer{}
 	clear(g.snapshotReceivers)
+	g.catchUp = pacedAppends{}
 }
 
 func (g *Group) dispatchMessages(messages []*raftpb.Message) {
@@ -283,8 +286,12 @@ func (g *Group) setLeading(leading bool) {
 func (g *Group) sendMessage(message *raftpb.Message) {
 	if message.GetTo() == g.id {
 		g.stepRaft(message)
-		return
+	} else if !g.holdAppend(message) {
+		g.sendUnheldMessage(message)
 	}
+}
+
+func (g *Group) sendUnheldMessage(message *raftpb.Message) {
 	if !g.heartbeats.admitMessage(message, g.now) {
 		return
 	}

@@ -14,7 +14,8 @@ import (
 const historyStepSize = 64 << 10
 
 // pacedCopy is the state of a snapshot transfer that runs as background work at both ends. That applies to the learner of a
-// group that still has three voters. Any other receiver may be needed for the majority, and fetches at full speed.
+// group that still has three voters. Any other receiver may be needed for the majority, so only its sender is paced, and only while
+// it is not needed.
 type pacedCopy struct {
 	isEnabled, isActive, isOutrun bool
 	// previousLag is the number of entries between the last two snapshots, or 0.

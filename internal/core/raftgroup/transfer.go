@@ -70,6 +70,9 @@ func (g *Group) continueTransfer() {
 	case g.IsCopyPaced():
 		transfer.dueRequest = missing
 	default:
+		if g.pacedCopy.isEnabled && !g.pacedCopy.isOutrun {
+			missing.RemainingSize = historyChunkSize // The sender paces it, unless it needs this replica.
+		}
 		g.requestHistory(missing)
 	}
 }
@@ -85,6 +88,9 @@ func (g *Group) requestHistory(request *wire.LogChunk) {
 
 // ServeHistory answers another replica's request for history.
 func (g *Group) ServeHistory(from config.NodeID, request *wire.LogChunk) {
+	if g.IsRaftLeader() && g.isVoter(g.getCurrentID(from)) && !g.hasQuorumWithout(from) {
+		request.RemainingSize = 0
+	}
 	if request.RemainingSize > 0 {
 		g.pacedCopy.request, g.pacedCopy.requester = request, from
 	} else {

@@ -111,12 +111,14 @@ func (n *node) runAfterWork(cost time.Duration, run func()) {
 	}
 }
 
-// runAfterMessage is runAfterWork for sending or receiving payload.
-func (n *node) runAfterMessage(payload []byte, run func()) {
+// runAfterMessage is runAfterWork for sending or receiving payload. A leader that sends committed entries has made and applied them before.
+func (n *node) runAfterMessage(payload []byte, isSender bool, run func()) {
 	cost := packetCost + time.Duration(len(payload))*messageByteCost
 	if envelope := new(wire.Envelope); n.processor != nil && envelope.UnmarshalVTUnsafe(payload) == nil {
 		for _, message := range envelope.RaftMessages {
-			cost += time.Duration(message.SizeVT()) * entryByteCost
+			if count := len(message.Entries); !isSender || count == 0 || message.Entries[count-1].Index > message.Commit {
+				cost += time.Duration(message.SizeVT()) * entryByteCost
+			}
 		}
 	}
 	n.runAfterWork(cost, run)

@@ -367,7 +367,7 @@ func (p *process) Send(to config.NodeID, bulk bool, payload []byte) {
 	if receiver.process != nil {
 		receiver.process.nextCost += time.Duration(len(payload)) * p.s.scenario.byteCost
 	}
-	p.runAfterMessage(payload, func() { p.s.network.sendMessage(message{p.node, receiver, payload}, bulk) })
+	p.runAfterMessage(payload, true, func() { p.s.network.sendMessage(message{p.node, receiver, payload}, bulk) })
 }
 
 // Elapsed implements replica.Clock.

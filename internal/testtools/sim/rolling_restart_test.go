@@ -10,21 +10,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/operator/admin"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 var (
 	outageSeed        = flag.Uint64("outage.seed", 0, "seed of TestMeasureOutages, which 0 skips")
-	outageRegionCount = flag.Int("outage.regions", defaultRegionCount, "regions of TestMeasureOutages, each with 12,000 payments/s on average")
+	outageRegionCount = flag.Int("outage.regions", defaultRegionCount, "regions of TestMeasureOutages, each with 3,000 payments/s per shard on average")
+	outageShardCount  = flag.Int("outage.shards", 4, "shards of TestMeasureOutages, each on three nodes")
+	outageDowntime    = flag.Duration("outage.downtime", 6*time.Second, "time from a node's stop to its start in TestMeasureOutages")
 	outageLogs        = flag.Bool("outage.log", false, "print the nodes' logs in TestMeasureOutages")
 )
 
-const (
-	// onTimeWindow is the period over which a planned outage must keep on_time_share at 0.96.
-	onTimeWindow = 5 * time.Second
-	// restartDowntime is the time from a node's stop to its start, which stands for the load of a large shard.
-	restartDowntime = 2 * time.Second
-)
+// onTimeWindow is the period over which a planned outage must keep on_time_share at 0.96.
+const onTimeWindow = 5 * time.Second
 
 // startPeak runs peak on one-core machines with CPU costs, until the rights of the hot account are placed.
 func startPeak(t *testing.T, options Options) *scriptedRun {
@@ -41,15 +41,16 @@ func startPeak(t *testing.T, options Options) *scriptedRun {
 	return run
 }
 
-// isRecovered is the condition for which `cluster restart` waits, as far as one node shows it.
-func (n *node) isRecovered() bool {
-	status := n.getStatus()
-	for _, replica := range status.GetReplicas() {
-		if replica.Role != "leader" && replica.Role != "follower" {
-			return false
+// runLoadUntilHealthy waits for the condition of `cluster restart`.
+func (r *scriptedRun) runLoadUntilHealthy(region int) {
+	check, statuses := admin.HealthCheck{Cluster: r.cluster, Region: region}, map[string]*pb.NodeStatus{}
+	for deadline := r.now + recoveryTimeout; check.FindUnmetCondition(statuses) != ""; {
+		require.Less(r.t, r.now, deadline, check.FindUnmetCondition(statuses))
+		r.runLoad(statusPollInterval)
+		for _, target := range r.regions[region].servers {
+			statuses[target.name] = target.getStatus()
 		}
 	}
-	return status.GetReady()
 }
 
 // stopAfterDrain follows the phases of a node's shutdown under load: the handover, the time for clients to reroute, and its last calls.
@@ -69,14 +70,12 @@ func (r *scriptedRun) stopAfterDrain(target *node) {
 }
 
 // restartInTurn restarts each of targets gracefully under load, as `cluster restart` does.
-func (r *scriptedRun) restartInTurn(targets []*node) {
+func (r *scriptedRun) restartInTurn(targets []*node, downtime time.Duration) {
 	for _, target := range targets {
 		r.stopAfterDrain(target)
-		r.runLoad(restartDowntime)
+		r.runLoad(downtime)
 		target.startProcess()
-		for r.runLoad(statusPollInterval); !target.isRecovered(); {
-			r.runLoad(statusPollInterval)
-		}
+		r.runLoadUntilHealthy(target.id.Region())
 	}
 	r.runLoad(3 * time.Second)
 }
@@ -119,16 +118,17 @@ func TestMeasureOutages(t *testing.T) {
 	}
 	for name, runOutage := range map[string]func(r *scriptedRun){
 		"restart": func(r *scriptedRun) {
-			r.restartInTurn(r.regions[regionUS].servers[:4])
+			r.restartInTurn(r.regions[regionUS].servers[:3], *outageDowntime)
 		},
-		"zone": func(r *scriptedRun) { r.loseZone(onTimeWindow) },
+		"zone": func(r *scriptedRun) { r.loseZone(*outageDowntime) },
 	} {
-		for path, gatewayCount := range map[string]int{"direct": 0, "gateways": 18} {
+		for path, gatewayCount := range map[string]int{"direct": 0, "gateways": 3 * *outageShardCount} {
 			t.Run(name+"_"+path, func(t *testing.T) {
 				t.Parallel()
+				groupCount := *outageRegionCount * *outageShardCount
 				options := Options{
-					Seed: *outageSeed, AccountCount: 80_000 * *outageRegionCount, Rate: 12_000 * float64(*outageRegionCount), RegionCount: *outageRegionCount,
-					NodeCount: 12, GatewayCount: gatewayCount, ClientCount: max(1, 200*min(gatewayCount, 1)),
+					Seed: *outageSeed, AccountCount: 20_000 * groupCount, Rate: 3000 * float64(groupCount), RegionCount: *outageRegionCount,
+					ShardCount: *outageShardCount, NodeCount: 3 * *outageShardCount, GatewayCount: gatewayCount, ClientCount: max(1, 200*min(gatewayCount, 1)),
 				}
 				if *outageLogs {
 					options.Log = os.Stderr
@@ -136,10 +136,29 @@ func TestMeasureOutages(t *testing.T) {
 				run := startPeak(t, options)
 				startTime := run.now
 				runOutage(run)
+				run.client.waitForCalls()
+				run.resolveOutcomes()
 				run.finishRun()
+				run.logSlowPayments()
 				run.findWorstWindow(startTime-time.Second, -1)
 				run.findWorstWindow(startTime-time.Second, regionUS)
 			})
 		}
 	}
+}
+
+// logSlowPayments reports the payments that waited for another region, by the second in which they were sent.
+func (r *scriptedRun) logSlowPayments() {
+	latencies := make([][]time.Duration, r.samples[len(r.samples)-1].sentAt/time.Second+1)
+	for _, sample := range r.samples {
+		if second := sample.sentAt / time.Second; sample.isCrossRegion {
+			latencies[second] = append(latencies[second], sample.latency)
+		}
+	}
+	series := ""
+	for _, sorted := range latencies {
+		slices.Sort(sorted)
+		series += fmt.Sprintf(" %.0f/%.0f", getQuantileMillis(sorted, 0.5), getQuantileMillis(sorted, 0.99))
+	}
+	r.t.Logf("timeouts=%d cross_region_p50/p99_ms:%s", r.sumCounter("timeouts"), series)
 }
