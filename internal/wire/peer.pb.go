@@ -2004,7 +2004,9 @@ type Call struct {
 	TimeoutMs uint32   `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	Request   *Request `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
 	// Set for a sample of the clients' calls. Cluster version 6.
-	Times         *CallTimes `protobuf:"bytes,11,opt,name=times,proto3" json:"times,omitempty"`
+	Times *CallTimes `protobuf:"bytes,11,opt,name=times,proto3" json:"times,omitempty"`
+	// In a repeated call, the time since its start. A debit keeps its priority with a new leader. Cluster version 6.
+	WaitedMs      uint32 `protobuf:"varint,12,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2072,6 +2074,13 @@ func (x *Call) GetTimes() *CallTimes {
 		return x.Times
 	}
 	return nil
+}
+
+func (x *Call) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 // CallTimes holds monotonic times in nanoseconds. Only times of the same node are subtracted.
@@ -4308,14 +4317,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\tfile_name\x18\x02 \x01(\tR\bfileName\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x16\n" +
-	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"\xad\x01\n" +
+	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"\xca\x01\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x16.escrowdb.wire.RequestR\arequest\x12.\n" +
-	"\x05times\x18\v \x01(\v2\x18.escrowdb.wire.CallTimesR\x05times\"\xb3\x01\n" +
+	"\x05times\x18\v \x01(\v2\x18.escrowdb.wire.CallTimesR\x05times\x12\x1b\n" +
+	"\twaited_ms\x18\f \x01(\rR\bwaitedMs\"\xb3\x01\n" +
 	"\tCallTimes\x12\x1b\n" +
 	"\tcall_sent\x18\x01 \x01(\x03R\bcallSent\x12\x18\n" +
 	"\aarrived\x18\x02 \x01(\x03R\aarrived\x12\x1a\n" +

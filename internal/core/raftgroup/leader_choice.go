@@ -55,12 +55,15 @@ func (r *warmUpReports) receiveReport(from config.NodeID, report *wire.FollowerR
 }
 
 // SetWarmingUp tells the leader whether this replica is still filling a cache that a leader needs. It is then the successor only of a
-// leader that must yield and has no other.
+// leader that must yield and has no other, and leads only while no follower is warm.
 func (g *Group) SetWarmingUp(isWarmingUp bool) {
 	if isWarmingUp != g.warmUp.isWarmingUp {
 		g.warmUp.isWarmingUp, g.warmUp.timer = isWarmingUp, timing.Timer{}
 	}
 }
+
+// IsWarmingUp returns the last argument of SetWarmingUp.
+func (g *Group) IsWarmingUp() bool { return g.warmUp.isWarmingUp }
 
 // balanceLeadership hands leadership to the best successor if this replica is ineligible or departs. Otherwise it hands it back to the
 // preferred leader once that has been eligible for a while, or away from a slow machine, or to a node that leads fewer groups.
@@ -76,6 +79,9 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 	successors := slices.DeleteFunc(slices.Clone(state.currentFollowers), func(node config.NodeID) bool { return g.now < g.warmUp.endTimes[node] })
 	if state.preferredFor += heartbeatInterval; !slices.Contains(successors, preferred) || g.isHandbackDeclined() {
 		state.preferredFor = 0
+	}
+	if state.coldFor += heartbeatInterval; !g.warmUp.isWarmingUp || len(successors) == 0 {
+		state.coldFor = 0
 	}
 	isLate := g.now-state.balanceTime > lateHeartbeatGap
 	state.balanceTime = g.now
@@ -97,12 +103,24 @@ func (g *Group) balanceLeadership(caughtUp []uint64) {
 		}
 		g.Logger.Info("handing over leadership", "to_preferred_leader", true)
 		g.startHandover(preferred)
-	case !g.leaveSlowMachine(slices.Clone(successors)):
+	case !g.leaveColdReplica(slices.Clone(successors)) && !g.leaveSlowMachine(slices.Clone(successors)):
 		if index := slices.IndexFunc(successors, g.isSpareNode); index >= 0 && state.preferredFor == 0 {
 			g.Logger.Info("handing over leadership to a node that leads fewer groups")
 			g.startHandover(successors[index])
 		}
 	}
+}
+
+// leaveColdReplica hands over to a warm replica on a healthy machine if this one, which an election has chosen, is still warming up. It reports
+// whether it did.
+func (g *Group) leaveColdReplica(successors []config.NodeID) bool {
+	successors = slices.DeleteFunc(successors, g.isAvoided)
+	if len(successors) == 0 || !g.leading || g.membership.coldFor <= lateLeaderDelay || g.now < g.membership.postponementEnd {
+		return false
+	}
+	g.Logger.Info("handing over leadership, because this replica is warming up")
+	g.startHandover(slices.MinFunc(successors, g.compareSuccessors))
+	return true
 }
 
 func (g *Group) isAvoided(node config.NodeID) bool {

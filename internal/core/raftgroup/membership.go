@@ -30,6 +30,8 @@ type membershipState struct {
 	currentFollowers []config.NodeID
 	// slowFor is how long this replica has been behind or backlogged, and preferredFor how long the preferred leader has been.
 	slowFor, preferredFor time.Duration
+	// coldFor is how long this replica has been warming up beside a follower that could succeed it.
+	coldFor time.Duration
 	// balanceTime is that of the last balanceLeadership.
 	balanceTime time.Duration
 	// postponementEnd is set by PostponeHandback.

@@ -32,6 +32,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 	}
 	status.Counters["replica_mismatches"] = h.countMismatches()
 	status.Counters["silent_peers"] = uint64(h.countSilentPeers())
+	status.Counters["warming_replicas"] = h.countWarmingReplicas()
 	status.Counters["dead_replicas"] = uint64(h.membership.recreation.missingCount)
 	status.Counters["recreating_groups"] = uint64(recreation.CountRecreatingGroups(h.membership.groups))
 	status.Counters["configuration_digest"] = h.membership.digest >> 32 // A metric is a float64.
@@ -119,6 +120,15 @@ func (h *Host) countMismatches() (count uint64) {
 	for _, shard := range h.shards {
 		if shard != nil {
 			count += uint64(shard.CountMismatches())
+		}
+	}
+	return count
+}
+
+func (h *Host) countWarmingReplicas() (count uint64) {
+	for _, replica := range h.replicas {
+		if group := replica.GetGroup(); group != nil && group.IsWarmingUp() {
+			count++
 		}
 	}
 	return count

@@ -148,6 +148,9 @@ func (r *Router) appendCall(envelope *wire.Envelope, call *pendingCall) {
 	message := r.outbox.NewCall()
 	message.Id, message.Shard, message.Request = call.id, uint32(call.shard), call.request
 	message.TimeoutMs, message.Times = r.turn.GetRemainingMilliseconds(call.deadline), call.newCallTimes()
+	if r.turn.ClusterVersion >= version.V6 {
+		message.WaitedMs = uint32((r.turn.Now - call.startTime) / time.Millisecond)
+	}
 	envelope.Calls = append(envelope.Calls, message)
 }
 

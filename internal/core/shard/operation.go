@@ -21,7 +21,7 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 	}
 	operation := &call.Operation{
 		Request: received.Request, Caller: from, CallID: received.Id, Times: received.Times.StampArrival(l.turn.Now),
-		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond,
+		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond, WaitedMs: received.WaitedMs,
 	}
 	if !operation.IsWrite() {
 		if !l.expireHoldsForRead(operation) {

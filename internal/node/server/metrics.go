@@ -27,6 +27,7 @@ var gaugeHelpTexts = map[string]string{
 	"recreating_groups":    "Number of groups of the region with a replica that is being re-created.",
 	"pending_repairs":      "Number of damaged or deleted parts of the history and the write-ahead log that are not repaired yet.",
 	"silent_peers":         "Number of nodes that share a group with this one, and have sent it nothing for 1 s.",
+	"warming_replicas":     "Number of replicas that are still filling a cache that a leader needs, such as the payee table.",
 	"quarantined_disks":    "Number of quarantine-* subdirectories of the data directory.",
 	"payee_table_entries":  "Number of accounts of other shards in the payee table.",
 	"payee_table_bytes":    "Size of the payee table.",

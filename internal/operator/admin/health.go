@@ -21,6 +21,8 @@ type HealthCheck struct {
 	// AllowsSilence exempts the active nodes that do not answer, and SilentNodes then lists them. Their groups are exempt only with AllowsDraining.
 	AllowsSilence bool
 	SilentNodes   []string
+	// StoppingNode, if set, must not have the only replica of a group that has warmed up.
+	StoppingNode string
 
 	targetIndexes map[int]uint64
 	// statusErrors holds the errors of the latest GetStatus calls, by node name.
@@ -84,6 +86,12 @@ func (c *HealthCheck) findUnmetGroupCondition(index int, group config.Group, sta
 		} else if role := hosted[position].GetRole(); role != "follower" {
 			return fmt.Sprintf("has the role %s on %s", role, target.Node)
 		}
+	}
+	warmReplicas := slices.DeleteFunc(slices.Clone(group.Replicas), func(target config.Replica) bool {
+		return statuses[target.Node].GetCounters()["warming_replicas"] > 0
+	})
+	if c.Cluster.IsShardGroup(index) && len(warmReplicas) == 1 && warmReplicas[0].Node == c.StoppingNode {
+		return "has no replica besides that on " + c.StoppingNode + " that has filled its caches"
 	}
 	if !leader.GetPlaced() {
 		return "has no leader that has committed the target membership"

@@ -104,3 +104,17 @@ func TestWaitUntilHealthyRejectsTheStatusOfAnotherNode(t *testing.T) {
 	nodes[2].GRPC = nodes[1].GRPC
 	require.ErrorContains(t, waitUntilFirstProgress(t, endpoints), `the node at that address is "us-2"`)
 }
+
+func TestOnlyWarmReplicaMustNotStop(t *testing.T) {
+	statuses, warming := newHealthyStatuses(), map[string]uint64{"warming_replicas": 1}
+	findCondition := func(stoppingNode string) string {
+		check := HealthCheck{Cluster: configtest.NewCluster(1, 3, 3, "us"), StoppingNode: stoppingNode}
+		return check.FindUnmetCondition(statuses)
+	}
+	statuses["us-2"].Counters = warming
+	require.Empty(t, findCondition("us-1"))
+	statuses["us-3"].Counters = warming
+	require.Equal(t, "shard-0 has no replica besides that on us-1 that has filled its caches", findCondition("us-1"))
+	require.Empty(t, findCondition("us-2"))
+	require.Empty(t, findCondition(""))
+}

@@ -155,7 +155,7 @@ func (o *Operator) RestartNodes(ctx context.Context, region int, restart func(na
 	nodes := slices.DeleteFunc(slices.Clone(o.Cluster.Regions[region].Nodes),
 		func(node config.Node) bool { return node.State == config.NodeRemoved })
 	for index, node := range nodes {
-		if err := o.WaitUntilHealthy(ctx, region); err != nil {
+		if err := o.waitForCheck(ctx, &HealthCheck{Cluster: o.Cluster, Region: region, StoppingNode: node.Name}); err != nil {
 			return err
 		}
 		o.logger.Printf("[%d/%d] Restarting %s", index+1, len(nodes), node.Name)

@@ -111,6 +111,27 @@ func (r *scriptedRun) findWorstWindow(startTime time.Duration, region int) float
 	return worstShare
 }
 
+func TestRollingRestartMakesNoLeaderLate(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	run := startPeak(t, Options{Seed: 1, AccountCount: 20_000, Rate: 9000, RegionCount: 1, ShardCount: 1, NodeCount: 3, ClientCount: 1})
+	startTime := run.now
+	run.restartInTurn(run.regions[regionUS].servers[:1], 6*time.Second)
+	run.finishRun()
+	require.Greater(t, run.findWorstWindow(startTime, regionUS), 0.99)
+	require.Positive(t, run.sumCounter("paced_appends"))
+}
+
+func TestLossOfAZoneKeepsEveryWindowOnTime(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	run := startPeak(t, Options{Seed: 1, AccountCount: 10_000, Rate: 3000, RegionCount: 1, ShardCount: 3, NodeCount: 9, ClientCount: 1})
+	startTime := run.now
+	run.loseZone(time.Second)
+	run.finishRun()
+	require.Greater(t, run.findWorstWindow(startTime-time.Second, regionUS), 0.98)
+}
+
 // TestMeasureOutages reports the figures of journal/planned-outages.md. Each case takes minutes.
 func TestMeasureOutages(t *testing.T) {
 	if *outageSeed == 0 {

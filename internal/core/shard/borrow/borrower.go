@@ -153,7 +153,7 @@ type waitingDebit struct {
 	// amount is that of the operation, less any part that its hold covers or a restore has kept, at its last proposal.
 	amount int64
 	queue  *debitQueue
-	// priority is the shard's clock when the debit first had to wait.
+	// priority is the shard's clock when the debit first had to wait, also at an earlier leader.
 	priority cut.Timestamp
 	ticket   barrier.Ticket
 	// arrivalCut is the applied cut at the debit's arrival.
@@ -271,6 +271,8 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	queue.arrivalTime = b.turn.Now
 	if earlier, found := queue.expired.byID[operation.PaymentId]; found {
 		debit.priority, debit.ticket = earlier.priority, debit.ticket.ContinueWait(earlier.ticket)
+	} else { // The call may have waited at the last leader.
+		debit.priority -= min(debit.priority-1, cut.Timestamp(operation.WaitedMs)*cut.Timestamp(time.Millisecond))
 	}
 	if operation.Replay != nil && b.turn.Cluster.HasFencedRegion() {
 		// That region cannot answer, and the refusal of a replay is not final.

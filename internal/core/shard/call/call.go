@@ -33,6 +33,8 @@ type Operation struct {
 	WorkingSet *archive.WorkingSet
 	// CrossRegion means that the operation has waited for another region.
 	CrossRegion bool
+	// WaitedMs is that of the wire.Call.
+	WaitedMs uint32
 
 	// ResolvedPayees is set for a transfer whose payees all exist. It uses PayeeStorage if it fits.
 	ResolvedPayees []ledger.Payee

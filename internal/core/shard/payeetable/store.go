@@ -23,7 +23,7 @@ const (
 	// writeStepSize is the volume that one step of background work copies and writes.
 	writeStepSize = 256 << 10
 	// loadStepSize is the volume that the load reads before other work of its lane may run.
-	loadStepSize = 4 << 20
+	loadStepSize = 16 << 20
 )
 
 // Disk is where a node stores its Table.
