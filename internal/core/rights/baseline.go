@@ -39,6 +39,7 @@ func (p *staticPolicy) SplitOpening(_ money.Currency, balance int64, regions pos
 }
 
 func (p *staticPolicy) GetCreditRate(postings.AccountKey) float64 { return 0 }
+func (p *staticPolicy) GetMeanDebit(postings.AccountKey) float64  { return 0 }
 
 func (p *staticPolicy) PlanBorrow(_ postings.AccountKey, view *View, shortfall int64) Amounts {
 	return p.borrowFromLargestShare(view, shortfall, p.surplusDivisor)

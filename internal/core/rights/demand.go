@@ -125,6 +125,13 @@ func (p *demandPolicy) GetCreditRate(account postings.AccountKey) float64 {
 	return 0
 }
 
+func (p *demandPolicy) GetMeanDebit(account postings.AccountKey) float64 {
+	if busy := p.busy.find(account); busy != nil {
+		return busy.amount.value
+	}
+	return 0
+}
+
 // ObserveActivity leaves its work to Rebalance, since payments wait for it.
 func (p *demandPolicy) ObserveActivity(activity ledger.Activity) {
 	if p.activities = append(p.activities, activity); len(p.activities) == maxBufferedActivities {

@@ -58,6 +58,8 @@ type Policy interface {
 	PlanBorrow(account postings.AccountKey, view *View, shortfall int64) Amounts
 	// GetCreditRate returns the volume per second of a busy account's recent credits in this region, or 0.
 	GetCreditRate(account postings.AccountKey) float64
+	// GetMeanDebit returns the mean amount of a busy account's recent debits, or 0.
+	GetMeanDebit(account postings.AccountKey) float64
 	// Rebalance moves the rights of the accounts that are due. It is called at every tick.
 	Rebalance(now time.Duration)
 }

@@ -5,6 +5,9 @@ func init() {
 		{"all_leaders_in_one_zone", "", []substitution{
 			{"base/config/placement.go", "c.ClusterVersion >= version.V6", "c.ClusterVersion < version.V6"},
 		}},
+		{"overdue_debit_takes_every_credit", "", []substitution{
+			{"core/shard/borrow/recent_debits.go", "smallDebitFactor = 2", "smallDebitFactor = 0"},
+		}},
 		{"cold_replica_keeps_leading", "", []substitution{
 			{"core/raftgroup/leader_choice.go", "!g.warmUp.isWarmingUp || len(successors) == 0", "true"},
 		}},

@@ -11,14 +11,21 @@ const (
 	recentDebitAge = 18 * time.Millisecond
 	// maxRecentDebits bounds the visits of one review.
 	maxRecentDebits = 32
+	// A debit is small up to smallDebitFactor times the mean of its account.
+	smallDebitFactor = 2
 )
 
 // payRecentDebits gives the local share of an account with a stream of local credits to the debits that have just arrived, and returns the sum of
 // those that are proposed. In strict order, one debit that waits for a round trip would make all later ones late too (journal/clearing-account.md).
-// The older debits get what remains, and everything once the oldest has waited for creditWaitTimeout.
+// The older debits get what remains. Once the oldest has waited for creditWaitTimeout, only small debits still pass it: those are most of the
+// count and little of the volume. Their limit falls to 0 in as long again, so that no debit starves.
 func (b *Borrower) payRecentDebits(queue *debitQueue, share int64) (sum int64) {
-	expectedCredits := b.getExpectedCredits(queue.key)
-	if expectedCredits == 0 || b.hasOverdueBorrower(queue) {
+	amountLimit := b.getExpectedCredits(queue.key)
+	if overdue := b.getBorrowerWait(queue) - creditWaitTimeout; overdue >= 0 && amountLimit > 0 {
+		smallAmount := smallDebitFactor * b.policy.GetMeanDebit(queue.key) * (1 - overdue.Seconds()/creditWaitTimeout.Seconds())
+		amountLimit = int64(min(float64(amountLimit), smallAmount))
+	}
+	if amountLimit <= 0 {
 		return 0
 	}
 	first := len(queue.debits)
@@ -26,7 +33,7 @@ func (b *Borrower) payRecentDebits(queue *debitQueue, share int64) (sum int64) {
 		first--
 	}
 	for _, debit := range queue.debits[first:] {
-		if debit.state < debitExecuting && debit.amount <= min(expectedCredits, share-max(0, queue.executingAmount)) && !b.endIfExpired(debit) {
+		if debit.state < debitExecuting && debit.amount <= min(amountLimit, share-max(0, queue.executingAmount)) && !b.endIfExpired(debit) {
 			b.executeDebit(debit)
 		}
 		if debit.state == debitExecuting {
@@ -36,14 +43,14 @@ func (b *Borrower) payRecentDebits(queue *debitQueue, share int64) (sum int64) {
 	return sum
 }
 
-// hasOverdueBorrower reports whether a debit at the head of queue has waited for creditWaitTimeout, although the account's rights cover it.
-func (b *Borrower) hasOverdueBorrower(queue *debitQueue) bool {
+// getBorrowerWait returns how long the oldest debit at the head of queue that the account's rights cover has waited, or 0.
+func (b *Borrower) getBorrowerWait(queue *debitQueue) time.Duration {
 	for _, debit := range queue.debits[:min(len(queue.debits), headDebitCount)] {
 		if debit.state == debitBorrowing {
-			return b.turn.Now-debit.ticket.GetTime() >= creditWaitTimeout
+			return b.turn.Now-debit.ticket.GetTime()
 		}
 	}
-	return false
+	return 0
 }
 
 // executeDebit proposes a waiting debit that the local share is expected to cover.
