@@ -36,8 +36,14 @@ type Cluster struct {
 	// IssuedTokens lists the SHA256 of every token that has existed. Those that Tokens lacks are revoked.
 	IssuedTokens []string `json:"issued_tokens,omitempty"`
 	// RightsPolicy may change at any time. A shard adopts it with its next leader.
-	RightsPolicy      RightsPolicy `json:"rights_policy,omitempty"`
-	RightsPolicyStamp Stamp        `json:"rights_policy_stamp,omitzero"`
+	RightsPolicy RightsPolicy `json:"rights_policy,omitempty"`
+	// FailoverRegions maps a region's name to that of the region in which its customers arrive while it is down, and which therefore
+	// keeps a larger reserve. It changes like RightsPolicy, has the same stamp, and needs version.V6. Copies of a Cluster share it.
+	//
+	// With five regions and card payments, it lowers the refusals during such an outage from 15% to 9%. It is empty by default, since
+	// 0.2% more payments then borrow at all other times. Set it where refusals cost more than latency (journal/rights-placement.md).
+	FailoverRegions   map[string]string `json:"failover_regions,omitempty"`
+	RightsPolicyStamp Stamp             `json:"rights_policy_stamp,omitzero"`
 	// Archive is nil if nodes keep all history. ArchiveStamp is then zero, so Merge never removes an archive.
 	Archive      *Archive `json:"archive,omitempty"`
 	ArchiveStamp Stamp    `json:"archive_stamp,omitzero"`

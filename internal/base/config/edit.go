@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -92,6 +93,9 @@ func (c *Cluster) IsRestrictedBy(next *Cluster) bool {
 
 // explainDiscardedEdit names a setting in which merged differs from edited.
 func explainDiscardedEdit(merged, edited *Cluster) error {
+	if !maps.Equal(merged.FailoverRegions, edited.FailoverRegions) {
+		return fmt.Errorf("failover_regions is outdated: %w", ErrConcurrentChange)
+	}
 	if merged.RightsPolicy != edited.RightsPolicy {
 		return fmt.Errorf("rights_policy is outdated: %w", ErrConcurrentChange)
 	}

@@ -130,7 +130,7 @@ func describeChanges(previous, next *Cluster, record changeRecorder) {
 		record(0, "raise the cluster version to %d", next.GetClusterVersion())
 	}
 	if previous.RightsPolicyStamp.Digest != next.RightsPolicyStamp.Digest {
-		record(next.RightsPolicyStamp.Version, "set rights_policy to %q", next.RightsPolicy)
+		record(next.RightsPolicyStamp.Version, "%s", describeRightsChange(previous, next))
 	}
 	if previous.ArchiveStamp != next.ArchiveStamp {
 		record(next.ArchiveStamp.Version, "change the archive settings")

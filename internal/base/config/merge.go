@@ -28,7 +28,7 @@ func (c *Cluster) Merge(other *Cluster) *Cluster {
 func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool) *Cluster {
 	merged, other := c.MergeCredentials(source), source.Clone()
 	if other.RightsPolicyStamp.isAfter(merged.RightsPolicyStamp) {
-		merged.RightsPolicy, merged.RightsPolicyStamp = other.RightsPolicy, other.RightsPolicyStamp
+		merged.RightsPolicy, merged.FailoverRegions, merged.RightsPolicyStamp = other.RightsPolicy, other.FailoverRegions, other.RightsPolicyStamp
 	}
 	merged.mergeArchive(other)
 	for index := range merged.Regions {

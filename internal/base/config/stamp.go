@@ -61,7 +61,7 @@ func (n *Node) isEdited() bool { return n.Stamp.Digest != n.hashAddresses() }
 
 // recordEdits stamps the settings that have changed, and sorts the sets. Equal configurations then have equal encodings.
 func (c *Cluster) recordEdits() {
-	c.RightsPolicyStamp.recordValue(hashValues(c.RightsPolicy), c.Version)
+	c.RightsPolicyStamp.recordValue(c.hashRightsSettings(), c.Version)
 	c.recordArchiveEdits()
 	for _, region := range c.Regions {
 		for index := range region.Nodes {

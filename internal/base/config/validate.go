@@ -37,7 +37,7 @@ func (c *Cluster) Validate() error {
 	if err := version.GetSupported().Check("cluster_version", c.GetClusterVersion()); err != nil {
 		return err
 	}
-	if err := cmp.Or(c.validateInitialCounts(), c.RightsPolicy.Validate()); err != nil {
+	if err := cmp.Or(c.validateInitialCounts(), c.RightsPolicy.Validate(), c.validateFailoverRegions()); err != nil {
 		return err
 	}
 	if err := c.validateNodeNames(); err != nil {

@@ -106,9 +106,16 @@ func (p *demandPolicy) SplitOpening(currency money.Currency, balance int64, regi
 	}
 	home := regions.GetHome(p.Region)
 	next := p.travel.getForecast(p.getAmountModel(currency), home, home, 0, candidates[:p.RegionCount])
-	reserves := next.findBestSplit(float64(balance))
-	reserves[home] = 0
-	return p.splitWithReserve(balance, convertToAmount(slices.Max(reserves[:])), &regions)
+	next.expectOutage(p.FailoverRegions)
+	var shares Amounts
+	shares[home] = balance
+	for region, reserve := range next.findBestSplit(float64(balance)) {
+		if region != home {
+			shares[region] = min(convertToAmount(reserve), shares[home])
+			shares[home] -= shares[region]
+		}
+	}
+	return shares
 }
 
 func (p *demandPolicy) PlanBorrow(account postings.AccountKey, view *View, shortfall int64) Amounts {
@@ -312,6 +319,7 @@ func (p *demandPolicy) reviewAccount(account postings.AccountKey, visited int, i
 	claims, claimed := getClaims(placement.Hints, &view, balance)
 	next := p.travel.getForecast(p.getAmountModel(p.Shard.GetCurrency(account)), home, visited, p.travel.repeatRate.value,
 		candidates[:p.RegionCount])
+	next.expectOutage(p.FailoverRegions)
 	targets := next.findBestSplit(balance - claimed)
 	if targets.add(&claims); !mayKeep {
 		// Another region may have counted fewer debits against the hint, and would grant the rights again.

@@ -37,10 +37,10 @@ type modelShard struct {
 	region int
 }
 
-func newModel(name config.RightsPolicy) *model {
+func newModel(name config.RightsPolicy, failoverRegions ...int) *model {
 	m := &model{shares: map[postings.AccountKey]*Amounts{}, placements: map[postings.AccountKey]accounts.Placement{}}
 	for region := range m.policies {
-		m.policies[region] = New(name, Options{Shard: modelShard{m, region}, Region: region, RegionCount: regionCount})
+		m.policies[region] = New(name, Options{Shard: modelShard{m, region}, Region: region, RegionCount: regionCount, FailoverRegions: failoverRegions})
 	}
 	return m
 }

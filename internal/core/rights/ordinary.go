@@ -158,6 +158,21 @@ func (m *travelModel) getForecast(amounts *amountModel, home, visited int, stayR
 	return f
 }
 
+// outageRate is the probability with which a forecast expects the next debit in a failover region. It is far above the share of the time that
+// a region is down, since a refusal costs more than a borrow.
+const outageRate = 0.05
+
+// expectOutage gives the failover region of the account's home, if it has one that may keep rights, the role of the visited region.
+func (f *forecast) expectOutage(failoverRegions []int) {
+	if f.visited != f.home || f.home >= len(failoverRegions) {
+		return
+	}
+	if failover := failoverRegions[f.home]; failover != f.home && f.probabilities[failover] > 0 {
+		f.probabilities.scale(1 - outageRate)
+		f.probabilities[failover], f.visited = f.probabilities[failover]+outageRate, failover
+	}
+}
+
 // minAwayRate keeps a reserve for travel in large balances, however rare travel has been.
 const minAwayRate = 0.005
 

@@ -68,6 +68,8 @@ type Policy interface {
 type Options struct {
 	Shard               Shard
 	Region, RegionCount int
+	// FailoverRegions is config.Cluster.ListFailoverRegions, or nil.
+	FailoverRegions []int
 }
 
 // New returns the policy with the given name. The empty name selects the default, config.RightsDemand.

@@ -8,6 +8,9 @@ func init() {
 		{"overdue_debit_takes_every_credit", "", []substitution{
 			{"core/shard/borrow/recent_debits.go", "smallDebitFactor = 2", "smallDebitFactor = 0"},
 		}},
+		{"failover_region_has_no_larger_reserve", "", []substitution{
+			{"core/rights/ordinary.go", "outageRate = 0.05", "outageRate = 0.0"},
+		}},
 		{"cold_replica_keeps_leading", "", []substitution{
 			{"core/raftgroup/leader_choice.go", "!g.warmUp.isWarmingUp || len(successors) == 0", "true"},
 		}},

@@ -28,7 +28,7 @@ type Placer struct {
 func newPlacer(borrower *Borrower, lender *Lender) *Placer {
 	p := &Placer{turn: borrower.turn, ledger: borrower.ledger, borrower: borrower, lender: lender}
 	name := cmp.Or(p.turn.Tuning.RightsPolicy, p.turn.Cluster.RightsPolicy)
-	p.Policy = rights.New(name, rights.Options{Shard: p, Region: p.turn.Region, RegionCount: p.turn.RegionCount})
+	p.Policy = rights.New(name, rights.Options{Shard: p, Region: p.turn.Region, RegionCount: p.turn.RegionCount, FailoverRegions: p.turn.Cluster.ListFailoverRegions()})
 	p.Tick()
 	p.ledger.SetObserver(drawdownObserver{p.Policy, borrower})
 	return p
