@@ -10,6 +10,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -54,6 +55,10 @@ type sentEnvelope struct {
 
 func (r *testRegion) startNodes(shardCount int) {
 	cluster := configtest.NewCluster(shardCount, shardCount*config.ReplicaCount, config.ReplicaCount, shardtest.RegionNames...)
+	// The first source of a node depends on its index, so all leaders are in the first zone.
+	cluster.ClusterVersion = version.V5
+	cluster.Regions[0].Groups = cluster.GetGroups(0)
+	cluster.ClusterVersion = version.Latest
 	r.nodes, r.ledgers = make([]*testNode, shardCount*config.ReplicaCount), []*ledger.Ledger{r.Ledger}
 	for len(r.ledgers) < shardCount {
 		r.ledgers = append(r.ledgers, r.OpenLedger(0, 1))
