@@ -24,7 +24,7 @@ const (
 	loadPeriod = 50 * time.Millisecond
 )
 
-// turnPoller watches the sockets of clients, which the runtime's network poller does not know.
+// turnPoller watches the sockets of clients and gateways, which the runtime's network poller does not know.
 //
 // Waking the process costs more than serving a request. So under load, a packet wakes nothing: the poller sleeps until
 // PollClients or for turnInterval, and then wakes the readers of all sockets that have input (journal/cheap-requests.md).

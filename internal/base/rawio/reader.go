@@ -57,10 +57,12 @@ func newReader(source pollable) (*reader, error) {
 	return r, nil
 }
 
-// unregister is idempotent. Closing the descriptor removes it from the epoll set.
+// unregister is idempotent. Closing the descriptor would leave the socket in the epoll set while it has another.
 func (r *reader) unregister() {
 	poller, _ := getSweepPoller()
 	poller.readers.CompareAndDelete(r.descriptor, r)
+	// Both fail only after an earlier call.
+	_ = r.raw.Control(func(descriptor uintptr) { _ = syscall.EpollCtl(poller.epoll, syscall.EPOLL_CTL_DEL, int(descriptor), nil) })
 }
 
 // read is syscall.RawConn.Read.

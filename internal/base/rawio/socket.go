@@ -72,6 +72,14 @@ func WrapConnection(connection net.Conn) net.Conn {
 	return c
 }
 
+// PollInTurns is AdoptClientConnection for tcp, of which wrapped is the result of WrapConnection. Neither may be in use.
+func PollInTurns(wrapped net.Conn, tcp *net.TCPConn) (net.Conn, ControlFunc, error) {
+	if c, isRaw := wrapped.(*rawConnection); isRaw {
+		c.reader.unregister()
+	}
+	return AdoptClientConnection(tcp)
+}
+
 func (c *rawConnection) Read(buffer []byte) (int, error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()

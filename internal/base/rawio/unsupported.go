@@ -15,6 +15,11 @@ const isSupported = false
 // WrapConnection returns connection.
 func WrapConnection(connection net.Conn) net.Conn { return connection }
 
+// PollInTurns is AdoptClientConnection.
+func PollInTurns(_ net.Conn, tcp *net.TCPConn) (net.Conn, ControlFunc, error) {
+	return AdoptClientConnection(tcp)
+}
+
 func moveToTurnPoller(tcp *net.TCPConn, raw syscall.RawConn) (net.Conn, ControlFunc, error) {
 	return tcp, raw.Control, nil
 }

@@ -29,7 +29,7 @@ var tcpKeepalive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval
 type tcpStream struct {
 	net.Conn
 	tcp     *net.TCPConn
-	raw     syscall.RawConn
+	control rawio.ControlFunc
 	reader  *bufio.Reader
 	backlog chan []byte
 	// writeOnce makes one write system call.
@@ -56,16 +56,25 @@ func newTCPStream(connection net.Conn) (*tcpStream, error) {
 	if rawio.IsEnabled() {
 		writeOnce = rawio.WriteNonblocking
 	}
-	connection = rawio.WrapConnection(connection)
-	return &tcpStream{
-		Conn: connection, tcp: tcp, raw: raw, reader: bufio.NewReaderSize(connection, readBufferSize),
-		backlog: make(chan []byte, maxBacklogLength), writeOnce: writeOnce,
-	}, nil
+	stream := &tcpStream{
+		Conn: rawio.WrapConnection(connection), tcp: tcp, control: raw.Control, backlog: make(chan []byte, maxBacklogLength), writeOnce: writeOnce,
+	}
+	stream.reader = bufio.NewReaderSize(stream, readBufferSize)
+	return stream, nil
+}
+
+// pollInTurns makes the stream's packets wake nothing on a busy node with one core. The stream must not be in use. An error closes it.
+func (s *tcpStream) pollInTurns() error {
+	polled, control, err := rawio.PollInTurns(s.Conn, s.tcp)
+	if err == nil {
+		s.Conn, s.control = polled, control
+	}
+	return err
 }
 
 // isConnected reports whether the peer has not reset the connection.
 func (s *tcpStream) isConnected() (connected bool) {
-	err := s.raw.Control(func(descriptor uintptr) {
+	err := s.control(func(descriptor uintptr) {
 		_, err := syscall.Getpeername(int(descriptor))
 		connected = err == nil
 	})
@@ -74,10 +83,7 @@ func (s *tcpStream) isConnected() (connected bool) {
 
 // tryWrite makes one non-blocking write. It leaves a socket error for the next blocking write to report.
 func (s *tcpStream) tryWrite(data []byte) (count int, err error) {
-	err = s.raw.Write(func(descriptor uintptr) bool {
-		count, _ = s.writeOnce(int(descriptor), data)
-		return true
-	})
+	err = s.control(func(descriptor uintptr) { count, _ = s.writeOnce(int(descriptor), data) })
 	return max(count, 0), err
 }
 

@@ -186,6 +186,10 @@ func (t *Transport) registerConnection(link *link, socket *socket, secure *tls.C
 		socket.startBuffering(&t.lanBytesSent)
 		_ = socket.streams[0].tcp.SetKeepAlivePeriod(localKeepaliveIdleTime) // A closed socket fails its first read.
 	}
+	// A gateway's calls wait for the next round anyway, so they need no wake-up of their own (journal/fixed-cost.md).
+	if t.getCluster().IsGateway(link.peer) && len(socket.streams) == 1 && socket.streams[0].pollInTurns() != nil {
+		return
+	}
 	connection := &connection{link: link, socket: socket, secure: secure, writer: bufio.NewWriterSize(secure, tlsRecordSize)}
 	connection.peerState, connection.wireVersion = secure.ConnectionState(), negotiated.wireVersion
 	link.refusalTime.Store(nil)

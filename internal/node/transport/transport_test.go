@@ -162,7 +162,7 @@ func TestPartialWritesPreserveConcurrentSendersMessages(t *testing.T) {
 	_, inbox := fixture.startNode(euNode)
 	sendNow(us, euNode, "connect")
 	receiveMessage(t, inbox)
-	require.NoError(t, us.getLink(euNode, liveClass).current.Load().socket.streams[0].raw.Control(func(descriptor uintptr) {
+	require.NoError(t, us.getLink(euNode, liveClass).current.Load().socket.streams[0].control(func(descriptor uintptr) {
 		require.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 32<<10))
 	}))
 	const senderCount, messageCount, size = 4, 10, 100 << 10
