@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -341,6 +342,9 @@ func (o *Options) mintID(region string, sendTime time.Time) string {
 // buildRequest converts an operation.
 func (r *run) buildRequest(operation workload.Operation, start time.Duration) *request {
 	item := &request{schedule: operation, write: checker.Write{Account: checker.AccountIndex(operation.Account)}}
+	// A retry has the Sequence of its payment. Without the durability, its answer could come first and count as that of the payment.
+	_, fraction := math.Modf(float64(operation.Sequence%(1<<32)) * math.Phi)
+	item.needsTwoRegions = fraction < r.TwoRegionsShare
 	if operation.Kind != workload.Read && !operation.IsRetry {
 		item.shard = shardIndex(operation.Region*r.shardCount + ids.GetShard(r.workload.GetAccountID(operation.Account), r.shardCount))
 		// The ID's time is that of sending, as with an ID that the SDK mints.
@@ -349,7 +353,6 @@ func (r *run) buildRequest(operation workload.Operation, start time.Duration) *r
 			sendTime = time.Now()
 		}
 		item.write.ID = r.mintID(r.regions[operation.Owner], sendTime)
-		item.needsTwoRegions = r.TwoRegionsShare > 0 && rand.Float64() < r.TwoRegionsShare
 		item.write.Kind, item.write.Amount = paymentKinds[operation.Kind], operation.Amount
 		item.write.Payee, item.write.LocalOnly = checker.AccountIndex(operation.Payee), operation.IsLocalOnly
 		if write := &item.write; operation.Kind == workload.Hold {
