@@ -117,7 +117,6 @@ A run of `38eac3f` on other machines had the faster copy, the stepwise load and 
   62 and 58 ms, with hundreds of page faults per slow turn. The runs above came after 40 GiB had been touched once.
 - The streams resume 0.45 s later after a kill. Each kill is the first fault of its node, so the likely cause is that the other regions
   must first connect to the new leader. That was not verified.
-- A leader's stall of over 100 ms still lengthens the election timeout for up to a minute, by design.
 
 ## The election timeout at b49466a
 
@@ -125,3 +124,32 @@ A follower campaigns after 170 to 230 ms of silence. That grows by twice the exc
 the leader's messages or of its own timer, so that a saturated machine causes no elections. A stall above 800 ms does not
 count, nor does a replica's own in the 3 s after that or after its start. One of 800 ms is forgotten within a minute.
 For 2 s after an election, each cut takes at most three cut intervals of the remote postings that it held up, so that they delay no other shard.
+
+## Failover after earlier stalls
+
+That rule learned to tolerate the leader that most needed replacing. Stalls that grew step by step never caused an election, and a kill after them took 1.5 s.
+
+Now a stall counts only while the follower's own node is **overloaded**: half of its last ticks were late, or it used the CPU for an eighth of a stall of its own.
+A follower also campaigns at once when the other asks for a pre-vote that it cannot win, instead of 30 ms later.
+
+The table has the longest time without a confirmation, in ms, for a client of a gateway. Whichever of three one-core nodes led was stopped once for each
+column, 1 s apart, and then killed. These are three alternating runs on a machine with a load average above 100.
+
+| Stall, ms | 130 | 200 | 280 | 400 | 600 | 780, three times | Kill |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `e14079b0` | 132 to 136 | 204 to 206 | 282 to 283 | 402 to 410 | 606 to 610 | 782 to 790 | 1,456 to 1,490 |
+| Now | 132 to 134 | 175 to 195 | 171 to 182 | 171 to 180 | 173 to 176 | 166 to 179 | 171, 173 and **270** |
+
+The 270 ms miss the target of 250, and were not explained. The simulator has 175 to 185 ms, and no election in 30 s on three machines that each lose 70% of their time.
+
+**Wrong guess: a follower's own stalls are enough to prevent elections in an overload.** With 15 nodes and the generator on two cores at 30,000/s, the leaders
+stall for longer than their followers. The table has the terms that were won without a handover, in runs of 20 s.
+
+| Rule | Terms |
+| --- | --- |
+| `e14079b0`: every stall counts | 19, 14, 12 |
+| Only a follower's own stalls under load count, and pre-votes are always granted after 140 ms | 44, 50, 68 |
+| **Every stall counts on an overloaded node** | 11, 23 |
+
+So a failover is still up to 1.4 s late if either follower was overloaded within the last minute, and 0.6 s late while a shard sums net changes. A deposed leader gets
+leadership back after 2 s without a stall, unless it has become [slow](slow-machines.md).
