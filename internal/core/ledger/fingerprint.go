@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -40,6 +41,9 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 		}
 		for counter := start; counter < min(count, start+fingerprintWindowSize); counter++ {
 			key := postings.NewAccountKey(owner, counter)
+			if l.version >= version.V5 && counter%accounts.PrefetchBatchSize == 0 {
+				l.Accounts.PrefetchKeySlots(key)
+			}
 			account := l.Accounts.GetAccount(key)
 			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.Accounts.GetAccountID(key)...),
 				uint16(account.Currency))

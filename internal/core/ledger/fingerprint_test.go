@@ -62,7 +62,8 @@ func TestFingerprintCoversLookupStateFromVersion5(t *testing.T) {
 }
 
 func BenchmarkComputeFingerprint(b *testing.B) {
-	l := newFingerprintLedger(1_000_000)
+	l := newFingerprintLedger(3_000_000)
+	l.version = version.Latest
 	for round := uint64(0); b.Loop(); round++ {
 		l.ComputeFingerprint(round)
 	}

@@ -95,3 +95,16 @@ func (t *Table) PrefetchRows(keys []postings.AccountKey) {
 	}
 	runtime.KeepAlive(touched)
 }
+
+// PrefetchKeySlots loads what FindAccount needs for the IDs of up to PrefetchBatchSize accounts, from the key start on.
+func (t *Table) PrefetchKeySlots(start postings.AccountKey) {
+	var buffer [PrefetchBatchSize]uint32
+	hashes, touched := buffer[:min(len(buffer), t.CountAccountsFrom(start))], uint64(0)
+	for index := range hashes {
+		hashes[index] = hashAccountID(t.getID(postings.NewAccountKey(start.GetOwner(), start.GetCounter()+index)))
+	}
+	for _, hash := range hashes {
+		touched |= t.keys.loadHomeSlot(hash)
+	}
+	runtime.KeepAlive(touched)
+}
