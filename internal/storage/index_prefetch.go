@@ -45,19 +45,22 @@ func (x *Index) Prefetch(keys []IndexKey) {
 		table.prefetchSlots(keys)
 	}
 	for _, r := range x.runs {
-		if r.excludedKeys = 0; !r.isCompact && r.orders.overlaps(orders) {
+		if r.excludedKeys = 0; r.orders.overlaps(orders) {
 			r.excludeKeys(prefetched)
 		}
 	}
 }
 
-// excludeKeys sets r.excludedKeys. It leaves a line that is damaged, unreadable or not mapped to Find.
+// excludeKeys sets r.excludedKeys. It leaves a line that is damaged, unreadable or not mapped to Find. A compact run has no
+// filter, so it only loads the first line of each home block.
 func (r *run) excludeKeys(prefetched *prefetchedKeys) {
 	homes, homeBlockCount := prefetched.homes[:prefetched.count], r.getHomeBlockCount()
 	for index := range homes {
-		homes[index] = getHomeBlock(prefetched.hashes[index]&storedHashMask, homeBlockCount)
+		if homes[index] = getHomeBlock(prefetched.hashes[index]&storedHashMask, homeBlockCount); r.isCompact {
+			homes[index] = min(homes[index], r.blockCount-1) * (runBlockSize / filterLineSize)
+		}
 	}
-	if mapper, canMap := r.file.(prefixMapper); !canMap || !mapper.gatherLines(prefetched.lines[:], homes) {
+	if mapper, canMap := r.file.(prefixMapper); !canMap || !mapper.gatherLines(prefetched.lines[:], homes) || r.isCompact {
 		return
 	}
 	for index, home := range homes {

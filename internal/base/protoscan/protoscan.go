@@ -27,6 +27,19 @@ func VisitElements(data []byte, number protowire.Number, visitElement, visitOthe
 	return err
 }
 
+// CountFields returns the number of fields with the given number in data, up to the first malformed field.
+func CountFields(data []byte, number protowire.Number) (count int) {
+	for {
+		actualNumber, _, size := protowire.ConsumeField(data)
+		if size < 0 {
+			return count
+		}
+		if data = data[size:]; actualNumber == number {
+			count++
+		}
+	}
+}
+
 // FindField returns the number of the first field of data that is one of numbers, or 0 if there is none.
 func FindField(data []byte, numbers ...protowire.Number) protowire.Number {
 	for {

@@ -103,8 +103,8 @@ func (o *Outbox) sendPayload(lane *outboxLane, payload []byte) {
 
 // DecodeEnvelope includes the field that the envelope's fragment completes. The result refers to payload.
 func (a Assembler) DecodeEnvelope(from config.NodeID, payload []byte, now time.Duration, counters turn.Counters) (*wire.Envelope, error) {
-	envelope := new(wire.Envelope)
-	if err := envelope.UnmarshalVTUnsafe(payload); err != nil || envelope.Fragment == nil {
+	envelope, err := wire.DecodeEnvelope(payload)
+	if err != nil || envelope.Fragment == nil {
 		return envelope, err
 	}
 	counters["fragments_received"]++

@@ -69,7 +69,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	}
 	for index, received := range envelope.Calls {
 		if index%accounts.PrefetchBatchSize == 0 {
-			shard.PrefetchPayees(h.directory, envelope.Calls[index:])
+			shard.PrefetchCalls(h.directory, envelope.Calls[index:])
 		}
 		if int(received.Shard) < h.ShardCount && h.shards[received.Shard] != nil {
 			h.shards[received.Shard].ServeCall(call.Caller{Node: from}, received)

@@ -6,11 +6,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"woodhaven.example/escrowdb/internal/core/ledger"
-	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/shard/payeetable"
-	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // payeeCacheGeneration is the number of payees in each of the cache's two generations.
@@ -91,31 +89,4 @@ func (d *Directory) findPayee(accountID string) (ledger.Payee, bool) {
 		return ledger.Payee{Shard: shard, Key: key, Currency: currency}, true
 	}
 	return d.cache.find(accountID)
-}
-
-// PrefetchPayees loads the payees, and the accounts that are read, of the first accounts.PrefetchBatchSize calls, so that their cache
-// misses overlap.
-func PrefetchPayees[Call interface{ GetRequest() *wire.Request }](d *Directory, calls []Call) {
-	if len(calls) == 1 {
-		return
-	}
-	var prefetcher accounts.Prefetcher
-	copiedIDs := make([]string, 0, accounts.PrefetchBatchSize)
-	for _, call := range calls[:min(len(calls), accounts.PrefetchBatchSize)] {
-		request := call.GetRequest()
-		if request.GetOperation() == wire.Operation_GET_ACCOUNT {
-			if replica := d.replicas[d.turn.GetShard(request.Account)]; replica != nil {
-				prefetcher.Add(&replica.Accounts, []byte(request.Account))
-			}
-		}
-		for _, payee := range request.GetPayees() {
-			if replica := d.replicas[d.turn.GetShard(payee.GetTo())]; replica != nil {
-				prefetcher.Add(&replica.Accounts, []byte(payee.GetTo()))
-			} else if len(copiedIDs) < cap(copiedIDs) {
-				copiedIDs = append(copiedIDs, payee.GetTo())
-			}
-		}
-	}
-	prefetcher.Load()
-	d.GetTable().PrefetchAccounts(copiedIDs)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/slab"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
@@ -85,6 +86,9 @@ type Leader struct {
 	isHistoryFull bool
 	// isDisputed is Replica.isDisputed.
 	isDisputed func() bool
+
+	operations slab.Allocator[call.Operation]
+	responses  slab.Allocator[wire.Response]
 
 	// Buffers that are reused between writes.
 	write        ledger.Write

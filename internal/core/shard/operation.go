@@ -19,7 +19,8 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 	if !from.IsRegion && from.Node == l.turn.Node {
 		l.proposer.ObserveClientRequest()
 	}
-	operation := &call.Operation{
+	operation := l.operations.NewValue()
+	*operation = call.Operation{
 		Request: received.Request, Caller: from, CallID: received.Id, Times: received.Times.StampArrival(l.turn.Now),
 		Deadline: l.turn.Now + time.Duration(received.TimeoutMs)*time.Millisecond, WaitedMs: received.WaitedMs,
 	}
@@ -42,7 +43,7 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 
 func (l *Leader) serveQueuedWrites() {
 	for operations := range slices.Chunk(l.admission.ReleaseWrites(), accounts.PrefetchBatchSize) {
-		PrefetchPayees(l.directory, operations)
+		PrefetchCalls(l.directory, operations)
 		for _, operation := range operations {
 			l.serveOperation(operation)
 		}

@@ -191,7 +191,8 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	switch result.Outcome {
 	case ledger.Decided:
 		operation.CrossRegion = result.CrossRegion || l.hasWaitedForPeer(operation)
-		response := &wire.Response{Reason: result.Refusal, Origin: uint32(l.turn.Region), Timestamp: result.Timestamp, ReplayOutcome: result.Replay}
+		response := l.responses.NewValue()
+		response.Reason, response.Origin, response.Timestamp, response.ReplayOutcome = result.Refusal, uint32(l.turn.Region), result.Timestamp, result.Replay
 		raiseTokenTimestamp(response, result.TokenTimestamp)
 		if len(result.Author) > 0 {
 			response.TokenName, _ = postings.DecodeAuthor(result.Author)

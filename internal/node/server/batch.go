@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/protoscan"
@@ -46,17 +44,7 @@ type operationSlot struct {
 
 // UnmarshalVT is called by Codec.
 func (b *boundedBatch) UnmarshalVT(data []byte) error {
-	b.batch, b.operationCount = pb.OperationBatch{Operations: b.batch.Operations[:0]}, 0
-	for remaining := data; len(remaining) > 0; {
-		number, _, size := protowire.ConsumeField(remaining)
-		if size < 0 {
-			return protowire.ParseError(size)
-		}
-		if number == operationsFieldNumber {
-			b.operationCount++
-		}
-		remaining = remaining[size:]
-	}
+	b.batch, b.operationCount = pb.OperationBatch{Operations: b.batch.Operations[:0]}, protoscan.CountFields(data, operationsFieldNumber)
 	if b.operationCount > MaxBatchOperations {
 		return nil
 	}

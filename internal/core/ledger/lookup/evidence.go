@@ -8,6 +8,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/codec"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 )
 
@@ -156,4 +157,18 @@ func (x *Index) ApplyEvidence(reader *codec.Reader) error {
 		x.evidence.items = append(x.evidence.items, item)
 	}
 	return reader.Err()
+}
+
+// PrefetchEvidence prepares the lookups that AppendEvidence makes for up to storage.MaxPrefetchKeys keys.
+func (x *Index) PrefetchEvidence(keys []Key) {
+	var buffer [storage.MaxPrefetchKeys]storage.IndexKey
+	for index, key := range keys {
+		buffer[index] = key.IndexKey
+	}
+	if x.Keys.Prefetch(buffer[:len(keys)]); x.history.Archive.DeletedCount > 0 {
+		for index, key := range keys {
+			buffer[index] = storage.IndexKey{Hash: key.Hash & storedHashMask, Order: key.time}
+		}
+		x.Filter.Index.Prefetch(buffer[:len(keys)])
+	}
 }

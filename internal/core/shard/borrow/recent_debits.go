@@ -47,7 +47,7 @@ func (b *Borrower) payRecentDebits(queue *debitQueue, share int64) (sum int64) {
 func (b *Borrower) getBorrowerWait(queue *debitQueue) time.Duration {
 	for _, debit := range queue.debits[:min(len(queue.debits), headDebitCount)] {
 		if debit.state == debitBorrowing {
-			return b.turn.Now-debit.ticket.GetTime()
+			return b.turn.Now - debit.ticket.GetTime()
 		}
 	}
 	return 0

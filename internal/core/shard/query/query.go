@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/slab"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
@@ -35,6 +36,7 @@ type Reader struct {
 	frozenReads  frozenReadQueue
 	// describedFreezes caches the results of describeFreeze, which responses share.
 	describedFreezes map[freezeKey]*pb.Freeze
+	accountResponses slab.Allocator[accountResponse]
 }
 
 // NewReader returns a Reader of state.
@@ -45,16 +47,17 @@ func NewReader(environment Environment, state *ledger.Ledger, reply call.ReplyFu
 // StartAudit serves AUDIT_AT_CUT.
 func (r *Reader) StartAudit(operation *call.Operation) { r.auditor.StartAudit(operation) }
 
+// accountResponse holds a response and its parts, unless the regions outnumber shares.
+type accountResponse struct {
+	response wire.Response
+	accounts [1]*wire.AccountState
+	state    wire.AccountState
+	shares   [5]string
+}
+
 // NewAccountResponse returns the answer to GET_ACCOUNT for account.
 func (r *Reader) NewAccountResponse(operation *call.Operation, account *accounts.Account) (*wire.Response, error) {
-	// One allocation holds the response and its parts, unless the regions outnumber typicalRegionCount.
-	const typicalRegionCount = 5
-	parts := new(struct {
-		response wire.Response
-		accounts [1]*wire.AccountState
-		state    wire.AccountState
-		shares   [typicalRegionCount]string
-	})
+	parts := r.accountResponses.NewValue()
 	parts.response.Accounts, parts.accounts[0], parts.state.Shares = parts.accounts[:], &parts.state, parts.shares[:0]
 	return &parts.response, r.describeAccount(&parts.state, operation.Account, account)
 }
