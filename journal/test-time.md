@@ -14,5 +14,6 @@
 | **A subpackage runs half of the tests, with a timeout of its own** | Chosen, for runs with fewer than four cores, the default timeout and no `-run`. |
 
 `go test ./internal/testtools/sim/...` on two cores of a loaded machine then took 168 s and 190 s for the two halves, which ran at the same time. Each of the 378 tests ran once.
+The end-to-end halves took 317 s and 490 s, while other work took half of those cores. One test of 64 s then moved to the first half.
 
 The subpackage starts `go test` itself, and passes on only `-short` and `-v`. So flags such as `-race` and `-cover` reach both halves only through `GOFLAGS`, or with `-timeout 30m`, which turns the split off.

@@ -16,7 +16,7 @@ import (
 // These select the tests that take about half of their package's time. The end-to-end tests among them start clusters of their own.
 const (
 	SimulatorPattern = "^Test[M-Z]"
-	EndToEndPattern  = "Restor|Replay|Backup|Archiv|Release|Upgrad"
+	EndToEndPattern  = "Restor|Replay|Archiv|Release|Upgrad"
 )
 
 // isSplit reports whether this run has few cores and the default timeout, and was asked for all tests. It requires parsed flags.
