@@ -40,7 +40,7 @@ func TestImportsPointDownward(t *testing.T) {
 		"replica",
 		"shard coordinator",
 		"shard/admission shard/archiving shard/barrier shard/borrow shard/credit shard/forward shard/payeetable shard/query replication",
-		"link relay router shard/call proposal",
+		"link hub relay router shard/call proposal",
 		"outbox turn",
 		"storage/diskrepair raftgroup recreation restorepoint rights withdrawal witness",
 		"background ledger",

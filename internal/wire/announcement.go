@@ -11,7 +11,7 @@ import (
 // listHeaderFields returns the numbers of the fields of an Envelope that only describe its sender.
 func listHeaderFields() (numbers []protowire.Number) {
 	for _, name := range []protoreflect.Name{
-		"disk", "wall_time", "clock", "can_lead", "lateness",
+		"disk", "wall_time", "clock", "can_lead", "lateness", "saturation_percent",
 		"configuration_version", "configuration_digest", "membership_version", "restore_version", "cluster_version",
 	} {
 		numbers = append(numbers, new(Envelope).ProtoReflect().Descriptor().Fields().ByName(name).Number())

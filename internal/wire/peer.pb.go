@@ -91,19 +91,24 @@ type Envelope struct {
 	Calls           []*Call          `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies         []*Reply         `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The receiver's calls that the sender is still serving, which need not be repeated yet.
-	RunningCallIds []uint64         `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
-	LeaderNotices  []*LeaderNotice  `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
-	CreditBatches  []*CreditBatch   `protobuf:"bytes,8,rep,name=credit_batches,json=creditBatches,proto3" json:"credit_batches,omitempty"`
-	CreditAcks     []*CreditAck     `protobuf:"bytes,9,rep,name=credit_acks,json=creditAcks,proto3" json:"credit_acks,omitempty"`
-	CreditRounds   []*CreditRound   `protobuf:"bytes,17,rep,name=credit_rounds,json=creditRounds,proto3" json:"credit_rounds,omitempty"`
-	CreditEnds     []*CreditEnd     `protobuf:"bytes,18,rep,name=credit_ends,json=creditEnds,proto3" json:"credit_ends,omitempty"`
-	ShardReports   []*ShardReport   `protobuf:"bytes,10,rep,name=shard_reports,json=shardReports,proto3" json:"shard_reports,omitempty"`
-	CutBatches     []*CutBatch      `protobuf:"bytes,11,rep,name=cut_batches,json=cutBatches,proto3" json:"cut_batches,omitempty"`
-	RegionMessages []*RegionMessage `protobuf:"bytes,12,rep,name=region_messages,json=regionMessages,proto3" json:"region_messages,omitempty"`
-	LogRequests    []*LogChunk      `protobuf:"bytes,13,rep,name=log_requests,json=logRequests,proto3" json:"log_requests,omitempty"`
-	LogChunks      []*LogChunk      `protobuf:"bytes,14,rep,name=log_chunks,json=logChunks,proto3" json:"log_chunks,omitempty"`
-	WitnessQuery   *WitnessQuery    `protobuf:"bytes,15,opt,name=witness_query,json=witnessQuery,proto3" json:"witness_query,omitempty"`
-	WitnessAnswer  *WitnessAnswer   `protobuf:"bytes,16,opt,name=witness_answer,json=witnessAnswer,proto3" json:"witness_answer,omitempty"`
+	RunningCallIds []uint64        `protobuf:"fixed64,70,rep,packed,name=running_call_ids,json=runningCallIds,proto3" json:"running_call_ids,omitempty"`
+	LeaderNotices  []*LeaderNotice `protobuf:"bytes,7,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
+	CreditBatches  []*CreditBatch  `protobuf:"bytes,8,rep,name=credit_batches,json=creditBatches,proto3" json:"credit_batches,omitempty"`
+	CreditAcks     []*CreditAck    `protobuf:"bytes,9,rep,name=credit_acks,json=creditAcks,proto3" json:"credit_acks,omitempty"`
+	CreditRounds   []*CreditRound  `protobuf:"bytes,17,rep,name=credit_rounds,json=creditRounds,proto3" json:"credit_rounds,omitempty"`
+	CreditEnds     []*CreditEnd    `protobuf:"bytes,18,rep,name=credit_ends,json=creditEnds,proto3" json:"credit_ends,omitempty"`
+	ShardReports   []*ShardReport  `protobuf:"bytes,10,rep,name=shard_reports,json=shardReports,proto3" json:"shard_reports,omitempty"`
+	CutBatches     []*CutBatch     `protobuf:"bytes,11,rep,name=cut_batches,json=cutBatches,proto3" json:"cut_batches,omitempty"`
+	// Cluster version 6.
+	PulseAnswers []*PulseAnswer `protobuf:"bytes,180,rep,name=pulse_answers,json=pulseAnswers,proto3" json:"pulse_answers,omitempty"`
+	Pulses       []*Pulse       `protobuf:"bytes,181,rep,name=pulses,proto3" json:"pulses,omitempty"`
+	// The sender's turn.Pacing.Saturation, by which the receiver delays the reads that it sends it. Cluster version 6.
+	SaturationPercent uint32           `protobuf:"varint,182,opt,name=saturation_percent,json=saturationPercent,proto3" json:"saturation_percent,omitempty"`
+	RegionMessages    []*RegionMessage `protobuf:"bytes,12,rep,name=region_messages,json=regionMessages,proto3" json:"region_messages,omitempty"`
+	LogRequests       []*LogChunk      `protobuf:"bytes,13,rep,name=log_requests,json=logRequests,proto3" json:"log_requests,omitempty"`
+	LogChunks         []*LogChunk      `protobuf:"bytes,14,rep,name=log_chunks,json=logChunks,proto3" json:"log_chunks,omitempty"`
+	WitnessQuery      *WitnessQuery    `protobuf:"bytes,15,opt,name=witness_query,json=witnessQuery,proto3" json:"witness_query,omitempty"`
+	WitnessAnswer     *WitnessAnswer   `protobuf:"bytes,16,opt,name=witness_answer,json=witnessAnswer,proto3" json:"witness_answer,omitempty"`
 	// Cluster version 5.
 	RollbackNotice *RollbackNotice `protobuf:"bytes,130,opt,name=rollback_notice,json=rollbackNotice,proto3" json:"rollback_notice,omitempty"`
 	// The nonce of the receiver's rollback_notice. The sender runs, and a witness in another region has not exposed it.
@@ -134,7 +139,7 @@ type Envelope struct {
 	PayeePages         []*PayeePage     `protobuf:"bytes,61,rep,name=payee_pages,json=payeePages,proto3" json:"payee_pages,omitempty"`
 	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
 	ClusterVersion uint32 `protobuf:"varint,25,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// Absent unless the sender or the receiver has used a proxy.
+	// Absent unless the sender or the receiver is of the release of cluster version 5, and has used a proxy.
 	RouteStatus      *RouteStatus       `protobuf:"bytes,28,opt,name=route_status,json=routeStatus,proto3" json:"route_status,omitempty"`
 	ProxiedEnvelopes []*ProxiedEnvelope `protobuf:"bytes,27,rep,name=proxied_envelopes,json=proxiedEnvelopes,proto3" json:"proxied_envelopes,omitempty"`
 	// If set, the envelope has no other field. Cluster version 5.
@@ -299,6 +304,27 @@ func (x *Envelope) GetCutBatches() []*CutBatch {
 		return x.CutBatches
 	}
 	return nil
+}
+
+func (x *Envelope) GetPulseAnswers() []*PulseAnswer {
+	if x != nil {
+		return x.PulseAnswers
+	}
+	return nil
+}
+
+func (x *Envelope) GetPulses() []*Pulse {
+	if x != nil {
+		return x.Pulses
+	}
+	return nil
+}
+
+func (x *Envelope) GetSaturationPercent() uint32 {
+	if x != nil {
+		return x.SaturationPercent
+	}
+	return 0
 }
 
 func (x *Envelope) GetRegionMessages() []*RegionMessage {
@@ -4122,7 +4148,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x8b\x16\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xac\x17\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -4145,7 +4171,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\rshard_reports\x18\n" +
 	" \x03(\v2\x1a.escrowdb.wire.ShardReportR\fshardReports\x128\n" +
 	"\vcut_batches\x18\v \x03(\v2\x17.escrowdb.wire.CutBatchR\n" +
-	"cutBatches\x12E\n" +
+	"cutBatches\x12@\n" +
+	"\rpulse_answers\x18\xb4\x01 \x03(\v2\x1a.escrowdb.wire.PulseAnswerR\fpulseAnswers\x12-\n" +
+	"\x06pulses\x18\xb5\x01 \x03(\v2\x14.escrowdb.wire.PulseR\x06pulses\x12.\n" +
+	"\x12saturation_percent\x18\xb6\x01 \x01(\rR\x11saturationPercent\x12E\n" +
 	"\x0fregion_messages\x18\f \x03(\v2\x1c.escrowdb.wire.RegionMessageR\x0eregionMessages\x12:\n" +
 	"\flog_requests\x18\r \x03(\v2\x17.escrowdb.wire.LogChunkR\vlogRequests\x126\n" +
 	"\n" +
@@ -4570,19 +4599,21 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Coverage)(nil),              // 43: escrowdb.wire.Coverage
 	(*DiskPosition)(nil),          // 44: escrowdb.wire.DiskPosition
 	(*Lateness)(nil),              // 45: escrowdb.wire.Lateness
-	(*PlacementSummary)(nil),      // 46: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 47: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 48: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 49: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 50: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 51: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 52: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 53: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 54: escrowdb.wire.Request
-	(*Response)(nil),              // 55: escrowdb.wire.Response
-	(*Cursor)(nil),                // 56: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 57: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 58: escrowdb.wire.WitnessRecord
+	(*PulseAnswer)(nil),           // 46: escrowdb.wire.PulseAnswer
+	(*Pulse)(nil),                 // 47: escrowdb.wire.Pulse
+	(*PlacementSummary)(nil),      // 48: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 49: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 50: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 51: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 52: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 53: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 54: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 55: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 56: escrowdb.wire.Request
+	(*Response)(nil),              // 57: escrowdb.wire.Response
+	(*Cursor)(nil),                // 58: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 59: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 60: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	44, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -4600,75 +4631,77 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	26, // 12: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
 	27, // 13: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
 	29, // 14: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	30, // 15: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	13, // 16: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	13, // 17: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	40, // 18: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	41, // 19: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	42, // 20: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	9,  // 21: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	46, // 22: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	46, // 23: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	47, // 24: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	48, // 25: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	8,  // 26: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	18, // 27: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	18, // 28: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	14, // 29: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	36, // 30: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	49, // 31: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	50, // 32: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	6,  // 33: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	5,  // 34: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	4,  // 35: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	51, // 36: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	52, // 37: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	12, // 38: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
-	11, // 39: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	53, // 40: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	17, // 41: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	53, // 42: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	16, // 43: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	15, // 44: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
-	0,  // 45: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	54, // 46: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	20, // 47: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	55, // 48: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	20, // 49: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	56, // 50: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	56, // 51: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	57, // 52: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	28, // 53: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	57, // 54: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	57, // 55: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	34, // 56: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	37, // 57: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	38, // 58: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	39, // 59: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	19, // 60: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	21, // 61: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	32, // 62: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	33, // 63: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	31, // 64: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
-	31, // 65: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
-	37, // 66: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	56, // 67: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	35, // 68: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	43, // 69: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
-	56, // 70: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	56, // 71: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	56, // 72: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	56, // 73: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	35, // 74: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	56, // 75: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	44, // 76: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	58, // 77: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	58, // 78: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	46, // 15: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
+	47, // 16: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
+	30, // 17: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	13, // 18: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	13, // 19: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	40, // 20: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	41, // 21: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	42, // 22: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	9,  // 23: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	48, // 24: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	48, // 25: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	49, // 26: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	50, // 27: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	8,  // 28: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	18, // 29: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	18, // 30: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	14, // 31: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	36, // 32: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	51, // 33: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	52, // 34: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	6,  // 35: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	5,  // 36: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	4,  // 37: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	53, // 38: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	54, // 39: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	12, // 40: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
+	11, // 41: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	55, // 42: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	17, // 43: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	55, // 44: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	16, // 45: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	15, // 46: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 47: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	56, // 48: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	20, // 49: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	57, // 50: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	20, // 51: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	58, // 52: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	58, // 53: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	59, // 54: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	28, // 55: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	59, // 56: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	59, // 57: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	34, // 58: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	37, // 59: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	38, // 60: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	39, // 61: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	19, // 62: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	21, // 63: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	32, // 64: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	33, // 65: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	31, // 66: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
+	31, // 67: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
+	37, // 68: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	58, // 69: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	35, // 70: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	43, // 71: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	58, // 72: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	58, // 73: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	58, // 74: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	58, // 75: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	35, // 76: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	58, // 77: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	44, // 78: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	60, // 79: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	60, // 80: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4676,6 +4709,7 @@ func file_internal_wire_peer_proto_init() {
 	if File_internal_wire_peer_proto != nil {
 		return
 	}
+	file_internal_wire_hub_proto_init()
 	file_internal_wire_payee_proto_init()
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()

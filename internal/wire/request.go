@@ -29,3 +29,8 @@ func (r *Request) SetTokenName(name string) {
 		r.EnsureTerms().TokenName = name
 	}
 }
+
+// IsBarrierRead reports whether the request is a client's read of one account that waits for the credit barrier.
+func (r *Request) IsBarrierRead() bool {
+	return r.Operation == Operation_GET_ACCOUNT && r.Session == nil && !r.AllowPendingCredits
+}

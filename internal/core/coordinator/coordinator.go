@@ -2,9 +2,12 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/hub"
 	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -45,8 +48,15 @@ type leaderState struct {
 	proposeTime time.Duration
 	noticeTime  time.Duration
 	pacingEnd   time.Duration
-	// sendTimes is, by shard, when cuts were last sent to it.
-	sendTimes []time.Duration
+	// shards is indexed by shard. reviewTimer limits the search for those that lack a cut or owe a report.
+	shards      []shardState
+	reviewTimer timing.Timer
+}
+
+type shardState struct {
+	// sendTime is when the shard was last sent a batch of cuts, and reportTime when its last report arrived.
+	sendTime, reportTime time.Duration
+	isBatchDue           bool
 }
 
 // NewReplica returns a replica in the initial state that has not started.
@@ -73,7 +83,7 @@ func (c *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
 func (c *Replica) startTerm(group leaderGroup) {
 	c.leader = &leaderState{
 		group: group, planner: cut.NewPlanner(c.turn.Region, c.turn.RegionCount, c.turn.ShardCount, c.turn.Tuning.CutInterval),
-		sendTimes: make([]time.Duration, c.turn.ShardCount),
+		shards: slices.Repeat([]shardState{{reportTime: c.turn.Now}}, c.turn.ShardCount),
 	}
 }
 
@@ -83,19 +93,63 @@ func (c *Replica) ReceiveReport(report *wire.ShardReport) {
 		return
 	}
 	c.leader.planner.Observe(report)
-	c.leader.reported = true
-	if c.turn.Now-c.leader.sendTimes[report.Shard] >= cutResendInterval+c.turn.Tuning.CutInterval {
+	c.leader.reported, c.leader.shards[report.Shard].reportTime = true, c.turn.Now
+	if c.turn.Now-c.leader.shards[report.Shard].sendTime >= cutResendInterval+c.turn.Tuning.CutInterval {
 		c.sendCuts(int(report.Shard))
 	}
 }
 
+// getMissingCuts returns the cuts after the last that shard has reported.
+func (c *Replica) getMissingCuts(shard int) []*wire.Cut {
+	if applied, reported := c.leader.planner.GetAppliedCut(shard); reported {
+		return c.GetCutsAfter(applied)
+	}
+	return nil
+}
+
 func (c *Replica) sendCuts(shard int) {
-	applied, reported := c.leader.planner.GetAppliedCut(shard)
-	if cuts := c.GetCutsAfter(applied); reported && len(cuts) > 0 {
-		if envelope := c.outbox.GetLeaderEnvelope(shard); envelope != nil {
-			envelope.CutBatches = append(envelope.CutBatches, &wire.CutBatch{Shard: uint32(shard), Cuts: cuts})
-			c.leader.sendTimes[shard] = c.turn.Now
+	state := &c.leader.shards[shard]
+	state.isBatchDue = state.isBatchDue || len(c.getMissingCuts(shard)) > 0
+}
+
+// requestReports sends a batch, which may be empty, to each silent shard that a cut may wait for. An idle shard rarely repeats a report.
+func (c *Replica) requestReports() {
+	interval, isWaiting := cut.ReportRepeatInterval+c.turn.Tuning.CutInterval, c.leader.planner.HasWaitingPostings(new(c.GetLatest()))
+	for shard := range c.leader.shards {
+		applied, reported := c.leader.planner.GetAppliedCut(shard)
+		if state := &c.leader.shards[shard]; c.turn.Now-max(state.sendTime, state.reportTime) >= interval {
+			state.isBatchDue = state.isBatchDue || isWaiting || !reported || applied < c.GetLatest().Number
 		}
+	}
+}
+
+// NeedsAnswer implements hub.Participant. Like its other methods, it requires that this replica leads.
+func (c *Replica) NeedsAnswer() bool {
+	return slices.ContainsFunc(c.leader.shards, func(state shardState) bool { return state.isBatchDue })
+}
+
+// IsCommittingPulse implements hub.Participant.
+func (c *Replica) IsCommittingPulse() bool { return false }
+
+// FillAnswer implements hub.Participant.
+func (c *Replica) FillAnswer(getEnvelope hub.EnvelopeGetter) {
+	for shard := range c.leader.shards {
+		if state := &c.leader.shards[shard]; state.isBatchDue {
+			state.isBatchDue, state.sendTime = false, c.turn.Now
+			if envelope := getEnvelope(shard); envelope != nil {
+				envelope.CutBatches = append(envelope.CutBatches, &wire.CutBatch{Shard: uint32(shard), Cuts: c.getMissingCuts(shard)})
+			}
+		}
+	}
+}
+
+// FillReplies implements hub.Participant.
+func (c *Replica) FillReplies(getEnvelope hub.EnvelopeGetter) { c.FillAnswer(getEnvelope) }
+
+// RepeatMessages implements hub.Participant.
+func (c *Replica) RepeatMessages() {
+	for shard := range c.turn.ShardCount {
+		c.sendCuts(shard)
 	}
 }
 
@@ -120,6 +174,10 @@ func (c *Replica) Flush() {
 	}
 	c.outbox.AnnounceLeadership(c.turn.GetCoordinatorGroup(), leader.group.GetTerm(), &leader.noticeTime)
 	elapsed := c.turn.Now - leader.proposeTime
+	if leader.reviewTimer.TryFire(c.turn.Now, cutResendInterval/2) {
+		leader.reported = leader.reported || elapsed >= idleCutInterval
+		c.requestReports()
+	}
 	if !leader.reported || leader.proposing || elapsed < c.turn.Tuning.CutInterval {
 		return
 	}
@@ -138,9 +196,7 @@ func (c *Replica) Apply(entry []byte) error {
 	}
 	c.leader.proposing = false
 	c.turn.Counters["cuts"]++
-	for shard := range c.turn.ShardCount {
-		c.sendCuts(shard)
-	}
+	c.RepeatMessages()
 	return nil
 }
 

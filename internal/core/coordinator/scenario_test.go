@@ -76,6 +76,7 @@ func (s *coordinatorScenario) deliverReport() {
 
 func (s *coordinatorScenario) endTurn() {
 	s.replica.Flush()
+	s.replica.FillAnswer(s.Outbox.GetLeaderEnvelope)
 	for _, batch := range s.Outbox.TakeLocal().GetCutBatches() {
 		var numbers []uint64
 		for _, sent := range batch.Cuts {

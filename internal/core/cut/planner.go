@@ -9,6 +9,9 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
+// ReportRepeatInterval is how often an unchanged report is repeated while a posting waits for a cut.
+const ReportRepeatInterval = 150 * time.Millisecond
+
 // maxCandidates bounds the received cuts kept per origin while their dependencies are missing.
 const maxCandidates = 64
 
@@ -123,6 +126,9 @@ func (s *progress) getMarker(origin int) *wire.Cut {
 func (p *Planner) GetAppliedCut(shard int) (number uint64, reported bool) {
 	return p.shards[shard].appliedCut, p.shards[shard].reported
 }
+
+// HasWaitingPostings reports whether a shard has reported a posting that latest does not cover.
+func (p *Planner) HasWaitingPostings(latest *Cut) bool { return !latest.Vector.Covers(&p.latest) }
 
 // PlanCut returns the cut to follow previous. It returns false while a shard is too far behind, and, unless force is
 // set, when no posting is waiting for a cut.

@@ -15,7 +15,7 @@ const (
 	busyBatchGap = 3 * maxBatchInterval
 )
 
-// gatewayLink is the state for a peer of the region if exactly one of the two nodes is a gateway. Such a link has no proxy.
+// gatewayLink is the state for a peer of the region if exactly one of the two nodes is a gateway.
 //
 // A gateway sends each leader at most one batch of calls per interval, which the leader states and which grows with its busy
 // gateways. The leader answers with one envelope, at the commit of the batch's writes. Every other reply joins that. So the

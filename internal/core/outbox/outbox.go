@@ -1,4 +1,4 @@
-// Package outbox gathers a node's outgoing messages into envelopes, paces them, and chooses their routes.
+// Package outbox gathers a node's outgoing messages into envelopes, and paces them.
 package outbox
 
 import (
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -18,6 +19,10 @@ type Network interface {
 const (
 	// maxSpacing limits the wait of a message to a node of the region.
 	maxSpacing = 40 * time.Millisecond
+	// saturatedReadSpacing is how long after the last envelope between two nodes the reads wait for a write, if either is saturated.
+	saturatedReadSpacing = 40 * time.Millisecond
+	// saturatedRemoteSpacing replaces Tuning.RemoteSpacing on a saturated node. Most envelopes are then due for a link's status.
+	saturatedRemoteSpacing = 90 * time.Millisecond
 	// A peer is busy if it was sent busyMessageCount messages in the last spacingPeriod, or half of what the spacing allowed.
 	spacingPeriod    = 200 * time.Millisecond
 	busyMessageCount = 16
@@ -29,9 +34,7 @@ const (
 // its destination. An idle link therefore adds no delay, and a busy one has a bounded message rate. The spacing grows
 // with the number of busy peers, which bounds the node's total. A shard's Raft messages never wait: the proposer paces them.
 //
-// A busy shard leader uses its followers as proxies (proxy.go). Its envelopes for other nodes travel inside its Raft
-// messages to a proxy, and theirs inside the proxy's acknowledgements (forward.go). The two ends check that path, and
-// return to the direct one if it fails (routing.go). No other component can tell which path an envelope took.
+// Under load, the messages between a shard's leader and its follower wait for the next Raft message, and so cost no packet.
 type Outbox struct {
 	turn    Environment
 	network Network
@@ -42,21 +45,10 @@ type Outbox struct {
 	pending, used []*outboxLane
 	spacing       time.Duration
 	periodStart   time.Duration
-	// fanOut is the number of shard leaders that were sent an envelope in the last period.
-	fanOut int
 	// local is the envelope from this node to itself, which is never encoded.
 	local        *wire.Envelope
 	spareCalls   spareList[wire.Call]
 	spareReplies spareList[wire.Reply]
-
-	// proxies lists this node's proxies, and routed the peers that it exchanges a RouteStatus with.
-	proxies, routed []*peer
-	// expressPeers lists the peers whose express lane has an envelope.
-	expressPeers []*peer
-	// announcementTime is when the node last told all others at once that it leads.
-	announcementTime time.Duration
-	// reviewTime is when the routes are next checked.
-	reviewTime time.Duration
 
 	// busyGateways lists the links that set turn.Pacing.BatchInterval.
 	busyGateways []*gatewayLink
@@ -66,9 +58,10 @@ type Outbox struct {
 type peer struct {
 	node       config.NodeID
 	live, bulk outboxLane
-	express    expressLane
-	route      route
-	proxy      proxyState
+	// saturation is the peer's, by its last envelope.
+	saturation float64
+	// route is nil unless the peer uses proxies.
+	route *proxyRoute
 	// gateway is nil for most peers.
 	gateway *gatewayLink
 }
@@ -77,19 +70,16 @@ type outboxLane struct {
 	peer      *peer
 	isBulk    bool
 	isPending bool
-	// isAlwaysDirect marks the bulk lane within the region, whose large envelopes would delay the rounds.
-	isAlwaysDirect bool
 
 	envelope wire.Envelope
 	content  contentKind
 	// lastSendTime is 0 if the next envelope must not wait.
 	lastSendTime time.Duration
 	messageCount int
-
-	// forwarded holds the envelopes whose next hop is the peer, the first of them since forwardTime.
-	forwarded          []*wire.ProxiedEnvelope
-	forwardTime        time.Duration
-	hasUrgentForwarded bool
+	// raftTime is when the last envelope with a shard's Raft message left, and raftGap the time between it and the one before.
+	raftTime, raftGap time.Duration
+	// isUnpaced exempts the envelope from all waits, and hasWriteReply from that for a Raft message.
+	isUnpaced, hasWriteReply bool
 }
 
 // contentKind classifies the envelope of a lane by its most urgent message.
@@ -97,8 +87,6 @@ type contentKind int
 
 const (
 	noContent contentKind = iota
-	// ackContent is a RouteStatus that needs no acknowledgement itself.
-	ackContent
 	backgroundContent
 	urgentContent
 )
@@ -117,10 +105,6 @@ func (o *Outbox) DiscardAll() {
 	for _, lane := range o.pending {
 		lane.envelope = wire.Envelope{}
 	}
-	for _, target := range o.expressPeers {
-		target.express.envelope = nil
-	}
-	o.expressPeers = nil
 }
 
 // TakeLocal returns the envelope from this node to itself, or nil.
@@ -133,8 +117,8 @@ func (o *Outbox) TakeLocal() *wire.Envelope {
 func (o *Outbox) getPeer(node config.NodeID) *peer {
 	found := o.peers[node]
 	if found == nil {
-		found = &peer{node: node, gateway: o.newGatewayLink(node), route: newRoute(o.turn.Node, node, o.turn.ShardCount)}
-		found.live.peer, found.bulk.peer, found.bulk.isBulk, found.bulk.isAlwaysDirect = found, found, true, !o.isRemote(node)
+		found = &peer{node: node, gateway: o.newGatewayLink(node)}
+		found.live.peer, found.bulk.peer, found.bulk.isBulk = found, found, true
 		o.peers[node] = found
 	}
 	return found
@@ -172,22 +156,44 @@ func (o *Outbox) GetEnvelope(to config.NodeID, bulk bool) *wire.Envelope {
 	return o.openEnvelope(to, bulk, urgentContent)
 }
 
+// GetUnpacedEnvelope returns a live envelope that leaves in this turn. It is for messages that have a pace of their own.
+func (o *Outbox) GetUnpacedEnvelope(to config.NodeID) *wire.Envelope {
+	if to != o.turn.Node {
+		o.getPeer(to).live.isUnpaced = true
+	}
+	return o.GetEnvelope(to, false)
+}
+
+// GetWriteEnvelope returns the live envelope for the reply to a write. The next Raft message is a round away then, so it does not wait for that.
+func (o *Outbox) GetWriteEnvelope(to config.NodeID) *wire.Envelope {
+	if to != o.turn.Node {
+		o.getPeer(to).live.hasWriteReply = true
+	}
+	return o.GetEnvelope(to, false)
+}
+
+// GetReadEnvelope returns the live envelope for the call or the reply of a read that waits for the credit barrier anyway.
+func (o *Outbox) GetReadEnvelope(to config.NodeID) *wire.Envelope {
+	return o.openEnvelope(to, false, backgroundContent)
+}
+
 // GetLeaderEnvelope returns the envelope to the leader of a group of this region, or nil if none is known.
 func (o *Outbox) GetLeaderEnvelope(group int) *wire.Envelope {
-	return o.openLeaderEnvelope(group, urgentContent)
-}
-
-// GetBackgroundEnvelope is GetLeaderEnvelope for a message that no request waits for. Unless another message joins it,
-// the envelope waits for Tuning.BackgroundSpacing since the last one.
-func (o *Outbox) GetBackgroundEnvelope(group int) *wire.Envelope {
-	return o.openLeaderEnvelope(group, backgroundContent)
-}
-
-func (o *Outbox) openLeaderEnvelope(group int, content contentKind) *wire.Envelope {
 	if leader := o.turn.Leaders[group]; leader.Term != 0 {
-		return o.openEnvelope(leader.Node, false, content)
+		return o.GetEnvelope(leader.Node, false)
 	}
 	return nil
+}
+
+// ObserveEnvelope takes an envelope from another node.
+func (o *Outbox) ObserveEnvelope(from config.NodeID, envelope *wire.Envelope) {
+	source := o.getPeer(from)
+	if source.saturation = float64(min(envelope.SaturationPercent, 100)) / 100; source.gateway != nil {
+		o.observeGatewayLink(source, envelope)
+	}
+	if envelope.RouteStatus != nil {
+		o.receiveRouteStatus(source, envelope.RouteStatus)
+	}
 }
 
 // SendReply answers the call with the given ID. On a gateway link, the reply waits for those of the next commit.
@@ -204,34 +210,23 @@ func (o *Outbox) SendReply(to config.NodeID, id uint64, response *wire.Response)
 // Flush sends the envelopes that are due. fillHeader sets the fields that describe the sender.
 func (o *Outbox) Flush(fillHeader func(to config.NodeID, bulk bool, envelope *wire.Envelope)) {
 	o.fillHeader = fillHeader
-	if elapsed := o.turn.Now - o.periodStart; elapsed >= spacingPeriod {
+	if o.turn.Now-o.periodStart >= spacingPeriod {
 		o.periodStart = o.turn.Now
 		o.updateSpacing()
 		o.updateBatchInterval()
-		o.updateProxies(elapsed)
-	}
-	o.checkProxies()
-	o.reviewRoutes()
-	o.flushExpressLanes()
-	for index := 0; index < len(o.pending); index++ {
-		if lane := o.pending[index]; lane.content != noContent {
-			o.routeEnvelope(lane)
-		}
 	}
 	// A commit waits for these, so they leave first.
-	hasSentRaft := false
 	for _, lane := range o.pending {
 		if o.hasShardRaftMessage(lane) {
-			hasSentRaft = true
+			lane.raftTime, lane.raftGap = o.turn.Now, o.turn.Now-lane.raftTime
 			o.sendLane(lane)
-			lane.peer.proxy.observeRound(lane.peer.route.sequence, o.turn.Now)
 		}
 	}
 	o.pending = slices.DeleteFunc(o.pending, func(lane *outboxLane) bool {
-		if o.isLaneDue(lane, hasSentRaft) {
+		if lane.content != noContent && o.turn.IsDue(o.getSendTime(lane)) {
 			o.sendLane(lane)
 		}
-		lane.isPending = lane.content != noContent || len(lane.forwarded) > 0
+		lane.isPending = lane.content != noContent
 		return !lane.isPending
 	})
 }
@@ -245,96 +240,60 @@ func (o *Outbox) hasShardRaftMessage(lane *outboxLane) bool {
 // getSendTime returns the time from which the spacing allows the envelope of lane.
 func (o *Outbox) getSendTime(lane *outboxLane) time.Duration {
 	switch {
-	case lane.isBulk || lane.lastSendTime == 0 || len(lane.envelope.RaftMessages) > 0:
+	case lane.isBulk || lane.isUnpaced || lane.lastSendTime == 0 || len(lane.envelope.RaftMessages) > 0:
 		return 0
 	case lane.peer.gateway != nil:
 		return o.getGatewaySendTime(lane)
 	case o.isRemote(lane.peer.node):
-		return lane.lastSendTime + o.turn.Tuning.RemoteSpacing
-	case lane.content == backgroundContent:
-		return lane.lastSendTime + max(o.spacing, o.turn.Tuning.BackgroundSpacing)
-	default:
-		return lane.lastSendTime + o.spacing
+		return lane.lastSendTime + max(o.turn.Tuning.RemoteSpacing, time.Duration(o.turn.Saturation*float64(saturatedRemoteSpacing)))
 	}
-}
-
-func (l *outboxLane) hasDirectEnvelope() bool {
-	return l.content != noContent && (l.isAlwaysDirect || l.peer.route.isDirect())
-}
-
-// isLaneDue reports whether lane must be sent without a shard's Raft message.
-func (o *Outbox) isLaneDue(lane *outboxLane, hasSentRaft bool) bool {
-	hasEnvelope := lane.hasDirectEnvelope()
-	switch {
-	case !hasEnvelope && len(lane.forwarded) == 0:
-		return false
-	case o.isProxyLane(lane):
-		return o.turn.IsDue(o.getHoldDeadline(lane, lane.hasUrgentForwarded || lane.content == urgentContent))
-	case hasEnvelope && o.turn.IsDue(o.getSendTime(lane)):
-		return true
-	default:
-		// A proxy first acknowledges the entry with which the envelopes arrived.
-		return len(lane.forwarded) > 0 &&
-			(lane.hasUrgentForwarded || hasSentRaft || o.turn.IsDue(lane.forwardTime+o.turn.Tuning.BusyRoundInterval/2))
+	spacing := o.spacing
+	if lane.content == backgroundContent {
+		spacing = max(spacing, time.Duration(max(o.turn.Saturation, lane.peer.saturation)*float64(saturatedReadSpacing)))
 	}
+	return max(lane.lastSendTime+spacing, o.getRaftDeadline(lane))
 }
 
-// sendLane sends one message to the peer of lane. An envelope that takes another path stays.
+// getRaftDeadline returns until when the envelope of lane waits for a Raft message. It waits only if those are frequent, and for two
+// rounds at the full load.
+func (o *Outbox) getRaftDeadline(lane *outboxLane) time.Duration {
+	maxDelay := time.Duration(o.turn.Load * float64(2*o.turn.Tuning.LoadedRoundInterval))
+	if lane.hasWriteReply || lane.raftGap > maxDelay {
+		return 0
+	}
+	return lane.raftTime + maxDelay
+}
+
 func (o *Outbox) sendLane(lane *outboxLane) {
-	if lane.hasDirectEnvelope() {
-		o.sealEnvelope(lane)
-		lane.envelope.ProxiedEnvelopes = lane.forwarded
-		o.sendEnvelope(lane, &lane.envelope)
-		o.resetEnvelope(lane)
-	} else {
-		o.sendProxiedEnvelopes(lane, lane.forwarded)
-		if o.isProxyLane(lane) {
-			lane.lastSendTime = o.turn.Now // Otherwise, each envelope would be a message while the next round is late.
-		}
-	}
-	clear(lane.forwarded)
-	lane.forwarded, lane.hasUrgentForwarded = lane.forwarded[:0], false
-}
-
-func (o *Outbox) describeSender(lane *outboxLane, envelope *wire.Envelope) {
+	envelope := &lane.envelope
 	o.fillHeader(lane.peer.node, lane.isBulk, envelope)
 	envelope.ClusterVersion = o.turn.ClusterVersion
 	envelope.StampDepartures(o.turn.Now)
-}
-
-// sealEnvelope completes the envelope of lane for encoding.
-func (o *Outbox) sealEnvelope(lane *outboxLane) {
-	o.describeSender(lane, &lane.envelope)
 	if lane.peer.gateway != nil {
-		lane.envelope.BatchIntervalUs = uint32(o.turn.BatchInterval.Microseconds())
+		envelope.BatchIntervalUs = uint32(o.turn.BatchInterval.Microseconds())
 	}
-	if route := &lane.peer.route; route.isActive && !lane.isBulk {
-		lane.envelope.RouteStatus = route.takeStatus(o.chooseProxy(lane.peer), lane.content > ackContent, o.turn.Now)
+	if o.turn.ClusterVersion >= version.V6 {
+		envelope.SaturationPercent = uint32(100 * o.turn.Saturation)
 	}
-}
-
-func (o *Outbox) resetEnvelope(lane *outboxLane) {
-	lane.envelope, lane.content, lane.lastSendTime = wire.Envelope{}, noContent, o.turn.Now
-	if !o.isRemote(lane.peer.node) && lane.peer.gateway == nil {
+	if !lane.isBulk {
+		envelope.RouteStatus = lane.peer.route.takeStatus(o.turn.Now)
+	}
+	o.sendEnvelope(lane, envelope)
+	if !o.isRemote(lane.peer.node) && lane.peer.gateway == nil && !lane.isUnpaced {
 		if lane.messageCount++; lane.messageCount == 1 {
 			o.used = append(o.used, lane)
 		}
 	}
+	lane.envelope, lane.content, lane.lastSendTime = wire.Envelope{}, noContent, o.turn.Now
+	lane.isUnpaced, lane.hasWriteReply = false, false
 }
 
 func (o *Outbox) updateSpacing() {
 	threshold := min(busyMessageCount, int(spacingPeriod/(2*o.spacing+1)))
-	o.spacing, o.fanOut = 0, 0
+	o.spacing = 0
 	for _, lane := range o.used {
-		if lane.peer.proxy.leadsShard {
-			o.fanOut++
-		}
-		switch {
-		case lane.messageCount < threshold:
-		case lane.peer.route.current.sourceProxy == o.turn.Node:
+		if lane.messageCount >= threshold {
 			o.spacing += o.turn.Tuning.SpacingPerPeer
-		default: // Two proxies share these messages.
-			o.spacing += o.turn.Tuning.SpacingPerPeer / 2
 		}
 		lane.messageCount = 0
 	}
@@ -349,8 +308,6 @@ func (o *Outbox) AnnounceLeadership(group int, term uint64, noticeTime *time.Dur
 	endSlot, count := int(o.turn.Now/step)+1, len(nodes)
 	if *noticeTime != 0 {
 		count = min(count, endSlot-int(*noticeTime/step))
-	} else {
-		o.announcementTime = o.turn.Now
 	}
 	*noticeTime = time.Duration(endSlot) * step
 	for offset := range count {

@@ -24,7 +24,7 @@ func splitEnvelope(envelope *wire.Envelope, payload []byte, sizeLimit int) (part
 	header := wire.Marshal(&wire.Envelope{
 		Disk: envelope.Disk, WallTime: envelope.WallTime, CanLead: envelope.CanLead, ConfigurationVersion: envelope.ConfigurationVersion,
 		ConfigurationDigest: envelope.ConfigurationDigest, MembershipVersion: envelope.MembershipVersion, RestoreVersion: envelope.RestoreVersion,
-		ClusterVersion: envelope.ClusterVersion, BatchIntervalUs: envelope.BatchIntervalUs,
+		ClusterVersion: envelope.ClusterVersion, BatchIntervalUs: envelope.BatchIntervalUs, SaturationPercent: envelope.SaturationPercent,
 	})
 	for len(payload) > 0 {
 		fields := payload[:measureFields(payload, sizeLimit)]

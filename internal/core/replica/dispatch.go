@@ -32,6 +32,27 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	h.router.ObserveEnvelope(from)
 	h.router.ReceiveReplies(envelope.Replies)
 	h.router.PostponeResends(envelope.RunningCallIds)
+	h.dispatchLeaderMessages(envelope)
+	h.receivePulses(from, envelope)
+	for _, grant := range envelope.BackfillGrants {
+		if int(grant.Shard) < h.ShardCount && h.shards[grant.Shard] != nil {
+			h.shards[grant.Shard].ReceiveBackfillGrant(grant)
+		}
+	}
+	for index, received := range envelope.Calls {
+		if index%accounts.PrefetchBatchSize == 0 {
+			shard.PrefetchCalls(h.directory, envelope.Calls[index:])
+		}
+		if int(received.Shard) < h.ShardCount && h.shards[received.Shard] != nil {
+			h.shards[received.Shard].ServeCall(call.Caller{Node: from}, received)
+		} else {
+			h.outbox.SendReply(from, received.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
+		}
+	}
+}
+
+// dispatchLeaderMessages takes the messages between the region's leaders, which arrive directly or in a pulse.
+func (h *Host) dispatchLeaderMessages(envelope *wire.Envelope) {
 	for _, batch := range envelope.CreditBatches {
 		if leader := h.findShardLeader(batch.ToShard); leader != nil && int(batch.FromShard) < h.ShardCount {
 			leader.ReceiveCredits(batch)
@@ -60,21 +81,6 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	for _, batch := range envelope.CutBatches {
 		if leader := h.findShardLeader(batch.Shard); leader != nil {
 			leader.ReceiveCuts(batch.Cuts)
-		}
-	}
-	for _, grant := range envelope.BackfillGrants {
-		if int(grant.Shard) < h.ShardCount && h.shards[grant.Shard] != nil {
-			h.shards[grant.Shard].ReceiveBackfillGrant(grant)
-		}
-	}
-	for index, received := range envelope.Calls {
-		if index%accounts.PrefetchBatchSize == 0 {
-			shard.PrefetchCalls(h.directory, envelope.Calls[index:])
-		}
-		if int(received.Shard) < h.ShardCount && h.shards[received.Shard] != nil {
-			h.shards[received.Shard].ServeCall(call.Caller{Node: from}, received)
-		} else {
-			h.outbox.SendReply(from, received.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
 		}
 	}
 }
@@ -111,7 +117,6 @@ func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 	if h.Leaders[group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); notice.Term > previous.Term {
 		if h.IsShardGroup(group) {
 			h.LeaderVersion++
-			h.outbox.ObserveNewLeader(group, previous.Node)
 		}
 		h.router.ObserveNewLeader(group)
 		for _, replica := range h.replicas {

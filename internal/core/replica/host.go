@@ -48,6 +48,7 @@ type Host struct {
 	header     turnHeader
 	load       pace.LoadMeter
 	outbox     *outbox.Outbox
+	pulses     pulses
 	network    *relay.Network
 	fragments  outbox.Assembler
 	router     *router.Router
@@ -117,7 +118,7 @@ func NewHost(options Options) (*Host, error) {
 		outbox: h.outbox, disk: h.disk, load: &h.load, membership: &h.membership, findGroup: h.findGroup,
 		latenessTable: newLatenessTable(&h.Topology, h.Tuning.LatenessPeriod, h.Now),
 	}
-	if h.isGateway {
+	if h.pulses = h.newPulses(); h.isGateway {
 		return h, h.beginGateway()
 	}
 	return h, h.beginStartup(records)
@@ -289,6 +290,9 @@ func (h *Host) Flush() error {
 			}
 		}
 		if !worked && !h.outbox.HasLocal() && h.Err == nil {
+			if h.flushPulses(); h.outbox.HasLocal() {
+				continue
+			}
 			if !h.isGateway {
 				h.disk.flush(h.Now)
 				h.updateHeader()

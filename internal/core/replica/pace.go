@@ -24,10 +24,8 @@ func (h *Host) updatePace() {
 		if cpuLoad := h.load.ObserveUtilization(state.Utilization); h.countShardReplicas() > 1 {
 			load = max(load, cpuLoad)
 		}
-		if h.Load = load; h.outbox.HasBusyFanOut() {
-			h.Load = 1 // The envelopes of many shards cost CPU time, but add few bytes to the entries.
-		}
-		state.RoundInterval = h.GetRoundInterval()
+		h.Load, h.Saturation = load, h.load.GetSaturation(state.Utilization)
+		state.RoundInterval = min(h.GetRoundInterval(), h.Tuning.LoadedRoundInterval)
 	}
 	if h.options.Pacer == nil {
 		return

@@ -31,7 +31,7 @@ func (h *Host) reportGatewayLoad() {
 	}
 	// The report joins the next batch, if the coordinator's leader also leads a shard.
 	if report := h.withdrawal.gateway.ObservePeriod(h.Now, sample); report != nil && !h.isDraining() && h.HasLeader(h.GetCoordinatorGroup()) {
-		h.outbox.GetBackgroundEnvelope(h.GetCoordinatorGroup()).GatewayReport = report
+		h.outbox.GetLeaderEnvelope(h.GetCoordinatorGroup()).GatewayReport = report
 	}
 }
 

@@ -54,6 +54,7 @@ type Replicator struct {
 	// cutTime is when the cut with cutNumber was first seen applied.
 	cutNumber uint64
 	cutTime   time.Duration
+	pace      sendPace
 }
 
 // linkFlow is the flow control of the link to one peer.
@@ -305,14 +306,6 @@ func (o *outgoingStream) reportGap(gap *wire.StreamBatch) {
 	}
 }
 
-// SendBatches sends what is new to every subscriber. It is called when the shard has added a marker, since no
-// receiver can apply a posting before its marker.
-func (r *Replicator) SendBatches() {
-	for peer := range r.outgoing {
-		r.sendBatchesTo(peer, false)
-	}
-}
-
 func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 	for origin := range r.incoming {
 		if (relayedOnly && origin == r.turn.Region) || !r.isSubscribed(peer, origin) {
@@ -329,7 +322,7 @@ func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 func (r *Replicator) sendStoredRecords(peer, origin int, sender *stream.Sender, cursor stream.Cursor) error {
 	span := r.ledger.History.GetSpan(origin, cursor.Offset)
 	return r.ledger.History.GetArchive().RunAttempt(&r.outgoing[peer][origin].workingSet, func() error {
-		return r.sendRecords(peer, sender, &span, cursor, replicationLimits, batchTemplate{origin: origin})
+		return r.sendRecords(peer, sender, &span, cursor, r.getLimits(peer, sender), batchTemplate{origin: origin})
 	})
 }
 

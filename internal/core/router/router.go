@@ -131,17 +131,14 @@ func (r *Router) sendCall(call *pendingCall) {
 		r.startSessionRead(call)
 		return
 	}
-	isFirstAttempt, leader := call.resendTime == 0, r.turn.Leaders[call.shard]
-	if call.resendTime = r.turn.Now + ResendInterval; leader.Term == 0 {
-		return
+	leader := r.turn.Leaders[call.shard]
+	switch call.resendTime = r.turn.Now + ResendInterval; {
+	case leader.Term == 0:
+	case call.request.IsBarrierRead():
+		r.appendCall(r.outbox.GetReadEnvelope(leader.Node), call)
+	default:
+		r.appendCall(r.outbox.GetEnvelope(leader.Node, false), call)
 	}
-	var envelope *wire.Envelope
-	if isFirstAttempt && call.request.IsWrite() {
-		envelope = r.outbox.GetWriteEnvelope(leader.Node)
-	} else {
-		envelope = r.outbox.GetEnvelope(leader.Node, false)
-	}
-	r.appendCall(envelope, call)
 }
 
 func (r *Router) appendCall(envelope *wire.Envelope, call *pendingCall) {

@@ -29,7 +29,6 @@ func (s *Replica) ServeCall(from call.Caller, received *wire.Call) {
 }
 
 // replyToRead names in a position the follower that should run an audit. Only the leader knows which ones run and have caught up.
-// It takes the last, since the first is the proxy between the region's leaders.
 func (l *Leader) replyToRead(operation *call.Operation, response *wire.Response) {
 	if followers := l.group.ListCurrentFollowers(); operation.Operation == wire.Operation_GET_POSITION && response.Position != nil && len(followers) > 0 {
 		response.Position.CurrentFollower = new(uint32(followers[len(followers)-1]))

@@ -9,8 +9,8 @@ import (
 const (
 	// historyByteCost is the estimated time, outside the step, to send or to receive one byte of history.
 	historyByteCost = 5 * time.Nanosecond
-	// followerReplayStepCount is the number of short replay steps per tick that exceed the budget on a node that leads no shard. Such a
-	// node is no proxy during the replay, so payments rarely wait for it.
+	// followerReplayStepCount is the number of short replay steps per tick that exceed the budget on a node that leads no shard. Payments
+	// rarely wait for such a node.
 	followerReplayStepCount = 3
 )
 

@@ -3,10 +3,11 @@ package shard
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/hub"
 	"woodhaven.example/escrowdb/internal/core/ledger"
-	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/core/proposal"
 	"woodhaven.example/escrowdb/internal/core/replication"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -15,9 +16,6 @@ import (
 	"woodhaven.example/escrowdb/internal/core/waitqueue"
 	"woodhaven.example/escrowdb/internal/wire"
 )
-
-// idleReportInterval is how often a shard repeats an unchanged report.
-const idleReportInterval = 150 * time.Millisecond
 
 // promptReportCount is the number of reports per cut at the full rate. Further ones slow down, because they would only
 // add to the queue of a coordinator that is behind (journal/overload.md).
@@ -29,7 +27,6 @@ type cutTracker struct {
 	clock       *turn.Clock
 	topology    *turn.Topology
 	tuning      *turn.Tuning
-	outbox      *outbox.Outbox
 	ledger      *ledger.Ledger
 	proposer    *proposal.Proposer
 	credits     *credit.Exchange
@@ -37,7 +34,8 @@ type cutTracker struct {
 
 	proposedNumber, appliedNumber uint64
 	// isDirty means that the next report may differ from the last.
-	isDirty    bool
+	isDirty bool
+	// reportTime is 0 if the next report is due at once.
 	reportTime time.Duration
 	// dirtyReportCount is the number of reports sent for isDirty since the last cut was applied.
 	dirtyReportCount int
@@ -61,6 +59,10 @@ func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
 			t.credits.ProposeTrims()
 		}
 	}
+	// A batch without a new cut means that the coordinator lacks a report.
+	if t.proposedNumber == t.appliedNumber {
+		t.requestReport()
+	}
 }
 
 // observeApplied reports whether the entry held a new cut.
@@ -70,6 +72,7 @@ func (t *cutTracker) observeApplied() bool {
 		return false
 	}
 	t.appliedNumber, t.dirtyReportCount = t.ledger.History.GetCut().Number, 0
+	t.requestReport()
 	t.waiters.Poll(t.clock.Now, t.tryResume)
 	return true
 }
@@ -90,19 +93,34 @@ func (t *cutTracker) tryResume(waiter cutWaiter) bool {
 	return isCovered
 }
 
-func (t *cutTracker) flush() {
-	if elapsed := t.clock.Now - t.reportTime; elapsed >= max(idleReportInterval, t.tuning.CutInterval) ||
-		(t.isDirty && elapsed >= t.tuning.CutInterval/3*time.Duration(max(1, 2+t.dirtyReportCount-promptReportCount))) {
-		if t.isDirty {
-			t.dirtyReportCount++
-		}
-		t.sendReport()
+func (t *cutTracker) requestReport() { t.reportTime = 0 }
+
+// isReportDue reports whether a report is due within lead.
+func (t *cutTracker) isReportDue(lead time.Duration) bool {
+	elapsed := t.clock.Now + lead - t.reportTime
+	if t.reportTime == 0 || t.isDirty && elapsed >= t.tuning.CutInterval/3*time.Duration(max(1, 2+t.dirtyReportCount-promptReportCount)) {
+		return true
 	}
+	// From cluster version 6, the coordinator asks for the reports that it lacks, once it knows that a posting waits for a cut.
+	return elapsed >= max(cut.ReportRepeatInterval, t.tuning.CutInterval) &&
+		(elapsed >= 2*timing.ReplyTimeout || t.topology.ClusterVersion < version.V6 || t.isAwaitingCut())
 }
 
-func (t *cutTracker) sendReport() {
+func (t *cutTracker) isAwaitingCut() bool {
+	for origin := range t.topology.RegionCount {
+		if t.ledger.History.GetLatest(origin) > t.ledger.History.GetCut().Vector[origin] {
+			return true
+		}
+	}
+	return t.waiters.CountItems() > 0 || t.replication.IsCatchingUp()
+}
+
+func (t *cutTracker) sendReport(getEnvelope hub.EnvelopeGetter) {
+	if t.isDirty {
+		t.dirtyReportCount++
+	}
 	t.isDirty, t.reportTime = false, t.clock.Now
-	envelope := t.outbox.GetLeaderEnvelope(t.topology.GetCoordinatorGroup())
+	envelope := getEnvelope(t.topology.GetCoordinatorGroup())
 	if envelope == nil {
 		return
 	}

@@ -82,6 +82,8 @@ type Leader struct {
 	noticeTime time.Duration
 	sweepTimer timing.Timer
 	hasEnded   bool
+	// isCommittingPulse is set by ObservePulse.
+	isCommittingPulse bool
 	// isHistoryFull is set by checkHistoryCapacity.
 	isHistoryFull bool
 	// isDisputed is Replica.isDisputed.
@@ -110,7 +112,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.admission = admission.NewQueue(&context.Clock)
 	l.proposer = proposal.New(proposal.NewEnvironment(context), state, group, clock)
 	l.credits = credit.NewExchange(credit.NewEnvironment(context), l.outbox, state, l.proposer, group, l.reply)
-	l.creditBarrier = credit.NewBarrier(credit.NewEnvironment(context), l.outbox, state, group)
+	l.creditBarrier = credit.NewBarrier(l.credits)
 	l.links = link.NewTable(link.NewEnvironment(context), l.outbox, l.shard, group.GetTerm())
 	l.replication = replication.New(sums, backfill, group, l.links, l.proposer)
 	l.barrier = barrier.New(barrier.NewEnvironment(context), state, l.links, l.reply)
@@ -128,7 +130,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.coverage, l.durableCalls = newCoverageTracker(context, state, l.links, l.reply), map[callKey]bool{}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
-		outbox: l.outbox, ledger: state, proposer: l.proposer, credits: l.credits, replication: l.replication,
+		ledger: state, proposer: l.proposer, credits: l.credits, replication: l.replication,
 		proposedNumber: state.History.GetCut().Number, appliedNumber: state.History.GetCut().Number, isDirty: true,
 	}
 	return l
@@ -217,13 +219,12 @@ func (l *Leader) sweepWaiters() {
 
 func (l *Leader) flush() {
 	l.outbox.AnnounceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
+	l.creditBarrier.Flush()
 	l.borrower.Flush()
 	l.serveQueuedWrites()
 	l.coverage.flush()
 	l.barrier.Flush()
-	l.creditBarrier.Flush()
 	l.links.Flush()
-	l.cuts.flush()
 	l.proposer.Flush(l.outbox.GetSpacing())
 }
 
@@ -237,9 +238,7 @@ func (l *Leader) ReceiveCreditAck(ack *wire.CreditAck) {
 }
 
 // ReceiveCreditRound takes a round of another shard's credit barrier, whose ToShard must be in range.
-func (l *Leader) ReceiveCreditRound(round *wire.CreditRound) {
-	l.credits.ReceiveRound(round, l.creditBarrier)
-}
+func (l *Leader) ReceiveCreditRound(round *wire.CreditRound) { l.credits.ReceiveRound(round) }
 
 // ReceiveCreditEnd takes the answer to a round, whose FromShard must be in range.
 func (l *Leader) ReceiveCreditEnd(end *wire.CreditEnd) { l.creditBarrier.ReceiveEnd(end) }

@@ -141,6 +141,9 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 			reply.BacklogMs = uint32(operation.BacklogTime.Milliseconds())
 		}
 		reply.Times, envelope.Replies = operation.Times.StampAnswer(l.turn.Now), append(envelope.Replies, reply)
+	case operation.IsBarrierRead():
+		envelope, reply := l.outbox.GetReadEnvelope(operation.Caller.Node), l.outbox.NewReply(operation.CallID, response)
+		reply.Times, envelope.Replies = operation.Times.StampAnswer(l.turn.Now), append(envelope.Replies, reply)
 	default:
 		l.outbox.SendReply(operation.Caller.Node, operation.CallID, response).Times = operation.Times.StampAnswer(l.turn.Now)
 	}

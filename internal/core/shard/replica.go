@@ -131,7 +131,7 @@ func (s *Replica) ObserveNewLeader(group int) {
 	switch {
 	case s.leader == nil:
 	case group == s.turn.GetCoordinatorGroup():
-		s.leader.cuts.sendReport()
+		s.leader.cuts.requestReport()
 	default:
 		s.leader.credits.ResendCredits(group)
 	}

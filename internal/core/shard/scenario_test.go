@@ -99,7 +99,7 @@ func (s *leaderScenario) serveCall() {
 }
 
 func (s *leaderScenario) deliverCut() {
-	s.replica.leader.cuts.sendReport()
+	s.replica.leader.cuts.sendReport(s.Outbox.GetLeaderEnvelope)
 	s.endTurn()
 	next, _ := s.planner.PlanCut(*s.Ledger.History.GetCut(), true)
 	s.replica.leader.ReceiveCuts([]*wire.Cut{next.Encode(s.Turn.RegionCount)})

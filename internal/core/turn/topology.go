@@ -60,10 +60,3 @@ func (t *Topology) GetOwner(id string) int {
 func (t *Topology) GetNoticeInterval() time.Duration {
 	return 500 * time.Millisecond * time.Duration(t.Cluster.Regions[t.Region].GetIdleScale())
 }
-
-// maxBurstShardCount is the number of shards to which a node can send a message each without delaying a Raft round.
-const maxBurstShardCount = 8
-
-// HasManyShards reports whether the messages between the region's leaders must be spread over time and over the proxies
-// (journal/many-shards.md).
-func (t *Topology) HasManyShards() bool { return t.ShardCount > maxBurstShardCount }

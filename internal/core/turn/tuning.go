@@ -18,24 +18,19 @@ type Tuning struct {
 	// LoadedRoundInterval, if set, is what RoundInterval grows to with the load. The node then also paces its clients. It is
 	// off by default because each payment waits longer. Set it where packets saturate a node (journal/client-pace.md).
 	LoadedRoundInterval time.Duration
-	// CreditRoundInterval is the least time between two rounds of a shard's credit barrier. credit.Barrier halves a long one.
-	CreditRoundInterval time.Duration
+	// PulseInterval is the least time between two pulses of a hub.
+	PulseInterval time.Duration
+	// DirectInterval is the least time between a leader's rounds and credits without a hub, which take a message to every other one.
+	DirectInterval time.Duration
+	// MaxDirectNodeCount is the number of nodes for replicas up to which a region uses no hub.
+	MaxDirectNodeCount int
 	// SpacingPerPeer, times the number of nodes in the region that a node is busy with, is the least time between two
 	// of its messages to one of them.
 	SpacingPerPeer time.Duration
-	// BackgroundSpacing is the least time between two messages to a node of the region if no request waits for them.
-	BackgroundSpacing time.Duration
-	// MinCutInterval and MinBackgroundSpacing are lower bounds of those two defaults, which grow with the shard count.
-	MinCutInterval, MinBackgroundSpacing time.Duration
+	// MinCutInterval is the lower bound of the default CutInterval, which grows with the shard count.
+	MinCutInterval time.Duration
 	// RemoteSpacing is the least time between two messages to a node of another region.
 	RemoteSpacing time.Duration
-	// UsesProxies makes a busy shard leader exchange its messages with other nodes through its followers, which takes most
-	// packets off its machine. It is off by default because each such message takes about a round longer. Turn it on where
-	// packets saturate a leader, as on one core (journal/proxies.md).
-	UsesProxies bool
-	// BusyRoundInterval is the mean time between rounds at or below which a leader is busy. It also limits how long a
-	// request's message waits for a Raft message to share, and scales the timeouts of proxies.
-	BusyRoundInterval time.Duration
 	// LatenessPeriod is the unit of time in which a node measures whether its machine is slow.
 	LatenessPeriod time.Duration
 	// EnvelopeSize is the size above which an envelope is split. Each part adds less than 128 bytes to it.
@@ -77,25 +72,24 @@ type Tuning struct {
 // competes with the node (journal/small-machines.md).
 func NewSingleCoreTuning() Tuning {
 	return Tuning{
-		RoundInterval: 3 * time.Millisecond, LoadedRoundInterval: 6 * time.Millisecond, BusyRoundInterval: 12 * time.Millisecond,
-		SpacingPerPeer: 600 * time.Microsecond, MinBackgroundSpacing: 30 * time.Millisecond, RemoteSpacing: 30 * time.Millisecond,
-		MinCutInterval: 50 * time.Millisecond, BackgroundShare: 0.05, UsesProxies: true,
+		RoundInterval: 3 * time.Millisecond, LoadedRoundInterval: 6 * time.Millisecond,
+		SpacingPerPeer: 600 * time.Microsecond, RemoteSpacing: 30 * time.Millisecond,
+		MinCutInterval: 50 * time.Millisecond, BackgroundShare: 0.05,
 	}
 }
+
+const pulseIntervalPerShard = 750 * time.Microsecond
 
 // ApplyDefaults returns t with its zero fields set.
 func (t Tuning) ApplyDefaults(shardCount int) Tuning {
 	t.RoundInterval = cmp.Or(t.RoundInterval, time.Millisecond)
 	t.SpacingPerPeer = cmp.Or(t.SpacingPerPeer, 300*time.Microsecond)
-	// The coordinator exchanges about four messages with each shard per cut.
+	// A pulse costs the hub two packets per shard, and every shard a Raft round and a part for each other shard.
+	t.PulseInterval = cmp.Or(t.PulseInterval, max(t.RoundInterval*8/3, time.Duration(shardCount)*pulseIntervalPerShard))
+	t.DirectInterval = cmp.Or(t.DirectInterval, max(t.PulseInterval, time.Duration(5*shardCount)*t.SpacingPerPeer))
 	t.CutInterval = cmp.Or(t.CutInterval, max(cmp.Or(t.MinCutInterval, 20*time.Millisecond), time.Duration(4*shardCount)*t.SpacingPerPeer))
-	// A shard sends its credits in about 400 messages per second on one core, whatever the number of shards. While its barrier
-	// runs, they share the envelopes of its rounds.
-	t.BackgroundSpacing = cmp.Or(t.BackgroundSpacing, max(t.MinBackgroundSpacing, time.Duration(5*shardCount)*t.SpacingPerPeer))
+	t.MaxDirectNodeCount = cmp.Or(t.MaxDirectNodeCount, config.ReplicaCount)
 	t.RemoteSpacing = cmp.Or(t.RemoteSpacing, 5*time.Millisecond)
-	t.BusyRoundInterval = cmp.Or(t.BusyRoundInterval, 7*time.Millisecond)
-	// A round takes a message to and from every other shard, so this bounds their rate whatever the number of shards.
-	t.CreditRoundInterval = cmp.Or(t.CreditRoundInterval, time.Duration(5*shardCount)*t.SpacingPerPeer)
 	t.LatenessPeriod = cmp.Or(t.LatenessPeriod, 250*time.Millisecond)
 	t.EnvelopeSize = cmp.Or(t.EnvelopeSize, 4<<20)
 	t.NetChangeThreshold = cmp.Or(t.NetChangeThreshold, 512<<10)
@@ -116,6 +110,8 @@ type Pacing struct {
 	Tuning Tuning
 	// Load is from 0, for an idle node, to 1, for one that must save packets. It stays 0 without Tuning.LoadedRoundInterval.
 	Load float64
+	// Saturation is from 0 to 1, for a node whose CPU has no time to spare. It stays 0 without Tuning.LoadedRoundInterval.
+	Saturation float64
 	// BatchInterval is the least time between two batches of calls that the node asks of each gateway, or 0 while none is busy.
 	BatchInterval time.Duration
 }
@@ -124,11 +120,16 @@ type Pacing struct {
 // common phase that the rounds could take on.
 const gatewayLoadWeight = 1.0 / 3
 
-// GetRoundInterval returns the least time between two Raft rounds of a shard at the current Load.
+// maxRoundLoad allows rounds of 7 ms on one core, which still leave a client's longest batch on time.
+const maxRoundLoad = 4.0 / 3
+
+// GetRoundInterval returns the least time between two Raft rounds of a shard at the current Load and Saturation.
 func (p *Pacing) GetRoundInterval() time.Duration {
 	load := p.Load
 	if p.BatchInterval > 0 {
 		load *= gatewayLoadWeight
 	}
+	// Near saturation, a queue would delay the payments more than a longer round does.
+	load = min(load+p.Saturation*p.Saturation, maxRoundLoad)
 	return p.Tuning.RoundInterval + time.Duration(load*float64(p.Tuning.LoadedRoundInterval-p.Tuning.RoundInterval))
 }

@@ -249,7 +249,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"rolled_back_replica_votes", "rollback,kill,partition", []substitution{ignoreStaleDisk}},
 	{"read_without_credit_round", "local_delay,loss", []substitution{
-		{"core/shard/credit/barrier.go", "if waiter.round <= b.passedRound || !b.isEnabled() {", "if true {"},
+		{"core/shard/credit/barrier.go", "if b.hasCredits(waiter) || !b.isEnabled() {", "if true {"},
 	}},
 	{"snapshot_without_credit_round", "local_delay,loss", []substitution{
 		{"core/shard/operation.go", "l.serveShardRead(operation, l.reader.ReplyWithPosition)", "l.serveRead(operation, l.reader.ReplyWithPosition)"},

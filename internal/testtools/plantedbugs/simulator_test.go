@@ -114,8 +114,8 @@ func TestScenarioCatchesBug(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			output, _ := exec.Command("go", "test", "-overlay", writeOverlay(t, applySubstitutions(t, bug)), "-vet=off", "-failfast",
-				"-run", "^(TestScenarios|TestDurableTransferSurvives.*|TestOverwrittenAttempt.*|TestFirstTokenOfAReleasedHold.*|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestShardCommitsWithin.*|TestWithdrawal(s|Selects).*|TestDebitsOfADryPayer.*|TestMostDebitsOfAnOverdrawn.*|TestPayrollDelays.*|TestOverdueHoldsBehind.*|TestClientsWithoutABacklog.*|TestStallsDoNotShrink.*|TestCatchUp(Is|Outruns).*|TestOlderDebitKeeps.*|TestFailoverRegionServes.*|TestLossOfAZone.*)$",
-				"../../core/shard/...", "../../core/lateness", "../../core/raftgroup", "../../core/recreation", "../../core/withdrawal", "../sim").CombinedOutput()
+				"-run", "^(TestScenarios|TestDurableTransferSurvives.*|TestOverwrittenAttempt.*|TestFirstTokenOfAReleasedHold.*|TestLeadersLeaveASilentHub.*|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestShardCommitsWithin.*|TestWithdrawal(s|Selects).*|TestDebitsOfADryPayer.*|TestMostDebitsOfAnOverdrawn.*|TestPayrollDelays.*|TestOverdueHoldsBehind.*|TestClientsWithoutABacklog.*|TestStallsDoNotShrink.*|TestCatchUp(Is|Outruns).*|TestOlderDebitKeeps.*|TestFailoverRegionServes.*|TestLossOfAZone.*)$",
+				"../../core/shard/...", "../../core/hub", "../../core/lateness", "../../core/raftgroup", "../../core/recreation", "../../core/withdrawal", "../sim").CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: ")
 		})
 	}

@@ -228,11 +228,14 @@ type Metrics struct {
 	P999Millis        float64 `json:"p999_ms"`
 	ReadP50Millis     float64 `json:"read_p50_ms"`
 	ReadP99Millis     float64 `json:"read_p99_ms"`
+	// These two cover the payments that needed another region, and were confirmed or rightly refused.
+	BorrowP50Millis  float64 `json:"borrow_p50_ms"`
+	RefusalP50Millis float64 `json:"refusal_p50_ms"`
 }
 
 // computeMetrics requires that the checker's Check has run.
 func (c *client) computeMetrics() Metrics {
-	var all, local []time.Duration
+	var all, local, borrows, refusals []time.Duration
 	var paymentCount, onTimeCount, fundedCount, falseRefusalCount float64
 	for _, sent := range c.payments {
 		if sent.startTime < c.payments[0].startTime+c.s.options.WarmUp {
@@ -247,6 +250,11 @@ func (c *client) computeMetrics() Metrics {
 			}
 		}
 		class := c.s.checker.GetClass(sent.index)
+		if sent.isCrossRegion && class == checker.ClassConfirmed {
+			borrows = append(borrows, latency)
+		} else if sent.isCrossRegion && class == checker.ClassJustifiedRefusal {
+			refusals = append(refusals, latency)
+		}
 		if class != checker.ClassJustifiedRefusal {
 			fundedCount++
 		}
@@ -259,12 +267,15 @@ func (c *client) computeMetrics() Metrics {
 	}
 	slices.Sort(all)
 	slices.Sort(local)
+	slices.Sort(borrows)
+	slices.Sort(refusals)
 	slices.Sort(c.readLatencies)
 	return Metrics{
 		PaymentCount: int(paymentCount), OnTimeShare: onTimeCount / max(fundedCount, 1),
 		FalseRefusalShare: falseRefusalCount / max(paymentCount, 1),
 		LocalP50Millis:    getQuantileMillis(local, 0.5), LocalP99Millis: getQuantileMillis(local, 0.99),
 		P99Millis: getQuantileMillis(all, 0.99), P999Millis: getQuantileMillis(all, 0.999),
+		BorrowP50Millis: getQuantileMillis(borrows, 0.5), RefusalP50Millis: getQuantileMillis(refusals, 0.5),
 		ReadP50Millis: getQuantileMillis(c.readLatencies, 0.5), ReadP99Millis: getQuantileMillis(c.readLatencies, 0.99),
 	}
 }

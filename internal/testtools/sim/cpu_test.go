@@ -44,11 +44,10 @@ func runWithCPUCosts(t *testing.T, rate float64, clientCount int) Result {
 	return result
 }
 
-func TestUnaryWritesBypassTheProxies(t *testing.T) {
+func TestUnaryWritesOfALightLoadWaitForNoRaftMessage(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	result := runWithCPUCosts(t, 1500, 0)
-	require.Positive(t, result.Counters["envelopes_proxied"])
 	require.Less(t, result.Metrics.LocalP50Millis, 12.0)
 }
 

@@ -23,7 +23,7 @@ func newManyShardsOptions(t *testing.T) Options {
 	}
 }
 
-func TestLeadersOfManyShardsKeepTheirProxiesDuringACPUSteal(t *testing.T) {
+func TestLeadersOfManyShardsStayOnTimeDuringACPUSteal(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	options := newManyShardsOptions(t)
@@ -31,11 +31,11 @@ func TestLeadersOfManyShardsKeepTheirProxiesDuringACPUSteal(t *testing.T) {
 	options.WarmUp, options.Duration = 2*time.Second, 3*time.Second
 	result := Run(options)
 	require.NoError(t, result.Err)
-	require.Less(t, result.Usage.MedianShardLeader.Messages, 1000.0)
+	require.Less(t, result.Usage.MedianShardLeader.Messages, 2*result.Usage.MedianFollower.Messages+300, "a leader has little more than its Raft messages")
 	require.Greater(t, result.Metrics.OnTimeShare, 0.97)
 }
 
-func TestRoutesOfAKilledProxyMoveToTheOtherProxy(t *testing.T) {
+func TestPayeeTablesOfManyShardsFillWithinASecond(t *testing.T) {
 	skipUnlessLongTestsFit(t)
 	t.Parallel()
 	run := startScriptedRun(t, newManyShardsOptions(t), func(*scenario) {})
@@ -43,47 +43,9 @@ func TestRoutesOfAKilledProxyMoveToTheOtherProxy(t *testing.T) {
 	run.runFor(time.Second)
 	run.loadStart = run.now
 	run.runLoad(3 * time.Second)
-	require.Zero(t, run.sumCounter("payee_lookups"), "the payee tables are full 1 s after the openings")
-
-	home := run.regions[regionUS]
-	leader := home.nodes[home.placement[1][0].Index()].process.host
-	fallbackCount := leader.GetCounter("proxy_fallbacks")
-	home.nodes[home.placement[1][1].Index()].killProcess()
-	run.runLoad(time.Second)
-	require.GreaterOrEqual(t, leader.GetCounter("proxy_switches"), uint64(manyShardCount/3))
-	require.Equal(t, fallbackCount, leader.GetCounter("proxy_fallbacks"))
-	home.nodes[home.placement[1][1].Index()].startProcess()
+	require.Zero(t, run.sumCounter("payee_lookups"))
 	run.client.waitForCalls()
 	run.resolveOutcomes()
-	run.finishRun()
-}
-
-// A saturated leader answers each probe late, and would stay saturated without its proxies.
-func TestLeaderWithSlowRoundTripsUsesItsProxies(t *testing.T) {
-	skipUnlessLongTestsFit(t)
-	t.Parallel()
-	run := startScriptedRun(t, newManyShardsOptions(t), func(*scenario) {})
-	run.network.observe = nil
-	run.runFor(2 * time.Second)
-	home := run.regions[regionUS]
-	leader, isMember := home.nodes[home.placement[1][0].Index()], func(other *node) bool { return slices.Contains(home.placement[1], other.id) }
-	for _, from := range home.nodes {
-		for _, to := range home.nodes {
-			if !isMember(from) && isMember(to) {
-				run.network.links[from.index][to.index].delay = 150 * time.Millisecond
-			}
-		}
-	}
-	run.loadStart = run.now
-	run.runLoad(time.Second)
-	directCount := 0
-	run.network.observe = func(sent message) {
-		if sent.from == leader && !isMember(sent.to) {
-			directCount++
-		}
-	}
-	run.runLoad(time.Second)
-	require.Zero(t, directCount)
 	run.finishRun()
 }
 

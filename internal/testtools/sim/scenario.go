@@ -57,9 +57,12 @@ func drawScenario(random source, options Options) scenario {
 		localDelay:   drawLogUniform(random, 200*time.Microsecond, 4*time.Millisecond),
 		diskDelay:    drawLogUniform(random, 500*time.Microsecond, 8*time.Millisecond),
 	}
-	// Three seeds of four use proxies. The drawn traffic is light, so a leader counts as busy at fewer rounds than in production.
-	s.tuning.UsesProxies = options.Seed%4 != 0
-	s.tuning.BusyRoundInterval = [...]time.Duration{0, 50, 25, 12}[options.Seed%4] * time.Millisecond
+	// With the shortest interval the drawn delays often exceed a hub's timeout, so that the leaders of a region use different hubs.
+	s.tuning.PulseInterval = [...]time.Duration{0, 30, 15, 8}[options.Seed%4] * time.Millisecond
+	// Half the drawn regions are too small to need a hub.
+	if options.Seed%5 != 0 {
+		s.tuning.MaxDirectNodeCount = 1
+	}
 	// A longer wait would merge ticks into one turn.
 	s.batchDelay = min(s.batchDelay, s.tickInterval)
 	s.cluster = newCluster(s.topology.Regions, drawLogUniform(random, 1, 6), func() int { return drawElement(random, 3, 3, 3, 4, 5, 6) })

@@ -136,13 +136,18 @@ func TestSessionReadsMoveToAFollowerThatHasTheirToken(t *testing.T) {
 		f.network.links[a.index][b.index].blocked, f.network.links[b.index][a.index].blocked = count, count
 	}
 	// The first follower misses a credit with an old timestamp, so only the arrival count shows that it is behind.
-	source := f.listReplicas(0)[0]
-	setBlocked(source, replicas[0], 1)
+	source, hubs := f.listReplicas(0)[0], f.listReplicas(f.cluster.GetCoordinatorGroup())
+	f.entry = hubs[2]
+	setBlocked(source, hubs[0], 1)
 	f.sendTransfer(0, 1, "")
+	setBlocked(source, hubs[1], 1)
+	setBlocked(source, hubs[2], 1)
 	f.requireBalance(1, f.sendTransfer(1, 2, ""), "99")
 	f.runFor(60 * time.Millisecond)
 	setBlocked(replicas[0], replicas[1], 1)
-	setBlocked(source, replicas[0], 0)
+	for _, hub := range hubs {
+		setBlocked(source, hub, 0)
+	}
 	var sessionToken string
 	for account := new(pb.Account); account.GetBalance() != "100"; sessionToken = account.GetConsistencyToken() {
 		account, _ = f.readAccount(f.entry, 1, "")

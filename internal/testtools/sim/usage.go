@@ -28,11 +28,12 @@ func (u Usage) addScaled(other Usage, factor float64) Usage {
 
 // UsageReport describes the load of a run without faults. Nodes are ranked by their messages.
 type UsageReport struct {
-	// These five are per simulated second.
+	// These six are per simulated second.
 	BusiestNode        Usage `json:"busiest_node"`
 	BusiestCoordinator Usage `json:"busiest_coordinator"`
 	BusiestFollower    Usage `json:"busiest_follower"`
 	MedianShardLeader  Usage `json:"median_shard_leader"`
+	MedianFollower     Usage `json:"median_follower"`
 	MedianNode         Usage `json:"median_node"`
 	// PerPayment is the sum over all nodes, so it counts each message twice.
 	PerPayment Usage `json:"per_payment"`
@@ -81,7 +82,7 @@ func (m *usageMeter) buildReport() *UsageReport {
 		all = append(all, perSecond)
 		if slices.Contains(status.GetShardLeaders(), target.name) {
 			shardLeaders = append(shardLeaders, perSecond)
-		} else {
+		} else if !s.cluster.IsGateway(target.id) {
 			followers = append(followers, perSecond)
 		}
 		if slices.ContainsFunc(status.GetReplicas(), func(replica *pb.ReplicaStatus) bool {
@@ -92,7 +93,8 @@ func (m *usageMeter) buildReport() *UsageReport {
 	}
 	return &UsageReport{
 		BusiestNode: selectQuantile(all, 1), BusiestCoordinator: selectQuantile(coordinators, 1), BusiestFollower: selectQuantile(followers, 1),
-		MedianShardLeader: selectQuantile(shardLeaders, 0.5), MedianNode: selectQuantile(all, 0.5), PerPayment: perPayment,
+		MedianShardLeader: selectQuantile(shardLeaders, 0.5), MedianFollower: selectQuantile(followers, 0.5), MedianNode: selectQuantile(all, 0.5),
+		PerPayment: perPayment,
 	}
 }
 

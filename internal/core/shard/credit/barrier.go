@@ -1,15 +1,14 @@
 package credit
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/hub"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
-	"woodhaven.example/escrowdb/internal/core/outbox"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -19,8 +18,6 @@ const (
 	maxRoundsInFlight = 5
 	// maxUnappliedEnds bounds the answers that are kept for a shard whose credits do not arrive.
 	maxUnappliedEnds = 64
-	// minCarryingPeriodFactor is in multiples of Tuning.BusyRoundInterval; see getPeriod.
-	minCarryingPeriodFactor = 5
 )
 
 // Log is the Raft group of a leader.
@@ -35,7 +32,7 @@ type Log interface {
 // A transfer is confirmed when its debit commits, so its credit may still be in the source shard's credit stream. In a
 // round, the Barrier asks every source for the committed end of that stream. The round has passed once the ledger has applied
 // those offsets. All requests that arrived before a round started share it, and a passed round implies the earlier ones.
-// So a source may skip rounds: each is asked on its own schedule, with the number of the newest round.
+// A request for one account resumes a Raft round earlier, when those credits have arrived, if none of them is for that account.
 //
 // A round alone does not make the live state linearizable, which may by then have a later debit without an earlier credit.
 // So every round lists the watched accounts, and a source confirms a transfer to one only after its credit. Once a round
@@ -44,12 +41,16 @@ type Log interface {
 // Rounds start once the shard has committed version.V4, so that every later leader runs them too. Until a source gets its
 // first round, it treats every account as watched. journal/one-commit.md has the argument and the measurements.
 type Barrier struct {
-	turn   Environment
-	outbox *outbox.Outbox
-	ledger *ledger.Ledger
-	log    Log
+	turn    Environment
+	ledger  *ledger.Ledger
+	log     Log
+	credits *Exchange
 
-	requestedRound, startedRound, passedRound uint64
+	// The credits of arrivedRound have arrived, and those of passedRound are applied.
+	requestedRound, startedRound, arrivedRound, passedRound uint64
+	// startTime is that of startedRound. isRepeatDue means that a source may not have accepted it.
+	startTime   time.Duration
+	isRepeatDue bool
 	// sources is indexed by shard.
 	sources []source
 	waiters []roundWaiter
@@ -57,10 +58,7 @@ type Barrier struct {
 }
 
 type source struct {
-	// sentRounds has the last rounds that the source was sent, the newest first. That left at sendTime, and the next may at dueTime.
-	sentRounds        [maxRoundsInFlight]uint64
-	sendTime, dueTime time.Duration
-	passedRound       uint64
+	arrivedRound, passedRound uint64
 	// unappliedEnds is in ascending order of round.
 	unappliedEnds []*wire.CreditEnd
 	// seenTerm is the source's newest known term, and confirmedTerm the newest after which this leader has passed a quorum round.
@@ -68,7 +66,9 @@ type source struct {
 }
 
 type roundWaiter struct {
-	round    uint64
+	round uint64
+	// key is UnknownKey if the waiter needs the credits to all accounts.
+	key      postings.AccountKey
 	deadline time.Duration
 	// expire may be nil.
 	resume, expire func()
@@ -80,11 +80,11 @@ type watch struct {
 	userCount int
 }
 
-// NewBarrier returns the Barrier of one term.
-func NewBarrier(environment Environment, messages *outbox.Outbox, state *ledger.Ledger, log Log) *Barrier {
+// NewBarrier returns the Barrier of the term of credits.
+func NewBarrier(credits *Exchange) *Barrier {
 	return &Barrier{
-		turn: environment, outbox: messages, ledger: state, log: log,
-		sources: make([]source, environment.ShardCount), watches: map[postings.AccountKey]*watch{},
+		turn: credits.turn, ledger: credits.ledger, log: credits.log, credits: credits,
+		sources: make([]source, credits.turn.ShardCount), watches: map[postings.AccountKey]*watch{},
 	}
 }
 
@@ -97,12 +97,21 @@ func (b *Barrier) requestRound() uint64 {
 
 // AwaitRound calls resume once the ledger has everything that the region confirmed before the call. It drops resume after deadline.
 func (b *Barrier) AwaitRound(deadline time.Duration, resume func()) {
-	b.addWaiter(roundWaiter{round: b.requestRound(), deadline: deadline, resume: resume})
+	b.awaitAccount(UnknownKey, deadline, resume)
+}
+
+// awaitAccount is AwaitRound for the credits to the account with key.
+func (b *Barrier) awaitAccount(key postings.AccountKey, deadline time.Duration, resume func()) {
+	b.addWaiter(roundWaiter{round: b.requestRound(), key: key, deadline: deadline, resume: resume})
+}
+
+func (b *Barrier) hasCredits(waiter roundWaiter) bool {
+	return waiter.round <= b.passedRound || waiter.round <= b.arrivedRound && waiter.key != UnknownKey && !b.credits.hasUncommittedCredit(waiter.key)
 }
 
 func (b *Barrier) addWaiter(waiter roundWaiter) {
 	b.log.Read(func() {
-		if waiter.round <= b.passedRound || !b.isEnabled() {
+		if b.hasCredits(waiter) || !b.isEnabled() {
 			waiter.resume()
 		} else {
 			b.waiters = append(b.waiters, waiter)
@@ -125,7 +134,7 @@ func (b *Barrier) WatchAccount(key postings.AccountKey, deadline time.Duration, 
 			b.requestRound()
 		}
 	}
-	b.addWaiter(roundWaiter{round: shared.round, deadline: deadline, resume: func() { resume(release) }, expire: release})
+	b.addWaiter(roundWaiter{round: shared.round, key: key, deadline: deadline, resume: func() { resume(release) }, expire: release})
 }
 
 // ReadAccount calls respond at a moment when the live state of an account is linearizable. If the account does not change
@@ -136,7 +145,7 @@ func (b *Barrier) ReadAccount(key postings.AccountKey, deadline time.Duration, r
 		return
 	}
 	changeCount := b.countChanges(key)
-	b.AwaitRound(deadline, func() {
+	b.awaitAccount(key, deadline, func() {
 		if b.countChanges(key) == changeCount || !b.isEnabled() {
 			respond()
 		} else {
@@ -153,7 +162,7 @@ func (b *Barrier) CheckAccount(key postings.AccountKey, deadline time.Duration, 
 		return
 	}
 	arrivalCount := b.ledger.History.GetArrivalCount()
-	b.AwaitRound(deadline, func() {
+	b.awaitAccount(key, deadline, func() {
 		hasCredit, err := b.ledger.History.MayHaveCreditSince(key, arrivalCount)
 		if b.turn.RecordFailure(archive.IgnoreMiss(err)); hasCredit {
 			b.readWatched(key, deadline, respond)
@@ -176,70 +185,14 @@ func (b *Barrier) readWatched(key postings.AccountKey, deadline time.Duration, r
 	})
 }
 
-// Flush starts a round if one is due.
+// Flush resumes the waiters for which this turn has brought the last answer or credit. It precedes the work that those may add to.
 func (b *Barrier) Flush() {
-	if !b.isEnabled() {
-		return
+	if b.credits.hasArrival {
+		b.ObserveApplied()
 	}
-	b.confirmTerms()
-	var keys []uint32
-	for shard := range b.sources {
-		if shard != b.ledger.GetShard() && b.isSourceDue(&b.sources[shard]) {
-			if keys == nil {
-				keys = b.startRound()
-			}
-			b.sendRound(shard, keys)
-		}
+	if b.isEnabled() {
+		b.confirmTerms()
 	}
-}
-
-func (b *Barrier) isSourceDue(peer *source) bool {
-	if b.requestedRound <= peer.passedRound {
-		return false
-	}
-	if b.isRoundPending(peer) {
-		return b.turn.IsDue(peer.dueTime)
-	}
-	// A round is repeated after timing.LocalResendInterval, in case a message was lost.
-	return b.turn.IsDue(max(peer.dueTime, peer.sendTime+timing.LocalResendInterval))
-}
-
-// isRoundPending reports whether peer will be sent a round at its dueTime.
-func (b *Barrier) isRoundPending(peer *source) bool {
-	return b.requestedRound > peer.sentRounds[0] && peer.sentRounds[maxRoundsInFlight-1] <= peer.passedRound
-}
-
-// getPeriod returns the time between two rounds to one source, and whether rounds carry the answers to that source's rounds. Twice
-// as many rounds then take the same number of envelopes. That needs half a period to exceed a message's delay through two proxies.
-func (b *Barrier) getPeriod() (period time.Duration, carriesAnswers bool) {
-	tuning := &b.turn.Tuning
-	if period = tuning.CreditRoundInterval / 2; period >= minCarryingPeriodFactor*tuning.BusyRoundInterval {
-		return period, true
-	}
-	return tuning.CreditRoundInterval, false
-}
-
-// CanCarryAnswer reports whether the answer to a round of shard should wait for the next round to shard.
-func (b *Barrier) CanCarryAnswer(shard int) bool {
-	peer := &b.sources[shard]
-	period, carriesAnswers := b.getPeriod()
-	return carriesAnswers && b.isEnabled() && b.isRoundPending(peer) && peer.dueTime-b.turn.Now <= period/2
-}
-
-// getDueTime returns the earliest time for the round to shard that follows one sent now.
-//
-// With many shards, each pair has its own phase of the period, which avoids bursts, and its two leaders alternate. The phases
-// follow the wall clock, whose error only makes more answers take an envelope of their own.
-func (b *Barrier) getDueTime(shard int) time.Duration {
-	period, _ := b.getPeriod()
-	if !b.turn.HasManyShards() {
-		return b.turn.Now + period
-	}
-	phase := period * time.Duration(shard+b.ledger.GetShard()) / time.Duration(len(b.sources))
-	if shard < b.ledger.GetShard() {
-		phase += period / 2
-	}
-	return b.turn.Now + period - (b.turn.WallTime.GetNodeTime(b.turn.Now)+phase)%period
 }
 
 // confirmTerms passes a quorum round after each election in a source, whose new leader accepts no round before that.
@@ -249,34 +202,44 @@ func (b *Barrier) confirmTerms() {
 			peer.seenTerm = term
 			b.log.Read(func() {
 				peer.confirmedTerm = max(peer.confirmedTerm, term)
-				peer.sendTime, peer.dueTime = math.MinInt64, 0 // The next round is due at once.
+				b.isRepeatDue = true
 				b.requestRound()
 			})
 		}
 	}
 }
 
-// startRound returns the watched keys in ascending order, and never nil.
-func (b *Barrier) startRound() []uint32 {
-	b.startedRound++
+// RepeatRound makes the next round due at once if the last has not passed.
+func (b *Barrier) RepeatRound() { b.isRepeatDue = b.isRepeatDue || b.requestedRound > b.passedRound }
+
+// NeedsAnswer reports whether a round is due. One is repeated after timing.LocalResendInterval, in case a message was lost.
+func (b *Barrier) NeedsAnswer() bool {
+	return b.requestedRound > b.passedRound && b.isEnabled() && (b.isRepeatDue || b.turn.IsDue(b.startTime+timing.LocalResendInterval) ||
+		b.requestedRound > b.startedRound && b.startedRound-b.passedRound < maxRoundsInFlight)
+}
+
+// FillAnswer starts a round if one is due.
+func (b *Barrier) FillAnswer(getEnvelope hub.EnvelopeGetter) {
+	if !b.NeedsAnswer() {
+		return
+	}
+	b.startedRound, b.startTime, b.isRepeatDue = b.startedRound+1, b.turn.Now, false
 	b.turn.Counters["credit_rounds"]++
 	keys := make([]uint32, 0, len(b.watches))
 	for key := range b.watches {
 		keys = append(keys, uint32(key))
 	}
 	slices.Sort(keys)
-	return keys
-}
-
-func (b *Barrier) sendRound(shard int, keys []uint32) {
-	peer := &b.sources[shard]
-	copy(peer.sentRounds[1:], peer.sentRounds[:])
-	peer.sentRounds[0], peer.sendTime, peer.dueTime = b.startedRound, b.turn.Now, b.getDueTime(shard)
-	if envelope := b.outbox.GetLeaderEnvelope(shard); envelope != nil {
-		envelope.CreditRounds = append(envelope.CreditRounds, &wire.CreditRound{
-			FromShard: uint32(shard), ToShard: uint32(b.ledger.GetShard()), Term: b.log.GetTerm(), Round: b.startedRound,
-			SourceTerm: b.sources[shard].confirmedTerm, WatchedKeys: keys,
-		})
+	for shard := range b.sources {
+		if shard == b.ledger.GetShard() {
+			continue
+		}
+		if envelope := getEnvelope(shard); envelope != nil {
+			envelope.CreditRounds = append(envelope.CreditRounds, &wire.CreditRound{
+				FromShard: uint32(shard), ToShard: uint32(b.ledger.GetShard()), Term: b.log.GetTerm(), Round: b.startedRound,
+				SourceTerm: b.sources[shard].confirmedTerm, WatchedKeys: keys,
+			})
+		}
 	}
 }
 
@@ -288,28 +251,33 @@ func (b *Barrier) ReceiveEnd(end *wire.CreditEnd) {
 		return
 	}
 	peer.unappliedEnds = append(peer.unappliedEnds[:min(count, maxUnappliedEnds-1)], end)
-	b.ObserveApplied()
+	b.credits.hasArrival = true
 }
 
-// ObserveApplied resumes the waiters whose round has passed.
+// ObserveApplied resumes the waiters whose credits have arrived or are applied.
 func (b *Barrier) ObserveApplied() {
-	passedRound := b.startedRound
+	arrivedRound, passedRound := b.startedRound, b.startedRound
 	for shard := range b.sources {
 		peer := &b.sources[shard]
 		for len(peer.unappliedEnds) > 0 && peer.unappliedEnds[0].Offset <= b.ledger.GetCreditCursor(shard).Offset {
 			peer.passedRound, peer.unappliedEnds = max(peer.passedRound, peer.unappliedEnds[0].Round), peer.unappliedEnds[1:]
 		}
+		for _, end := range peer.unappliedEnds {
+			if end.Offset <= b.credits.peers[shard].proposed.Offset {
+				peer.arrivedRound = max(peer.arrivedRound, end.Round)
+			}
+		}
 		if shard != b.ledger.GetShard() {
-			passedRound = min(passedRound, peer.passedRound)
+			arrivedRound, passedRound = min(arrivedRound, max(peer.arrivedRound, peer.passedRound)), min(passedRound, peer.passedRound)
 		}
 	}
-	if passedRound > b.passedRound {
-		b.passedRound = passedRound
+	if b.credits.hasArrival = false; arrivedRound > b.arrivedRound || passedRound > b.passedRound {
+		b.arrivedRound, b.passedRound = arrivedRound, passedRound
 		b.PollWaiters()
 	}
 }
 
-// PollWaiters drops the waiters that have expired, and resumes those whose round has passed.
+// PollWaiters drops the waiters that have expired, and resumes those that have their credits.
 // It relies on Log.Read never calling back at once, so that no waiter is added meanwhile.
 func (b *Barrier) PollWaiters() {
 	b.waiters = slices.DeleteFunc(b.waiters, func(waiter roundWaiter) bool {
@@ -318,7 +286,7 @@ func (b *Barrier) PollWaiters() {
 			if waiter.expire != nil {
 				waiter.expire()
 			}
-		case waiter.round <= b.passedRound:
+		case b.hasCredits(waiter):
 			waiter.resume()
 		default:
 			return false

@@ -13,6 +13,7 @@ import (
 //
 //	enable                             commits the version, which the first proposed entry does too
 //	read id=ID [timeout=DURATION]
+//	read-shard id=ID                   waits for the credits to all accounts
 //	check id=ID                        copies the balance, and then checks the copy
 //	watch id=ID [timeout=DURATION]     holds a watch until release
 //	release                            releases the oldest watch that is in effect
@@ -30,6 +31,11 @@ func (l *testLeader) enableBarrier() {
 func (l *testLeader) readAccount() {
 	name, key := l.GetString("id"), l.GetAccountKey(l.Ledger, localAccountID)
 	l.barrier.ReadAccount(key, l.NewOperation(nil).Deadline, func() { l.LogEventf("%s reads %d", name, l.Ledger.Accounts.GetShare(key, 0)) })
+}
+
+func (l *testLeader) readShard() {
+	name := l.GetString("id")
+	l.barrier.AwaitRound(l.NewOperation(nil).Deadline, func() { l.LogEventf("%s has all credits", name) })
 }
 
 func (l *testLeader) checkAccount() {
@@ -69,7 +75,7 @@ func (l *testLeader) receiveRound() {
 	if l.Command.HasArg("watched") {
 		round.WatchedKeys = []uint32{uint32(l.GetAccountKey(l.peer, peerAccountID))}
 	}
-	l.exchange.ReceiveRound(round, l.barrier)
+	l.exchange.ReceiveRound(round)
 }
 
 func (l *testLeader) lookUpTransfer() {

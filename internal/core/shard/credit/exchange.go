@@ -3,6 +3,7 @@
 package credit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
+	"woodhaven.example/escrowdb/internal/core/hub"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/outbox"
@@ -34,6 +36,9 @@ const maxCreditBacklog = 2 << 20
 const maxUntrimmedSize = 256 << 10
 
 // Exchange runs a shard's credit streams to and from the other shards of the region.
+//
+// Its messages leave in the node's answers to the hub. Only the batches and acknowledgements for which a confirmation waits go
+// directly, so that no payment waits for the hub.
 type Exchange struct {
 	turn     Environment
 	outbox   *outbox.Outbox
@@ -43,17 +48,23 @@ type Exchange struct {
 	log      Log
 	reply    call.ReplyFunc
 	peers    []creditPeer
-	// sending lists the shards whose backlog is not empty, and receiving those that are owed an acknowledgement.
-	sending, receiving []int
+	// sending lists the shards whose backlog is not empty, receiving those that are owed an acknowledgement, and answering
+	// those that are due their end.
+	sending, receiving, answering []int
 	// appliedEntryCount counts this term's entries. unansweredRounds wait for the one that stores their watched keys.
 	appliedEntryCount int
 	unansweredRounds  []unansweredRound
 	sweepTimer        timing.Timer
+	// unconfirmedCount is the number of rounds that wait for a quorum round.
+	unconfirmedCount int
+	// hasArrival means that a batch or the answer to a round has arrived since the Barrier last looked.
+	hasArrival  bool
+	needsAnswer bool
 }
 
 type unansweredRound struct {
 	entryNumber int
-	answer      func()
+	round       *wire.CreditRound
 }
 
 type creditPeer struct {
@@ -63,7 +74,11 @@ type creditPeer struct {
 	trimmed uint64
 	// waiters are confirmations that wait for this peer, in nearly ascending timestamp order.
 	waiters []*call.Operation
-	watches watchList
+	// indirectOffset is the end of the last batch that went in an answer, unless the sender has been rewound since.
+	indirectOffset uint64
+	watches        watchList
+	// end answers the newest round that this leader has confirmed.
+	end *wire.CreditEnd
 
 	// proposed is the cursor of the incoming stream after all proposed batches, and acknowledged the last offset sent.
 	proposed     stream.Cursor
@@ -71,6 +86,11 @@ type creditPeer struct {
 	isReceiving  bool
 	// awaitedOffset is the end of the last batch for whose acknowledgement the peer withholds a confirmation.
 	awaitedOffset uint64
+	// gapPass is that of the acknowledgement that is due.
+	isAckDue bool
+	gapPass  uint32
+	// uncommitted holds the credits up to proposed that the ledger has not applied.
+	uncommitted uncommittedCredits
 }
 
 // NewExchange returns the Exchange of one term.
@@ -177,31 +197,85 @@ func (e *Exchange) releaseUnwatched(shard int) {
 	})
 }
 
+// sendBatches sends the batches that are due for shard directly if a confirmation waits for them, and otherwise asks for an answer.
 func (e *Exchange) sendBatches(shard int) {
-	for {
-		batch, isDue, err := e.peers[shard].sender.NextBatch(e.ledger.GetCreditBacklog(shard), creditLimits, e.turn.Now)
+	peer := &e.peers[shard]
+	if len(peer.waiters) == 0 {
+		e.needsAnswer = e.needsAnswer || peer.sender.IsDue(e.ledger.GetCreditBacklog(shard), creditLimits, e.turn.Now)
+		return
+	}
+	// A direct batch would overtake those at the hub.
+	if peer.indirectOffset > peer.sender.GetAcknowledged() {
+		peer.indirectOffset = 0
+		peer.sender.Rewind()
+	}
+	e.addBatches(shard, e.outbox.GetLeaderEnvelope)
+}
+
+func (e *Exchange) addBatches(shard int, getEnvelope hub.EnvelopeGetter) {
+	for peer := &e.peers[shard]; ; {
+		batch, isDue, err := peer.sender.NextBatch(e.ledger.GetCreditBacklog(shard), creditLimits, e.turn.Now)
 		if e.turn.RecordFailure(err); !isDue {
 			return
 		}
-		isBackground := len(e.peers[shard].waiters) == 0
-		if envelope := e.getEnvelope(shard, isBackground); envelope != nil {
+		isBackground := len(peer.waiters) == 0
+		if isBackground {
+			peer.indirectOffset = max(peer.indirectOffset, batch.Start.Offset+uint64(len(batch.Records)))
+		}
+		if envelope := getEnvelope(shard); envelope != nil {
 			envelope.CreditBatches = append(envelope.CreditBatches, &wire.CreditBatch{
 				FromShard: uint32(e.shard), ToShard: uint32(shard), Start: batch.Start.Encode(), Records: batch.Records,
-				Pass: e.peers[shard].sender.GetPass(), IsBackground: isBackground,
+				Pass: peer.sender.GetPass(), IsBackground: isBackground,
 			})
 		}
 	}
 }
 
-func (e *Exchange) getEnvelope(shard int, isBackground bool) *wire.Envelope {
-	if isBackground {
-		return e.outbox.GetBackgroundEnvelope(shard)
+// NeedsAnswer reports whether FillAnswer has a message.
+func (e *Exchange) NeedsAnswer() bool { return e.needsAnswer || len(e.answering) > 0 }
+
+// IsAwaitingCommit reports whether the next Raft round will add an acknowledgement or the end of a stream to the answer.
+func (e *Exchange) IsAwaitingCommit() bool { return len(e.receiving) > 0 || e.unconfirmedCount > 0 }
+
+// FillAnswer adds the batches, the acknowledgements and the answers to rounds that are due.
+func (e *Exchange) FillAnswer(getEnvelope hub.EnvelopeGetter) {
+	if e.needsAnswer {
+		for shard := range e.peers {
+			e.addMessages(shard, getEnvelope)
+		}
 	}
-	return e.outbox.GetLeaderEnvelope(shard)
+	e.needsAnswer = false
+	e.FillEnds(getEnvelope)
 }
 
-// ReceiveRound answers a round of another shard's Barrier. Its ToShard must be in range. own is this leader's Barrier.
-func (e *Exchange) ReceiveRound(round *wire.CreditRound, own *Barrier) {
+// FillEnds is FillAnswer for the shards that are due the answer to a round.
+func (e *Exchange) FillEnds(getEnvelope hub.EnvelopeGetter) {
+	for _, shard := range e.answering {
+		e.addMessages(shard, getEnvelope)
+		if envelope := getEnvelope(shard); envelope != nil {
+			envelope.CreditEnds = append(envelope.CreditEnds, e.peers[shard].end)
+		}
+	}
+	e.answering = e.answering[:0]
+}
+
+func (e *Exchange) addMessages(shard int, getEnvelope hub.EnvelopeGetter) {
+	if peer := &e.peers[shard]; peer.isSending && len(peer.waiters) == 0 {
+		e.addBatches(shard, getEnvelope)
+	}
+	if e.peers[shard].isAckDue {
+		e.addAck(shard, getEnvelope)
+	}
+}
+
+func (e *Exchange) markAnswering(shard int) {
+	if !slices.Contains(e.answering, shard) {
+		e.answering = append(e.answering, shard)
+	}
+}
+
+// ReceiveRound answers a round of another shard's Barrier. Its ToShard must be in range.
+func (e *Exchange) ReceiveRound(round *wire.CreditRound) {
 	shard := int(round.ToShard)
 	watchedAll := e.peers[shard].watches.adopted == nil
 	if !e.peers[shard].watches.adoptRound(round, e.log.GetTerm()) {
@@ -210,20 +284,28 @@ func (e *Exchange) ReceiveRound(round *wire.CreditRound, own *Barrier) {
 	if watchedAll {
 		e.releaseUnwatched(shard)
 	}
-	answer := func() {
-		if envelope := e.getEnvelope(shard, own.CanCarryAnswer(shard)); envelope != nil {
-			envelope.CreditEnds = append(envelope.CreditEnds, &wire.CreditEnd{
-				FromShard: uint32(e.shard), ToShard: round.ToShard, Term: round.Term, Round: round.Round,
-				Offset: e.ledger.GetCreditBacklog(shard).GetEnd().Offset,
-			})
-		}
-	}
 	// The answer puts the round's watches into effect, so the next leader must know them by then.
 	e.storeWatchList(shard)
-	if number := e.peers[shard].watches.storeEntryNumber; number > e.appliedEntryCount {
-		e.unansweredRounds = append(e.unansweredRounds, unansweredRound{number, answer})
-	} else {
-		e.log.Read(answer)
+	number := e.peers[shard].watches.storeEntryNumber
+	e.unconfirmedCount++
+	e.log.Read(func() {
+		if e.unconfirmedCount--; number > e.appliedEntryCount {
+			e.unansweredRounds = append(e.unansweredRounds, unansweredRound{number, round})
+		} else {
+			e.answerRound(round)
+		}
+	})
+}
+
+// answerRound requires that this leader has passed a quorum round, and has committed the watch list, since round arrived.
+func (e *Exchange) answerRound(round *wire.CreditRound) {
+	peer := &e.peers[round.ToShard]
+	if round.Term > peer.end.GetTerm() || round.Term == peer.end.GetTerm() && round.Round >= peer.end.GetRound() {
+		e.markAnswering(int(round.ToShard))
+		peer.end = &wire.CreditEnd{
+			FromShard: uint32(e.shard), ToShard: round.ToShard, Term: round.Term, Round: round.Round,
+			Offset: e.ledger.GetCreditBacklog(int(round.ToShard)).GetEnd().Offset,
+		}
 	}
 }
 
@@ -244,12 +326,15 @@ func (e *Exchange) storeWatchList(shard int) {
 	watches.storeEntryNumber = e.appliedEntryCount + e.proposer.CountEntries()
 }
 
-// ResendCredits repeats what is in flight to shard, which has a new leader.
+// ResendCredits repeats what is in flight to shard, which has a new leader or whose messages a hub may have lost.
 func (e *Exchange) ResendCredits(shard int) {
-	e.peers[shard].sender.Rewind()
-	e.sendBatches(shard)
-	if e.peers[shard].proposed.Offset > 0 {
-		e.sendAck(shard, 0)
+	peer := &e.peers[shard]
+	peer.sender.Rewind()
+	if peer.indirectOffset = 0; peer.end != nil {
+		e.markAnswering(shard)
+	}
+	if e.sendBatches(shard); peer.proposed.Offset > 0 {
+		e.sendAck(shard, 0, false)
 	}
 }
 
@@ -282,52 +367,70 @@ func (e *Exchange) ReceiveBatch(encoded *wire.CreditBatch) {
 		e.raiseForkAlarm(shard, e.shard)
 		return
 	}
+	if !encoded.IsBackground && err == nil {
+		peer.awaitedOffset = max(peer.awaitedOffset, encoded.Start.GetOffset()+uint64(len(encoded.Records)))
+	}
 	if len(records) == 0 {
 		e.turn.Counters["credit_batches_dropped"]++
 		if err != nil {
-			e.sendAck(shard, encoded.Pass)
+			e.sendAck(shard, encoded.Pass, !encoded.IsBackground)
 		} else {
-			e.sendAck(shard, 0)
+			e.sendAck(shard, 0, !encoded.IsBackground)
 		}
 		return
 	}
 	open := e.proposer.OpenCommand()
 	open.Entry = ledger.AppendCredits(open.Entry, shard, stream.Batch{Start: peer.proposed, Records: records})
+	peer.uncommitted.addBatch(stream.Batch{Start: peer.proposed, Records: records})
+	e.hasArrival = true
 	if peer.proposed = peer.proposed.Advance(records); !peer.isReceiving {
 		peer.isReceiving, e.receiving = true, append(e.receiving, shard)
 	}
-	if !encoded.IsBackground {
-		peer.awaitedOffset = peer.proposed.Offset
+}
+
+// sendAck acknowledges directly if isAwaited is set, and otherwise in the next answer.
+func (e *Exchange) sendAck(shard int, gapPass uint32, isAwaited bool) {
+	peer := &e.peers[shard]
+	peer.gapPass, peer.isAckDue, peer.acknowledged = cmp.Or(gapPass, peer.gapPass), true, e.ledger.GetCreditCursor(shard).Offset
+	if isAwaited {
+		e.addAck(shard, e.outbox.GetLeaderEnvelope)
+	} else {
+		e.needsAnswer = true
 	}
 }
 
-func (e *Exchange) sendAck(shard int, gapPass uint32) {
-	peer, cursor := &e.peers[shard], e.ledger.GetCreditCursor(shard)
-	// An acknowledgement without progress answers a resend, or goes to a new leader.
-	isBackground := peer.awaitedOffset <= peer.acknowledged && peer.acknowledged < cursor.Offset && gapPass == 0
-	peer.acknowledged = cursor.Offset
-	if envelope := e.getEnvelope(shard, isBackground); envelope != nil {
-		envelope.CreditAcks = append(envelope.CreditAcks,
-			&wire.CreditAck{FromShard: uint32(shard), ToShard: uint32(e.shard), Cursor: cursor.Encode(), GapPass: gapPass})
+func (e *Exchange) addAck(shard int, getEnvelope hub.EnvelopeGetter) {
+	peer := &e.peers[shard]
+	if envelope := getEnvelope(shard); envelope != nil {
+		envelope.CreditAcks = append(envelope.CreditAcks, &wire.CreditAck{
+			FromShard: uint32(shard), ToShard: uint32(e.shard), Cursor: e.ledger.GetCreditCursor(shard).Encode(), GapPass: peer.gapPass,
+		})
 	}
+	peer.gapPass, peer.isAckDue = 0, false
+}
+
+// hasUncommittedCredit reports whether a credit to the account with key has arrived, and is not applied.
+func (e *Exchange) hasUncommittedCredit(key postings.AccountKey) bool {
+	return slices.ContainsFunc(e.receiving, func(shard int) bool { return e.peers[shard].uncommitted.hasAccount(key) })
 }
 
 // ObserveApplied sends the credits and the acknowledgements that the last entry has produced.
 func (e *Exchange) ObserveApplied() {
 	e.appliedEntryCount++
-	e.unansweredRounds = slices.DeleteFunc(e.unansweredRounds, func(round unansweredRound) bool {
-		if round.entryNumber <= e.appliedEntryCount {
-			e.log.Read(round.answer)
+	e.unansweredRounds = slices.DeleteFunc(e.unansweredRounds, func(unanswered unansweredRound) bool {
+		if unanswered.entryNumber <= e.appliedEntryCount {
+			e.answerRound(unanswered.round)
 		}
-		return round.entryNumber <= e.appliedEntryCount
+		return unanswered.entryNumber <= e.appliedEntryCount
 	})
 	for _, shard := range e.sending {
 		e.sendBatches(shard)
 	}
 	e.receiving = slices.DeleteFunc(e.receiving, func(shard int) bool {
 		peer := &e.peers[shard]
-		if e.ledger.GetCreditCursor(shard).Offset > peer.acknowledged {
-			e.sendAck(shard, 0)
+		offset := e.ledger.GetCreditCursor(shard).Offset
+		if peer.uncommitted.dropApplied(offset); offset > peer.acknowledged {
+			e.sendAck(shard, 0, peer.awaitedOffset > peer.acknowledged)
 		}
 		peer.isReceiving = peer.acknowledged < peer.proposed.Offset
 		return !peer.isReceiving

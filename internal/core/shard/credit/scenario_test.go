@@ -23,9 +23,10 @@ const localAccountID, peerAccountID, peerShard = "us.alice", "us.bob", 1
 //
 //	transfer id=ID amount=N [timeout=DURATION]   proposes a transfer to shard 1
 //	ack through=N [gap] [forked]                 delivers an acknowledgement from shard 1
-//	peer-transfer id=ID amount=N                 commits a transfer on shard 1, without sending its credit
-//	deliver first=N last=N [forked]              delivers credits from shard 1
+//	peer-transfer id=ID amount=N [to=ID]         commits a transfer on shard 1, without sending its credit
+//	deliver first=N last=N [forked] [awaited]    delivers credits from shard 1, for which a confirmation may wait
 //	peer-new-term                                announces a new leader of shard 1
+//	lose-hub                                     switches to another hub
 //
 // barrier_test.go has the commands of the credit barrier.
 func TestScenarios(t *testing.T) {
@@ -38,7 +39,7 @@ func TestScenarios(t *testing.T) {
 		return shardtest.Component{
 			StartTerm: func() {
 				l.proposed, l.exchange = nil, credit.NewExchange(credit.NewEnvironment(s.Turn), s.Outbox, s.Ledger, s.Proposer, s, s.LogReply)
-				l.barrier = credit.NewBarrier(credit.NewEnvironment(s.Turn), s.Outbox, s.Ledger, s)
+				l.barrier = credit.NewBarrier(l.exchange)
 			},
 			Tick: func() {
 				l.exchange.Tick()
@@ -52,8 +53,12 @@ func TestScenarios(t *testing.T) {
 					s.Turn.Leaders[peerShard].Term++
 					l.exchange.ResendCredits(peerShard)
 				},
+				"lose-hub": func() {
+					l.exchange.ResendCredits(peerShard)
+					l.barrier.RepeatRound()
+				},
 				"enable": l.enableBarrier, "read": l.readAccount, "watch": l.watchAccount, "release": l.releaseWatch, "end": l.receiveEnd,
-				"check": l.checkAccount, "round": l.receiveRound, "lookup": l.lookUpTransfer,
+				"check": l.checkAccount, "read-shard": l.readShard, "round": l.receiveRound, "lookup": l.lookUpTransfer,
 			},
 		}
 	})
@@ -89,7 +94,11 @@ func (l *testLeader) startTransfer() {
 }
 
 func (l *testLeader) commitPeerTransfer() {
-	_, write := l.buildTransfer(peerAccountID, localAccountID, l.Ledger)
+	payeeID := localAccountID
+	if l.Command.HasArg("to") {
+		payeeID = l.GetString("to")
+	}
+	_, write := l.buildTransfer(peerAccountID, payeeID, l.Ledger)
 	require.NoError(l.T, l.peer.Apply(ledger.AppendWrite(l.StartEntry(), write)))
 	l.incoming = append(l.incoming, l.peer.GetCreditBacklog(0).GetEnd())
 }
@@ -132,7 +141,9 @@ func (l *testLeader) receiveAck() {
 func (l *testLeader) receiveBatch() {
 	start, end := l.incoming[l.GetInteger("first")-1], l.incoming[l.GetInteger("last")]
 	records := l.peer.GetCreditBacklog(0).GetRecordsFrom(start.Offset)[:end.Offset-start.Offset]
-	l.exchange.ReceiveBatch(&wire.CreditBatch{FromShard: peerShard, Start: l.encodeCursor(start), Records: records, Pass: 1})
+	l.exchange.ReceiveBatch(&wire.CreditBatch{
+		FromShard: peerShard, Start: l.encodeCursor(start), Records: records, Pass: 1, IsBackground: !l.Command.HasArg("awaited"),
+	})
 }
 
 func countCredits(cursors []stream.Cursor, offset uint64) int {
@@ -141,16 +152,11 @@ func countCredits(cursors []stream.Cursor, offset uint64) int {
 
 func (l *testLeader) logOutput() {
 	l.barrier.Flush()
-	envelope := l.Outbox.TakeLocal()
-	l.logRounds(envelope)
-	for _, batch := range envelope.GetCreditBatches() {
-		start := batch.Start.GetOffset()
-		l.lastPass = batch.Pass
-		l.LogEventf("to shard 1: credits first=%d last=%d",
-			countCredits(l.outgoing, start)+1, countCredits(l.outgoing, start+uint64(len(batch.Records))))
-	}
-	for _, ack := range envelope.GetCreditAcks() {
-		l.LogEventf("to shard 1: ack through=%d gap=%t", countCredits(l.incoming, ack.Cursor.GetOffset()), ack.GapPass != 0)
+	l.logMessages("directly to shard 1", l.Outbox.TakeLocal())
+	if l.exchange.NeedsAnswer() || l.barrier.NeedsAnswer() {
+		l.exchange.FillAnswer(l.Outbox.GetLeaderEnvelope)
+		l.barrier.FillAnswer(l.Outbox.GetLeaderEnvelope)
+		l.logMessages("to shard 1", l.Outbox.TakeLocal())
 	}
 	if isHoldingCuts := l.exchange.GetClosedTimestamp() < l.Ledger.GetClock(); isHoldingCuts != l.isHoldingCuts {
 		l.isHoldingCuts = isHoldingCuts
@@ -159,5 +165,18 @@ func (l *testLeader) logOutput() {
 	if alarms := l.Turn.ListAlarms(); !slices.Equal(alarms, l.alarms) {
 		l.alarms = alarms
 		l.LogEventf("alarms: %q", alarms)
+	}
+}
+
+func (l *testLeader) logMessages(receiver string, envelope *wire.Envelope) {
+	l.logRounds(envelope)
+	for _, batch := range envelope.GetCreditBatches() {
+		start := batch.Start.GetOffset()
+		l.lastPass = batch.Pass
+		l.LogEventf("%s: credits first=%d last=%d", receiver,
+			countCredits(l.outgoing, start)+1, countCredits(l.outgoing, start+uint64(len(batch.Records))))
+	}
+	for _, ack := range envelope.GetCreditAcks() {
+		l.LogEventf("%s: ack through=%d gap=%t", receiver, countCredits(l.incoming, ack.Cursor.GetOffset()), ack.GapPass != 0)
 	}
 }

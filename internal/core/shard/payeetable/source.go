@@ -15,7 +15,7 @@ const (
 	maxAnswerPageCount = 32
 	// pagesPerStep is the number of pages that take about as long to encode as one takes to insert.
 	pagesPerStep = 6
-	// An answer with more than maxLiveAccountCount accounts takes the bulk connection, so that no Raft message carries it to a proxy.
+	// An answer with more than maxLiveAccountCount accounts takes the bulk connection, so that it delays no Raft message.
 	maxLiveAccountCount = 64
 )
 

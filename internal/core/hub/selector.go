@@ -1,0 +1,101 @@
+package hub
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/turn"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+const (
+	// maxTimeoutDoublings limits how far the timeout grows in an overload, to which the repeated messages would add.
+	maxTimeoutDoublings = 6
+	// The penalties of a candidate. Each outweighs those before it together.
+	leaderPenalty, slowPenalty, suspectPenalty = 1, 2, 4
+)
+
+// selector chooses a node's hub. All nodes rank the candidates alike, so they choose the same one unless their views differ.
+type selector struct {
+	turn        Environment
+	getLateness func(node config.NodeID) *wire.Lateness
+	// suspects lists the hubs that have acknowledged nothing since they timed out, in the order in which they are probed.
+	suspects   []config.NodeID
+	probeTimer timing.Timer
+	// doublingCount is that of the timeout. It falls by one for each timing.ReplyTimeout after timeoutTime.
+	doublingCount int
+	timeoutTime   time.Duration
+}
+
+func (s *selector) countDoublings() int {
+	return max(0, s.doublingCount-int((s.turn.Now-s.timeoutTime)/timing.ReplyTimeout))
+}
+
+// getTimeout returns how long a hub may take to acknowledge an answer.
+func (s *selector) getTimeout() time.Duration {
+	return 2 * s.turn.getPulseTimeout() << s.countDoublings()
+}
+
+func (s *selector) recordTimeout(hub config.NodeID) {
+	s.doublingCount, s.timeoutTime = min(s.countDoublings()+1, maxTimeoutDoublings), s.turn.Now
+	if !slices.Contains(s.suspects, hub) {
+		s.suspects = append(s.suspects, hub)
+	}
+	s.turn.Counters["hub_timeouts"]++
+}
+
+func (s *selector) observeAcknowledgement(hub config.NodeID) {
+	s.suspects = slices.DeleteFunc(s.suspects, func(suspect config.NodeID) bool { return suspect == hub })
+}
+
+// takeDueProbe returns the suspect that is to be sent an empty answer now.
+func (s *selector) takeDueProbe() (suspect config.NodeID, isDue bool) {
+	if len(s.suspects) == 0 || !s.probeTimer.TryFire(s.turn.Now, timing.LocalResendInterval) {
+		return 0, false
+	}
+	if suspect, s.suspects = s.suspects[0], s.suspects[1:]; !s.turn.Cluster.GetNodeOrTombstone(suspect).CanHostReplicas() {
+		return 0, false
+	}
+	s.suspects = append(s.suspects, suspect)
+	return suspect, true
+}
+
+// selectHub returns the first candidate with the least penalty. The coordinator's leader comes first, since reports and cuts then need
+// no further pulse. Its other replicas follow, and then the other nodes. This node is never a suspect, so it is the last resort.
+func (s *selector) selectHub() config.NodeID {
+	selected, leastPenalty := s.turn.Node, math.MaxInt
+	compareCandidate := func(node config.NodeID) {
+		if leastPenalty > 0 && s.turn.Cluster.GetNodeOrTombstone(node).CanHostReplicas() {
+			if penalty := s.computePenalty(node); penalty < leastPenalty {
+				selected, leastPenalty = node, penalty
+			}
+		}
+	}
+	coordinator := s.turn.GetCoordinatorGroup()
+	if leader := s.turn.Leaders[coordinator]; leader.Term != 0 {
+		compareCandidate(leader.Node)
+	}
+	for _, node := range s.turn.Placement[s.turn.Region][coordinator] {
+		compareCandidate(node)
+	}
+	for index := range s.turn.Cluster.Regions[s.turn.Region].Nodes {
+		compareCandidate(config.NewNodeID(s.turn.Region, index))
+	}
+	return selected
+}
+
+func (s *selector) computePenalty(node config.NodeID) (penalty int) {
+	if slices.ContainsFunc(s.turn.Leaders[:s.turn.ShardCount], func(leader turn.Leader) bool { return leader.Term != 0 && leader.Node == node }) {
+		penalty += leaderPenalty
+	}
+	if s.getLateness(node).GetIsSlow() {
+		penalty += slowPenalty
+	}
+	if slices.Contains(s.suspects, node) {
+		penalty += suspectPenalty
+	}
+	return penalty
+}
