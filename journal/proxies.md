@@ -1,5 +1,7 @@
 # Followers as proxies of a busy leader
 
+[The hub](hub.md) has replaced this mechanism.
+
 ## Problem
 
 On a one-core machine a packet costs 140 to 200 µs ([small-machines.md](small-machines.md)). In the simulator a busy leader
