@@ -141,8 +141,8 @@ func (x *PulsePart) GetRequestsAnswer() bool {
 // Pulse carries from a hub all parts that it has received for one node.
 type Pulse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The send_time of the receiver's last answer, if that arrived since the last pulse.
-	AnswerTime int64 `protobuf:"varint,1,opt,name=answer_time,json=answerTime,proto3" json:"answer_time,omitempty"`
+	// The send_time of each answer of the receiver since the last pulse.
+	AnswerTimes []int64 `protobuf:"varint,1,rep,packed,name=answer_times,json=answerTimes,proto3" json:"answer_times,omitempty"`
 	// The concatenated payloads of the parts, which is an encoded Envelope too.
 	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -179,11 +179,11 @@ func (*Pulse) Descriptor() ([]byte, []int) {
 	return file_internal_wire_hub_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Pulse) GetAnswerTime() int64 {
+func (x *Pulse) GetAnswerTimes() []int64 {
 	if x != nil {
-		return x.AnswerTime
+		return x.AnswerTimes
 	}
-	return 0
+	return nil
 }
 
 func (x *Pulse) GetPayload() []byte {
@@ -204,10 +204,9 @@ const file_internal_wire_hub_proto_rawDesc = "" +
 	"\tPulsePart\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12'\n" +
-	"\x0frequests_answer\x18\x03 \x01(\bR\x0erequestsAnswer\"B\n" +
-	"\x05Pulse\x12\x1f\n" +
-	"\vanswer_time\x18\x01 \x01(\x03R\n" +
-	"answerTime\x12\x18\n" +
+	"\x0frequests_answer\x18\x03 \x01(\bR\x0erequestsAnswer\"D\n" +
+	"\x05Pulse\x12!\n" +
+	"\fanswer_times\x18\x01 \x03(\x03R\vanswerTimes\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayloadB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (

@@ -42,8 +42,9 @@ type Client struct {
 	// hub got the last answer, at answerTime. pulseTime is that of the first pulse since then, or 0.
 	hub                   config.NodeID
 	answerTime, pulseTime time.Duration
-	// oldestTime and newestTime are those of the first and the last answer that hub has yet to acknowledge. The first is 0 without any.
-	oldestTime, newestTime time.Duration
+	// sendTimes has those of the answers that hub has yet to acknowledge, in order. hasLoss means that it has skipped one.
+	sendTimes []time.Duration
+	hasLoss   bool
 
 	// envelopes holds the parts of the answer that is being filled, by destination, and destinations lists the nodes that have one.
 	envelopes    map[config.NodeID]*wire.Envelope
@@ -63,29 +64,26 @@ func (c *Client) ObservePulse(from config.NodeID, pulse *wire.Pulse) {
 	if c.pulseTime == 0 {
 		c.pulseTime = c.turn.Now
 	}
-	answerTime := time.Duration(pulse.AnswerTime)
-	if answerTime == 0 || answerTime > c.turn.Now {
-		return
-	}
-	c.selector.observeAcknowledgement(from)
-	switch {
-	case from != c.hub || c.oldestTime == 0 || answerTime < c.oldestTime:
-	case answerTime >= c.newestTime:
-		c.oldestTime = 0
-	default:
-		c.oldestTime = c.newestTime
+	for _, answerTime := range pulse.AnswerTimes {
+		c.selector.observeAcknowledgement(from)
+		if index := slices.Index(c.sendTimes, time.Duration(answerTime)); index >= 0 && from == c.hub {
+			c.sendTimes, c.hasLoss = slices.Delete(c.sendTimes, 0, index+1), c.hasLoss || index > 0
+		}
 	}
 }
 
 // Flush sends an answer if one is due. participants lists the leaders on this node.
 func (c *Client) Flush(participants []Participant) {
 	if len(participants) == 0 {
-		c.oldestTime = 0
+		c.sendTimes, c.hasLoss = nil, false
 		return
 	}
-	if c.oldestTime != 0 && c.turn.IsDue(c.oldestTime+c.selector.getTimeout()) {
+	if len(c.sendTimes) > 0 && c.turn.IsDue(c.sendTimes[0]+c.selector.getTimeout()) {
 		c.selector.recordTimeout(c.hub)
-		c.switchHub(c.selector.selectHub(), participants)
+		c.hasLoss = true
+	}
+	if c.hasLoss {
+		c.repeatMessages(participants)
 	}
 	switch {
 	case !slices.ContainsFunc(participants, Participant.NeedsAnswer):
@@ -119,7 +117,7 @@ func (c *Client) sendDirectly(participants []Participant) {
 
 // isAnswerDue delays an answer until shortly before the next pulse, since it would wait at the hub without what arrives meanwhile.
 func (c *Client) isAnswerDue(participants []Participant) bool {
-	if c.oldestTime != 0 && c.pulseTime == 0 {
+	if len(c.sendTimes) > 0 && c.pulseTime == 0 {
 		return false
 	}
 	delay := max(c.turn.Tuning.PulseInterval*2/3, time.Duration(c.turn.Saturation*float64(saturatedRoundCount*c.turn.Tuning.RoundInterval)))
@@ -129,19 +127,18 @@ func (c *Client) isAnswerDue(participants []Participant) bool {
 	return c.turn.IsDue(max(c.answerTime, c.pulseTime) + delay)
 }
 
-// switchHub takes all that the last hub has not forwarded as lost.
-func (c *Client) switchHub(next config.NodeID, participants []Participant) {
-	if c.oldestTime != 0 {
-		for _, participant := range participants {
-			participant.RepeatMessages()
-		}
+// repeatMessages takes all unacknowledged answers as lost.
+func (c *Client) repeatMessages(participants []Participant) {
+	for _, participant := range participants {
+		participant.RepeatMessages()
 	}
-	c.hub, c.oldestTime = next, 0
+	c.sendTimes, c.hasLoss = c.sendTimes[:0], false
 }
 
 func (c *Client) sendAnswer(participants []Participant) {
-	if selected := c.selector.selectHub(); selected != c.hub {
-		c.switchHub(selected, participants)
+	previous := c.hub
+	if c.hub = c.selector.selectHub(); c.hub != previous && len(c.sendTimes) > 0 {
+		c.repeatMessages(participants)
 	}
 	for _, participant := range participants {
 		participant.FillAnswer(c.getPartEnvelope)
@@ -149,15 +146,13 @@ func (c *Client) sendAnswer(participants []Participant) {
 	answer := &wire.PulseAnswer{Parts: c.takeParts()}
 	// If the hub is the only destination, its failure is that of a leader, after which the participants repeat their messages.
 	if slices.ContainsFunc(answer.Parts, func(part *wire.PulsePart) bool { return part.Node != uint32(c.hub) }) && c.hub != c.turn.Node {
-		if answer.SendTime, c.newestTime = int64(c.turn.Now), c.turn.Now; c.oldestTime == 0 {
-			c.oldestTime = c.turn.Now
-		}
+		answer.SendTime, c.sendTimes = int64(c.turn.Now), append(c.sendTimes, c.turn.Now)
 	}
 	c.answerTime, c.pulseTime = c.turn.Now, 0
 	if len(answer.Parts) > 0 {
 		c.sendToHub(c.hub, answer)
 	}
-	if suspect, isDue := c.selector.takeDueProbe(); isDue {
+	if suspect, isDue := c.selector.takeDueProbe(); isDue && suspect != c.hub {
 		c.sendToHub(suspect, &wire.PulseAnswer{SendTime: int64(c.turn.Now)})
 	}
 }

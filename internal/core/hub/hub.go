@@ -76,7 +76,8 @@ func (h *Hub) ReceiveAnswer(from config.NodeID, answer *wire.PulseAnswer) {
 		h.awaitedCount--
 	}
 	if source.isAwaited, source.isLate = false, false; answer.SendTime != 0 {
-		h.openPulse(source).AnswerTime = answer.SendTime
+		pulse := h.openPulse(source)
+		pulse.AnswerTimes = append(pulse.AnswerTimes, answer.SendTime)
 	}
 	for _, part := range answer.Parts {
 		if node := config.NodeID(part.Node); part.Node <= math.MaxUint16 && node.Region() == h.turn.Region && h.turn.Cluster.GetNode(node) != nil {

@@ -199,6 +199,16 @@ func TestLeadersLeaveASilentHubAndReturn(t *testing.T) {
 	require.Equal(t, []*testNode{r.getCoordinator()}, r.listHubs())
 }
 
+func TestLeaderRepeatsALostAnswerToTheSameHub(t *testing.T) {
+	r := startTestRegion(t, 4)
+	r.isLost = func(from, _ config.NodeID) bool { return from == r.leaders[1].Node }
+	r.runFor(r.nodes[0].Tuning.PulseInterval)
+	r.isLost = nil
+	r.runFor(100 * time.Millisecond)
+	require.Equal(t, 1, r.leaders[1].repeatCount)
+	require.Len(t, r.listHubs(), 1)
+}
+
 func TestLeaderThatCannotReachTheHubUsesASecondOne(t *testing.T) {
 	r := startTestRegion(t, 4)
 	r.isLost = func(from, to config.NodeID) bool { return from == r.leaders[1].Node && to == r.getCoordinator().Node }
