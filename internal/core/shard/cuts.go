@@ -35,6 +35,8 @@ type cutTracker struct {
 	proposedNumber, appliedNumber uint64
 	// isDirty means that the next report may differ from the last.
 	isDirty bool
+	// isReportAwaited means that a hub waits for the answer to the proposed cut.
+	isReportAwaited bool
 	// reportTime is 0 if the next report is due at once.
 	reportTime time.Duration
 	// dirtyReportCount is the number of reports sent for isDirty since the last cut was applied.
@@ -72,7 +74,10 @@ func (t *cutTracker) observeApplied() bool {
 		return false
 	}
 	t.appliedNumber, t.dirtyReportCount = t.ledger.History.GetCut().Number, 0
-	t.requestReport()
+	if t.isReportAwaited {
+		t.requestReport()
+	}
+	t.isReportAwaited = false
 	t.waiters.Poll(t.clock.Now, t.tryResume)
 	return true
 }

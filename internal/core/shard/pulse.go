@@ -4,7 +4,8 @@ import "woodhaven.example/escrowdb/internal/core/hub"
 
 // ObservePulse is called after the messages of a pulse. The answer then waits for the Raft round that those call for.
 func (l *Leader) ObservePulse() {
-	if !l.isCommittingPulse && (l.credits.IsAwaitingCommit() || l.cuts.proposedNumber > l.cuts.appliedNumber) {
+	l.cuts.isReportAwaited = l.cuts.proposedNumber > l.cuts.appliedNumber
+	if !l.isCommittingPulse && (l.credits.IsAwaitingCommit() || l.cuts.isReportAwaited) {
 		l.isCommittingPulse = true
 		l.group.Read(func() { l.isCommittingPulse = false })
 	}
