@@ -173,6 +173,9 @@ func TestIndexThatLacksAnIDIsRebuiltBeforeTheRetry(t *testing.T) {
 
 func TestDivergedLeaderGivesNoAnswer(t *testing.T) {
 	r, replicas := startComparedShard(t, 1)
+	// The first cut after an idle second starts a comparison, so another write takes that cut.
+	require.Equal(t, wire.Code_OK, r.callNode(replicas[0], &wire.Request{Operation: wire.Operation_OPEN, Account: "us.bob", Currency: "USD"}).Code)
+	r.runFor(100 * time.Millisecond)
 	r.openDivergingAccount(replicas[0], map[*node]string{replicas[1]: "us.alicf", replicas[2]: "us.alicf"})
 	read := r.callNode(replicas[0], &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: "us.alice"})
 	knownbugs.ExpectFailure(t, "k08-diverged-replica-serves", func(t require.TestingT) { require.NotEqual(t, wire.Code_OK, read.Code) })
