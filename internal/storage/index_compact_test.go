@@ -13,7 +13,7 @@ import (
 )
 
 // fillCompactIndex flushes the keys of each value separately, and returns the index after a restart.
-func fillCompactIndex(t testing.TB, fs *memfs.FS, memtableEntries int, keysByValue [][]storage.IndexKey) *storage.Index {
+func fillCompactIndex(t testing.TB, fs storage.FS, memtableEntries int, keysByValue [][]storage.IndexKey) *storage.Index {
 	scheduler, options := &memfs.Scheduler{}, storage.IndexOptions{MemtableEntries: memtableEntries, IsCompact: true}
 	index, err := storage.OpenIndex(fs, scheduler, "filter", nil, options)
 	require.NoError(t, err)
@@ -51,6 +51,27 @@ func TestCompactIndexMatchesModel(t *testing.T) {
 	})
 }
 
+func TestPrefetchChangesNoResultOfCompactIndex(t *testing.T) {
+	random, model, keysByValue := rand.New(rand.NewPCG(1, 1)), indexModel{}, generateKeysByValue(7, 3000)
+	keysByValue = append(keysByValue, generateKeysByValue(1, 5)...) // Its distances exceed one read.
+	for value := range keysByValue {
+		for range 40 { // These overflow their blocks.
+			keysByValue[value] = append(keysByValue[value], storage.IndexKey{Hash: 1<<63 + random.Uint64N(1<<30)<<17})
+		}
+		for _, key := range keysByValue[value] {
+			model[key] = slices.Insert(model[key], 0, uint64(value))
+		}
+	}
+	index := fillCompactIndex(t, createOSFS(t), 1000, keysByValue)
+	for stored := range slices.Chunk(slices.Concat(keysByValue...), storage.MaxPrefetchKeys-1) {
+		keys := append(slices.Clone(stored), getKey(random.Uint64(), false))
+		index.Prefetch(keys)
+		for _, key := range keys {
+			model.requireKey(t, index, key)
+		}
+	}
+}
+
 func generateKeysByValue(valueCount, keysPerValue int) [][]storage.IndexKey {
 	keysByValue := make([][]storage.IndexKey, valueCount)
 	for number := range valueCount * keysPerValue {
@@ -76,11 +97,22 @@ func TestCompactIndexTakesAboutFourBytesPerEntry(t *testing.T) {
 }
 
 func BenchmarkCompactIndexMiss(b *testing.B) {
-	index := fillCompactIndex(b, memfs.New(), 0, generateKeysByValue(100, 128<<10))
-	for number := uint64(1 << 40); b.Loop(); number++ {
-		if _, err := index.Find(getKey(number, false), nil); err != nil {
-			b.Fatal(err)
-		}
+	index := fillCompactIndex(b, createOSFS(b), 0, generateKeysByValue(100, 128<<10))
+	for name, prefetchCount := range map[string]int{"single": 0, "prefetched": storage.MaxPrefetchKeys} {
+		b.Run(name, func(b *testing.B) {
+			var keys [storage.MaxPrefetchKeys]storage.IndexKey
+			for number := uint64(1 << 40); b.Loop(); number++ {
+				if number%storage.MaxPrefetchKeys == 0 {
+					for position := range keys {
+						keys[position] = getKey(number+uint64(position), false)
+					}
+					index.Prefetch(keys[:prefetchCount])
+				}
+				if _, err := index.Find(keys[number%storage.MaxPrefetchKeys], nil); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(index.ListRunLimits())), "runs")
+		})
 	}
-	b.ReportMetric(float64(len(index.ListRunLimits())), "runs")
 }

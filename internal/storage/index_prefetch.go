@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"runtime"
 	"slices"
 )
@@ -15,7 +17,8 @@ type prefetchedKeys struct {
 	// nextIndex follows that of the hash that was found last.
 	nextIndex int
 	homes     [MaxPrefetchKeys]uint64
-	lines     [MaxPrefetchKeys][filterLineSize]byte
+	// units has a filter line, or a block of a compact run, for each hash.
+	units [MaxPrefetchKeys * runBlockSize]byte
 }
 
 // takeMask returns the bit of run.excludedKeys for hash, or 0 if the last Prefetch did not have it. Most callers find their keys in order.
@@ -45,30 +48,94 @@ func (x *Index) Prefetch(keys []IndexKey) {
 		table.prefetchSlots(keys)
 	}
 	for _, r := range x.runs {
-		if r.excludedKeys = 0; r.orders.overlaps(orders) {
+		switch r.excludedKeys = 0; {
+		case !r.orders.overlaps(orders):
+		case r.isCompact:
+			r.excludeCompactKeys(prefetched)
+		default:
 			r.excludeKeys(prefetched)
 		}
 	}
 }
 
-// excludeKeys sets r.excludedKeys. It leaves a line that is damaged, unreadable or not mapped to Find. A compact run has no
-// filter, so it only loads the first line of each home block.
-func (r *run) excludeKeys(prefetched *prefetchedKeys) {
+// gatherHomes sets prefetched.homes and prefetched.units from the high hashBits of the hashes, and reports whether it could.
+func (r *run) gatherHomes(prefetched *prefetchedKeys, hashBits, unitSize int) bool {
 	homes, homeBlockCount := prefetched.homes[:prefetched.count], r.getHomeBlockCount()
 	for index := range homes {
-		if homes[index] = getHomeBlock(prefetched.hashes[index]&storedHashMask, homeBlockCount); r.isCompact {
-			homes[index] = min(homes[index], r.blockCount-1) * (runBlockSize / filterLineSize)
-		}
+		homes[index] = getHomeBlock(prefetched.hashes[index]>>(64-hashBits)<<(64-hashBits), homeBlockCount)
 	}
-	if mapper, canMap := r.file.(prefixMapper); !canMap || !mapper.gatherLines(prefetched.lines[:], homes) || r.isCompact {
+	mapper, canMap := r.file.(prefixMapper)
+	return canMap && mapper.gatherUnits(prefetched.units[:], unitSize, homes)
+}
+
+// excludeKeys sets r.excludedKeys. It leaves a line that is damaged, unreadable or not mapped to Find.
+func (r *run) excludeKeys(prefetched *prefetchedKeys) {
+	if !r.gatherHomes(prefetched, IndexHashBits, filterLineSize) {
 		return
 	}
-	for index, home := range homes {
-		line := prefetched.lines[index][:]
+	for index, home := range prefetched.homes[:prefetched.count] {
+		line := prefetched.units[index*filterLineSize:][:filterLineSize]
 		if !admitsHash(line, prefetched.hashes[index]) && verifyTrailer(line, r.seed+uint32(home)) == nil {
 			r.excludedKeys |= 1 << index
 		}
 	}
+}
+
+// compactCursor is the state of the search for one prefetched hash in its home block of a compact run.
+type compactCursor struct {
+	// position is a bit of prefetchedKeys.units, and remainingCount the number of entries from there on.
+	position, remainingCount uint32
+	// distance is the hash less that of the previous entry.
+	distance int64
+	// keyMask is the bit of run.excludedKeys. endMask is 0 instead if the block's entries continue in the next.
+	keyMask, endMask uint32
+}
+
+// excludeCompactKeys is excludeKeys for a compact run. The position of an entry depends on the previous one, so it decodes one entry of
+// each block in turn, which overlaps those dependencies.
+func (r *run) excludeCompactKeys(prefetched *prefetchedKeys) {
+	if !r.gatherHomes(prefetched, compactHashBits, runBlockSize) {
+		return
+	}
+	cursors := make([]compactCursor, 0, MaxPrefetchKeys)
+	for index, home := range prefetched.homes[:prefetched.count] {
+		block := prefetched.units[index*runBlockSize:][:runBlockSize]
+		if count := uint32(binary.LittleEndian.Uint16(block[runCountOffset:])); verifyTrailer(block, r.seed+uint32(home)) == nil {
+			cursors = append(cursors, compactCursor{
+				position: uint32(index*runBlockSize*8 + compactHeaderBits), remainingCount: count &^ compactOverflowFlag,
+				distance: int64(prefetched.hashes[index]>>(64-compactHashBits) - loadBits(block, 0)&(1<<compactHeaderBits-1)),
+				keyMask:  1 << index, endMask: (1 - count/compactOverflowFlag) << index,
+			})
+		}
+	}
+	distanceBits, valueBits := r.getFieldWidths()
+	for len(cursors) > 0 {
+		cursors = r.advanceCursors(cursors, &prefetched.units, uint(distanceBits), uint(valueBits))
+	}
+}
+
+// advanceCursors passes one entry with each cursor, and returns those whose search continues.
+func (r *run) advanceCursors(cursors []compactCursor, units *[MaxPrefetchKeys * runBlockSize]byte, distanceBits, valueBits uint) []compactCursor {
+	distanceMask := uint64(1)<<distanceBits - 1
+	for index := len(cursors) - 1; index >= 0; index-- {
+		cursor := &cursors[index]
+		word := binary.LittleEndian.Uint64(units[min(int(cursor.position/8), len(units)-8):]) >> (cursor.position % 8)
+		zeroCount := uint(bits.TrailingZeros64(word | 1<<maxBitsPerRead))
+		cursor.distance -= int64(uint64(zeroCount)<<(distanceBits%64) | word>>((zeroCount+1)%64)&distanceMask)
+		cursor.position += uint32(zeroCount + 1 + distanceBits + valueBits)
+		switch {
+		case cursor.remainingCount == 0:
+			r.excludedKeys |= cursor.endMask
+		case zeroCount+1+distanceBits > maxBitsPerRead: // The entry exceeds word, so Find decides.
+		case cursor.distance > 0:
+			cursor.remainingCount--
+			continue
+		case cursor.distance < 0:
+			r.excludedKeys |= cursor.keyMask
+		}
+		*cursor, cursors = cursors[len(cursors)-1], cursors[:len(cursors)-1]
+	}
+	return cursors
 }
 
 func (m *memtable) prefetchSlots(keys []IndexKey) {

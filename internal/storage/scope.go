@@ -127,9 +127,9 @@ func (f *scopedFile) Close() error {
 	return f.File.Close()
 }
 
-func (f *scopedFile) gatherLines(lines [][filterLineSize]byte, lineNumbers []uint64) bool {
+func (f *scopedFile) gatherUnits(buffer []byte, unitSize int, unitNumbers []uint64) bool {
 	mapper, ok := f.File.(prefixMapper)
-	return ok && mapper.gatherLines(lines, lineNumbers)
+	return ok && mapper.gatherUnits(buffer, unitSize, unitNumbers)
 }
 
 func (f *scopedFile) mapPrefix(length int64) error {

@@ -84,8 +84,8 @@ type File interface {
 // prefixMapper is a File that can serve reads of its first length bytes, which must exist, from a memory mapping.
 type prefixMapper interface {
 	mapPrefix(length int64) error
-	// gatherLines copies the filter lines with the given numbers from the mapping to lines, and reports whether it could.
-	gatherLines(lines [][filterLineSize]byte, lineNumbers []uint64) bool
+	// gatherUnits fills buffer with the units of unitSize bytes that have the given numbers in the mapping, and reports whether it could.
+	gatherUnits(buffer []byte, unitSize int, unitNumbers []uint64) bool
 }
 
 // prefixEvicter is a File that can drop its first length bytes from the page cache.
