@@ -58,12 +58,10 @@ func (s *service) finishStreamTimings(completions []completion) {
 
 // setTimingHeader adds Server-Timing to the response of a unary call, if that was sampled.
 func (s *service) setTimingHeader(ctx context.Context, request *wire.Request, response *wire.Response, receiveTime time.Time) {
-	startExperiment()
-	experimentCount.Add(1)
 	if response.Timing != nil {
 		s.finishTiming(request, response, time.Since(receiveTime))
 		if c := getCallOptions(ctx).call; c != nil {
-			c.header = append(c.header[:0], httpio.Field{Name: servertiming.Header, Value: servertiming.Format(response.Timing)}, httpio.Field{Name: "x-load", Value: *experimentReport.Load()})
+			c.header = append(c.header[:0], httpio.Field{Name: servertiming.Header, Value: servertiming.Format(response.Timing)})
 		}
 	}
 }

@@ -49,7 +49,6 @@ type http2Codec interface {
 // It uses the framer of x/net, because the clients of grpc-go and net/http take three goroutine switches per request,
 // and net/http sends a request's headers and body in separate packets. See journal/client-fleet.md.
 type http2Connection struct {
-	experimentLoad *atomic.Pointer[experimentLoad]
 	address string
 	// tlsConfig is nil for a connection without TLS.
 	tlsConfig *tls.Config
@@ -386,11 +385,6 @@ func (s *http2Session) receiveResponsePart(streamID uint32, fields []hpack.Heade
 		call.finishCall(newErrorResult(codes.Internal, fmt.Errorf("response exceeds %d bytes", maxResponseSize)))
 	} else if hasEnded {
 		result := s.codec.decodeResponse(call.fields, call.body, call.operation.GetGetAccount() != nil)
-		if report := findHeaderValue(call.fields, "x-load"); report != "" {
-			var load experimentLoad
-			_, _ = fmt.Sscan(report, &load.rate, &load.busy, &load.stolen)
-			s.experimentLoad.Store(&load)
-		}
 		call.finishCall(addTiming(result, findHeaderValue(call.fields, servertiming.Header), call.sendDelay))
 	}
 }

@@ -90,8 +90,6 @@ func (r *run) newUnaryClient(region string, clientIndex int) (*unaryClient, erro
 			watching := connection.(*http2Connection)
 			watching.watchesHealth, node.isUnhealthy = true, watching.isUnhealthy
 		}
-		shared, _ := experimentLoads.LoadOrStore(nodes[index].Name, new(atomic.Pointer[experimentLoad]))
-		connection.(*http2Connection).experimentLoad = shared.(*atomic.Pointer[experimentLoad])
 		created.nodes = append(created.nodes, node)
 	}
 	return created, nil
@@ -119,18 +117,13 @@ func (c *unaryClient) closeConnections() {
 // chooseNode breaks ties at random, and chooses an unhealthy or avoided node only if it has no other. An unhealthy one may still answer, so it
 // precedes an avoided one.
 func (c *unaryClient) chooseNode() (chosen *unaryNode) {
-	variant := experimentVariants[time.Now().Unix()/12%int64(len(experimentVariants))]
-	if variant[0] == 'w' {
-		return c.chooseWeighted(variant)
-	}
-	c = &unaryClient{clock: c.clock, nodes: c.nodes[:min(3, len(c.nodes))]}
 	first, now, lowestCost := rand.IntN(len(c.nodes)), int64(c.clock.Now()), int64(math.MaxInt64)
 	for offset := range c.nodes {
 		node := c.nodes[(first+offset)%len(c.nodes)]
 		cost := node.inFlightCount.Load()
 		if node.avoidUntil.Load() > now {
 			cost = math.MaxInt32
-		} else if variant == "health" && node.isUnhealthy != nil && node.isUnhealthy() {
+		} else if node.isUnhealthy != nil && node.isUnhealthy() {
 			cost += math.MaxInt32 / 2
 		}
 		if cost < lowestCost {
