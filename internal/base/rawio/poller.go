@@ -13,8 +13,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 const (
@@ -93,7 +91,7 @@ func PollClients() {
 	if p := sleepingPoller.Load(); p != nil {
 		eventCount := p.deliverEvents()
 		if eventCount < maxEventsPerTurn {
-			p.nextTurn.Reset(getTurnInterval())
+			p.nextTurn.Reset(turnInterval)
 		}
 		if eventCount > 0 {
 			runtime.Gosched()
@@ -110,7 +108,7 @@ func (p *turnPoller) runTurns() {
 		}
 		if isLoaded && eventCount < maxEventsPerTurn {
 			runtime.Gosched()
-			if remaining := getTurnInterval() - time.Since(turnStart); remaining > 0 {
+			if remaining := turnInterval - time.Since(turnStart); remaining > 0 {
 				p.nextTurn.Reset(remaining)
 				sleepingPoller.Store(p)
 				<-p.nextTurn.C
@@ -169,11 +167,4 @@ func pollEvents(epoll int, events []unix.EpollEvent) int {
 		return 0
 	}
 	return int(count)
-}
-
-func getTurnInterval() time.Duration {
-	if timing.HasVariant("P") {
-		return 6 * time.Millisecond
-	}
-	return turnInterval
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -69,15 +68,7 @@ func (o *Outbox) updateBatchInterval() {
 func (o *Outbox) getGatewaySendTime(lane *outboxLane) time.Duration {
 	switch {
 	case !o.turn.IsGateway(lane.peer.node):
-		interval := max(lane.peer.gateway.batchInterval, o.turn.Tuning.RoundInterval)
-		if timing.HasVariant("I") {
-			interval += 2 * time.Millisecond
-		}
-		if timing.HasVariant("G") {
-			interval = interval.Round(2*time.Millisecond) + 500*time.Microsecond
-			return (lane.lastSendTime/interval + 1) * interval
-		}
-		return lane.lastSendTime + interval
+		return lane.lastSendTime + max(lane.peer.gateway.batchInterval, o.turn.Tuning.RoundInterval)
 	case lane.content == urgentContent:
 		return 0
 	default:

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
-	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
 // Tuning holds sizes and intervals. A zero field means the default.
@@ -129,9 +128,6 @@ func (p *Pacing) GetRoundInterval() time.Duration {
 	load := p.Load
 	if p.BatchInterval > 0 {
 		load *= gatewayLoadWeight
-		if timing.HasVariant("R") {
-			load = 1
-		}
 	}
 	// Near saturation, a queue would delay the payments more than a longer round does.
 	load = min(load+p.Saturation*p.Saturation, maxRoundLoad)

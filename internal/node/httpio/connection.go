@@ -58,9 +58,8 @@ type connection struct {
 	// http2 is nil for HTTP/1.1.
 	http2 *http2Connection
 	// output waits for the responder, and is nil if there is none. isFlushing means that the responder is writing earlier output.
-	output                  *[]byte
-	isFlushing, isDeferring bool
-	flushDeadline           time.Duration
+	output     *[]byte
+	isFlushing bool
 	// openCount is the number of requests that have not ended.
 	openCount, heldSize int
 	// readTimeout, unless it is 0, runs from readStart. Both times are the server's uptime.
@@ -179,8 +178,6 @@ func (c *connection) getOutputLocked() *[]byte {
 	if c.output == nil {
 		c.output = outputPool.Get().(*[]byte)
 		c.responder.addConnection(c)
-	} else if !c.isDeferring {
-		c.scheduleFlushLocked()
 	}
 	return c.output
 }

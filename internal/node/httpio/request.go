@@ -40,9 +40,8 @@ type Response struct {
 	Header []Field
 	Body   []byte
 	// Trailer is used only in the last part, and only by HTTP/2.
-	Trailer  []Field
-	IsLast   bool
-	MaxDelay time.Duration
+	Trailer []Field
+	IsLast  bool
 }
 
 // Request is one exchange on a connection. Its methods are safe for concurrent use.
@@ -156,10 +155,6 @@ func (r *Request) Send(part *Response) error {
 		return ErrCanceled
 	}
 	if c.http2 != nil {
-		if part.MaxDelay > 0 {
-			c.deferOutputLocked(part.MaxDelay)
-			defer c.resumeOutputLocked()
-		}
 		c.http2.sendLocked(r, part)
 	} else {
 		c.sendHTTP1Locked(r, part)

@@ -3,7 +3,6 @@ package httpio
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // Task is work that must not block.
@@ -17,9 +16,7 @@ type responder struct {
 	mutex sync.Mutex
 	tasks []Task
 	// unflushed lists the connections that have output.
-	unflushed     []*connection
-	deferred      []deferredFlush
-	deferredTimer *time.Timer
+	unflushed []*connection
 	// isAwake means that the goroutine will look at the queues again without a signal. After isStopped, tasks get their own.
 	isAwake, isStopped bool
 }

@@ -23,7 +23,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/node/httpio"
 )
 
@@ -206,13 +205,7 @@ func (c *grpcCall) sendMessage(message any, trailer []httpio.Field) error {
 	if *buffer, err = appendMessage((*buffer)[:0], message); err != nil {
 		return err
 	}
-	var delay time.Duration
-	if _, isRead := message.(*pb.Account); isRead && timing.HasVariant("H") {
-		delay = 15 * time.Millisecond
-	} else if isRead && timing.HasVariant("L") {
-		delay = 40 * time.Millisecond
-	}
-	if c.request.Send(&httpio.Response{MaxDelay: delay,
+	if c.request.Send(&httpio.Response{
 		Status: http.StatusOK, Header: joinFields(grpcHeader, c.header), Body: *buffer, Trailer: trailer, IsLast: trailer != nil,
 	}) != nil {
 		return errCanceled
