@@ -54,6 +54,7 @@ since the network's tunnel has two processes. Five regions at 60,000/s on a nois
 ## Decision
 
 Unaligned, with an interval of 3 ms plus 0.6 ms per busy gateway, up to 10 ms, and rounds of at most 4 ms. It is as good as any, and has half the code. The longest interval that costs nothing leaves a slow leader the most room.
+A gateway now sends to [all leaders in one turn](stalls.md), on a grid of at most 10.5 ms, which is what 10 ms and a timer's lateness had been.
 
 - **Wrong guess: alignment removes the wait for the round.** Arrivals scatter by several ms, so the lead that makes 19 of 20 batches punctual left a median wait of 2.4 ms. Unaligned rounds of 3 ms had 1.8 ms.
 - **Wrong guess: packets in a burst are much cheaper.** An echo server needs a quarter of the CPU for 32 requests at a time. But a leader was only 5 points less busy with aligned batches, which its fewer rounds explain.

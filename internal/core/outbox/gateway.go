@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxBatchInterval leaves a payment the time for its round and its commit.
-	maxBatchInterval = 10 * time.Millisecond
+	maxBatchInterval = 10500 * time.Microsecond
 	// A gateway is busy for spacingPeriod after two batches that are at most busyBatchGap apart.
 	busyBatchGap = 3 * maxBatchInterval
 )
@@ -68,7 +68,9 @@ func (o *Outbox) updateBatchInterval() {
 func (o *Outbox) getGatewaySendTime(lane *outboxLane) time.Duration {
 	switch {
 	case !o.turn.IsGateway(lane.peer.node):
-		return lane.lastSendTime + max(lane.peer.gateway.batchInterval, o.turn.Tuning.RoundInterval)
+		// The batches for all leaders with the same interval leave in one turn, since each packet of a burst costs less.
+		interval := max(lane.peer.gateway.batchInterval, o.turn.Tuning.RoundInterval)
+		return lane.lastSendTime.Truncate(interval) + interval
 	case lane.content == urgentContent:
 		return 0
 	default:

@@ -21,3 +21,17 @@ func (a *Advice) GetAnswerTimeout() time.Duration {
 	}
 	return 2 * a.BatchInterval
 }
+
+// GetResponseDelay returns how long the response to a unary request may wait for another on its connection. Only a default read on a
+// loaded gateway waits, and at most as long as one on a stream does in both directions.
+func (p *Pacer) GetResponseDelay(request *wire.Request) time.Duration {
+	if request.Operation != wire.Operation_GET_ACCOUNT || request.Session != nil || request.AllowPendingCredits {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.state.IsGateway {
+		return 0
+	}
+	return 2 * timing.GetGatewayReadInterval(p.getBatchInterval())
+}

@@ -60,6 +60,8 @@ type connection struct {
 	// output waits for the responder, and is nil if there is none. isFlushing means that the responder is writing earlier output.
 	output     *[]byte
 	isFlushing bool
+	// isDelayed means that output has only responses with a MaxDelay, and that its flush is not yet scheduled.
+	isDelayed bool
 	// openCount is the number of requests that have not ended.
 	openCount, heldSize int
 	// readTimeout, unless it is 0, runs from readStart. Both times are the server's uptime.
@@ -179,6 +181,7 @@ func (c *connection) getOutputLocked() *[]byte {
 		c.output = outputPool.Get().(*[]byte)
 		c.responder.addConnection(c)
 	}
+	c.endDelayLocked()
 	return c.output
 }
 

@@ -42,6 +42,8 @@ type Response struct {
 	// Trailer is used only in the last part, and only by HTTP/2.
 	Trailer []Field
 	IsLast  bool
+	// MaxDelay is how long the part may wait for the response to another open request of its connection, to share its packet.
+	MaxDelay time.Duration
 }
 
 // Request is one exchange on a connection. Its methods are safe for concurrent use.
@@ -154,10 +156,13 @@ func (r *Request) Send(part *Response) error {
 	if r.isCanceled || c.isClosed {
 		return ErrCanceled
 	}
-	if c.http2 != nil {
-		c.http2.sendLocked(r, part)
-	} else {
+	switch {
+	case c.http2 == nil:
 		c.sendHTTP1Locked(r, part)
+	case part.MaxDelay > 0 && c.openCount > 1:
+		c.sendDelayedLocked(r, part)
+	default:
+		c.http2.sendLocked(r, part)
 	}
 	r.hasSentHeader = true
 	return nil

@@ -2,7 +2,9 @@ package httpio
 
 import (
 	"context"
+	"math"
 	"sync"
+	"time"
 )
 
 // Task is work that must not block.
@@ -17,16 +19,21 @@ type responder struct {
 	tasks []Task
 	// unflushed lists the connections that have output.
 	unflushed []*connection
+	// delayed lists the connections whose output has been delayed since delayTimer last fired. It next fires at delayDeadline.
+	delayed       []*connection
+	delayTimer    *time.Timer
+	delayDeadline time.Time
 	// isAwake means that the goroutine will look at the queues again without a signal. After isStopped, tasks get their own.
 	isAwake, isStopped bool
 }
 
 func (r *responder) start(ctx context.Context) {
-	r.ready = make(chan struct{}, 1)
+	r.ready, r.delayTimer = make(chan struct{}, 1), time.AfterFunc(math.MaxInt64, r.endDelays)
 	context.AfterFunc(ctx, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.isStopped = true
+		r.delayTimer.Stop()
 		close(r.ready)
 	})
 	go func() {

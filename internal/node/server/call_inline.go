@@ -36,6 +36,8 @@ type inlineState struct {
 	render    func(*wire.Response) any
 	timeout   time.Duration
 	waiter    *callWaiter
+	// maxResponseDelay is the httpio.Response.MaxDelay of the result.
+	maxResponseDelay time.Duration
 	// isInBackend is cleared by whoever releases the call's slot and responds: its result or its cancellation.
 	isInBackend atomic.Bool
 }
@@ -134,6 +136,9 @@ func (c *call) finishInline(response *wire.Response, err error) {
 	if err = c.service.finishCall(c, c.submitted[0], response, err, c.receiveTime); err != nil {
 		c.protocol.sendResponse(nil, err)
 	} else {
+		if c.service.pacer != nil {
+			c.maxResponseDelay = c.service.pacer.GetResponseDelay(c.submitted[0])
+		}
 		c.protocol.sendResponse(c.render(response), nil)
 	}
 }

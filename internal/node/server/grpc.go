@@ -207,6 +207,7 @@ func (c *grpcCall) sendMessage(message any, trailer []httpio.Field) error {
 	}
 	if c.request.Send(&httpio.Response{
 		Status: http.StatusOK, Header: joinFields(grpcHeader, c.header), Body: *buffer, Trailer: trailer, IsLast: trailer != nil,
+		MaxDelay: c.maxResponseDelay,
 	}) != nil {
 		return errCanceled
 	}

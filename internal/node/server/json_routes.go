@@ -195,7 +195,7 @@ func (c *jsonCall) sendResponse(message any, err error) {
 	if err == nil {
 		*buffer, err = appendJSON((*buffer)[:0], message.(proto.Message))
 	}
-	response := &httpio.Response{Status: http.StatusOK, Header: joinFields(jsonHeader, c.header), Body: *buffer, IsLast: true}
+	response := &httpio.Response{Status: http.StatusOK, Header: joinFields(jsonHeader, c.header), Body: *buffer, IsLast: true, MaxDelay: c.maxResponseDelay}
 	if err != nil {
 		response = convertErrorToResponse(err)
 	} else if write, isWrite := message.(*pb.WriteResponse); isWrite && write.Status == pb.Status_refused {
