@@ -23,7 +23,8 @@ So the probes prolong the overload only where the path between the regions is li
 | The first interval between probes follows the measured round trip, without its limit of 300 ms | 25.2 s |
 | The interval doubles up to 16 s instead of 2 s | 22.7 s |
 
-**Why it is open.** Neither attempt helps much. Both delay the relay for a link that stays broken after a heal, and a debit is refused for good after 1.5 s of silence. So would sending no probe through a hop that is silent itself,
-which was not built. That risks a wrong answer on a real network to shorten an outage of an emulated one.
+**Why it is open.** Neither attempt helps much. Both delay the relay for a link that stays broken after a heal, and a debit is refused for good after 1.5 s of silence.
 
-**Test.** `TestRelayProbesDoNotProlongTheOverloadOfASharedProxy` is expected to fail. After a stall of 5 s, its queue is empty after 13 s, against 6.6 s without probes.
+**Mitigated.** No probe now goes through a relay into a region that echoes no [UDP probe](../heal-pacing.md#what-a-heal-costs-besides-its-bytes), and a refusal waits for 1.5 s from the first echo. The dev cluster was not measured again.
+
+**Test.** `TestRelayProbesDoNotProlongTheOverloadOfASharedProxy` is expected to fail. After a stall of 5 s, its queue is empty after 8.6 s, against 6.7 s without probes, and 13 s before the mitigation.

@@ -68,6 +68,8 @@ type peerLink struct {
 	ackExpiryTime time.Duration
 	// silentTime is the latest time at which probes show the peer cut off, or 0 if they do not.
 	silentTime time.Duration
+	// echoTime is the last tick with a silentTime, and so about when an echo ended the silence.
+	echoTime time.Duration
 	// message gathers this turn's requests and answers for the peer.
 	message *wire.RegionMessage
 }
@@ -261,7 +263,7 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 	for _, node := range t.turn.Placement[region][t.shard] {
 		t.sendToNode(node, message, false)
 	}
-	if nodes := t.listSearchNodes(region); len(nodes) > 0 && isSearching {
+	if nodes := t.listSearchNodes(region); len(nodes) > 0 && isSearching && t.searchesAllNodes(region) {
 		t.sendToNode(nodes[int(t.turn.Now/StatusInterval)%len(nodes)], message, false)
 	}
 }

@@ -11,7 +11,7 @@ func (t *Table) pollProbes(region int) {
 	peer, silentTime := &t.peers[region], time.Duration(0)
 	if region != t.turn.Region && !t.IsReceiving(region) && t.turn.GetProbeSilence != nil {
 		if age, isSilent := t.turn.GetProbeSilence(region); isSilent {
-			silentTime = max(0, t.turn.Now-age)
+			silentTime, peer.echoTime = max(0, t.turn.Now-age), t.turn.Now
 		}
 	}
 	if (silentTime > 0) != (peer.silentTime > 0) {
@@ -22,13 +22,23 @@ func (t *Table) pollProbes(region int) {
 	peer.silentTime = silentTime
 }
 
+// searchesAllNodes reports whether statuses to a silent region also go to nodes without a replica. Each of those would cost a handshake at the
+// heal of a partition, so the replicas get the time to answer first.
+func (t *Table) searchesAllNodes(region int) bool {
+	return t.peers[region].echoTime == 0 || t.turn.Now-t.peers[region].echoTime >= probedTimeout
+}
+
 // hasWaitedFor reports whether a heal of region before startTime would be known by now.
 func (t *Table) hasWaitedFor(region int, startTime time.Duration) bool {
 	waited, silentTime := t.turn.Now-startTime, t.peers[region].silentTime
+	if silentTime == 0 {
+		echoTime := t.peers[region].echoTime
+		return waited >= UnreachableTimeout && (echoTime == 0 || t.turn.Now-echoTime >= UnreachableTimeout)
+	}
 	if waited >= UnreachableTimeout {
 		return true
 	}
-	if waited < probedTimeout || silentTime == 0 || silentTime < startTime {
+	if waited < probedTimeout || silentTime < startTime {
 		return false
 	}
 	for relay := range t.peers {

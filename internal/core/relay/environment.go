@@ -7,10 +7,14 @@ type Environment struct {
 	*turn.Clock
 	*turn.Topology
 	*turn.Diagnostics
-	Counters turn.Counters
+	Counters        turn.Counters
+	GetProbeSilence turn.ProbeSilenceFunc
 }
 
 // NewEnvironment returns an Environment that refers to parts of context.
 func NewEnvironment(context *turn.Context) Environment {
-	return Environment{Clock: &context.Clock, Topology: &context.Topology, Diagnostics: &context.Diagnostics, Counters: context.Counters}
+	return Environment{
+		Clock: &context.Clock, Topology: &context.Topology, Diagnostics: &context.Diagnostics, Counters: context.Counters,
+		GetProbeSilence: context.GetProbeSilence,
+	}
 }

@@ -24,6 +24,8 @@ const (
 	minProbeInterval, maxProbeInterval = 100 * time.Millisecond, 2 * time.Second
 	// relayProbeInterval is the interval while a relay is in use, and relayTimeout the silence after which that is given up.
 	relayProbeInterval, relayTimeout = 200 * time.Millisecond, 800 * time.Millisecond
+	// reconnectTimeout is how long the transport may take from the first echo after a partition until a direct message arrives.
+	reconnectTimeout = 700 * time.Millisecond
 	// idleTimeout ends the check of a link that has no traffic.
 	idleTimeout = time.Minute
 	// alarmDelay is how long relays must have replaced a link before an alarm is raised.
@@ -47,6 +49,8 @@ type Network struct {
 	peers  map[config.NodeID]*peer
 	// checked lists the peers whose links are being checked.
 	checked []*peer
+	// reconnectDeadlines has, by region, the end of the reconnectTimeout after its last silence.
+	reconnectDeadlines [config.MaxRegions]time.Duration
 }
 
 type peer struct {
@@ -117,10 +121,20 @@ func (n *Network) startCheck(target *peer) {
 // sendFrame sends frame to the node that follows this one on its path.
 func (n *Network) sendFrame(frame *wire.RelayFrame) {
 	next := frame.Path[slices.Index(frame.Path, uint32(n.turn.Node))+1]
+	if len(frame.Payload) == 0 && !frame.IsAnswer && len(frame.Path) > 2 && n.isRegionSilent(config.NodeID(next).Region()) {
+		return // The transport would dial next until the heal, when all such links would do their handshakes at once.
+	}
 	n.direct.Send(config.NodeID(next), frame.IsBulk, wire.Marshal(&wire.Envelope{RelayFrame: frame}))
 	if len(frame.Payload) == 0 {
 		n.turn.Counters["link_probe_messages"]++
 	}
+}
+
+func (n *Network) isRegionSilent(region int) (isSilent bool) {
+	if region != n.turn.Region && n.turn.GetProbeSilence != nil {
+		_, isSilent = n.turn.GetProbeSilence(region)
+	}
+	return isSilent
 }
 
 // ObserveArrival ends the silence of a peer whose message has arrived directly, or through the outbox's proxies. Those fall back to
@@ -202,9 +216,19 @@ func (n *Network) receiveAnswer(target *peer, frame *wire.RelayFrame) {
 
 // Tick sends the probes that are due.
 func (n *Network) Tick() {
+	var polledMask, silentMask uint32
 	n.checked = slices.DeleteFunc(n.checked, func(target *peer) bool {
 		if n.turn.Now-target.activityTime >= idleTimeout || n.turn.Cluster.GetNode(target.node) == nil {
 			target.check = nil
+		}
+		region := target.node.Region()
+		if polledMask>>region&1 == 0 {
+			if polledMask |= 1 << region; n.isRegionSilent(region) {
+				silentMask, n.reconnectDeadlines[region] = silentMask|1<<region, n.turn.Now+reconnectTimeout
+			}
+		}
+		if check := target.check; check != nil && check.path == nil && silentMask>>region&1 == 0 && n.turn.Now < n.reconnectDeadlines[region] {
+			check.nextProbeTime = n.reconnectDeadlines[region] // Most checks end by then without a probe.
 		}
 		if target.check != nil && n.turn.Now >= target.check.nextProbeTime {
 			n.sendProbes(target)

@@ -306,6 +306,9 @@ func (r *Replicator) IsCatchingUp() bool {
 	return false
 }
 
+// IsBusyWithNetChanges is that of ReadySums.
+func (r *Replicator) IsBusyWithNetChanges() bool { return r.sums.IsBusyWithNetChanges() }
+
 // estimateSecondsLeft extrapolates the progress of the transfer so far. It returns 0 if there is none.
 func (n *incomingNetChange) estimateSecondsLeft(now time.Duration) float64 {
 	if n == nil || n.proposed.Offset == 0 || n.received.EstimatedSize <= n.proposed.Offset {

@@ -34,6 +34,8 @@ type outgoingNetChange struct {
 	tailTime time.Duration
 }
 
+func (n *outgoingNetChange) isStarted() bool { return n.encoder != nil }
+
 // needsNetChange decides between a net change and plain records, for a subscriber. A stream that has started to
 // flow stays plain however far it lags, unless this shard lacks the records.
 func (r *Replicator) needsNetChange(peer, origin int) bool {
@@ -41,6 +43,10 @@ func (r *Replicator) needsNetChange(peer, origin int) bool {
 	limit, span := r.ledger.History.GetNetChangeLimit(origin), r.ledger.History.GetSpan(origin, cursor.Offset)
 	if encoder := outgoing.netChange.encoder; encoder != nil && cursor.Offset >= encoder.RangeEnd.Offset {
 		outgoing.live, outgoing.netChange, outgoing.isFlowing = outgoing.netChange.tail, outgoingNetChange{}, true
+	}
+	if r.isSuspended(peer, origin) {
+		outgoing.isFlowing = false
+		return false
 	}
 	// Replacing a staged net change makes the peer's region discard and refetch those of every origin and shard.
 	tailEnd := limit
@@ -82,6 +88,10 @@ func (r *Replicator) continueNetChanges() (isSending, hasMore bool) {
 				isSending = true
 				r.handleStreamError(peer, origin, r.continueNetChange(peer, origin, &budget))
 			}
+		}
+		isPaused := !r.isSubscribed(peer, r.turn.Region) || r.isSuspended(peer, r.turn.Region)
+		if isPaused && r.turn.Now-r.incoming[peer].silentTime >= transferTimeout {
+			r.outgoing[peer][r.turn.Region].pauseTime = r.turn.Now
 		}
 		if netChange := &r.outgoing[peer][r.turn.Region].netChange; !r.links.IsDirect(peer) && !r.isWorthResuming(netChange) {
 			*netChange = outgoingNetChange{}
@@ -127,7 +137,7 @@ func (r *Replicator) cloneReadyNetChange(peer, origin int, start uint64) *netcha
 // getSendDeadline returns when the net changes for peer must have been sent. A leader receives, logs and replicates every
 // byte, so sending them sooner than the convergence needs would only delay its payments.
 func (r *Replicator) getSendDeadline(peer int) time.Duration {
-	healTime := r.incoming[peer].silentTime
+	healTime := max(r.incoming[peer].silentTime, r.outgoing[peer][r.turn.Region].pauseTime)
 	if healTime < r.termStartTime+healSpread {
 		return 0 // The link may have healed in an earlier term.
 	}

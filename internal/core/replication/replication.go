@@ -22,7 +22,7 @@ var replicationLimits = stream.Limits{BatchSize: 64 << 10, WindowSize: 4 << 20, 
 const earlyAckBytes = 512 << 10
 
 // Replicator runs a shard's replication streams. The receiver chooses where each origin's stream comes from: the
-// origin while the link to it works, and otherwise a peer that has more of it. The sender chooses the form: plain
+// origin while the link to it works and keeps up, and otherwise a peer that has more of it. The sender chooses the form: plain
 // records, or after a long lag a net change (net_send.go, net_receive.go), whose records follow later (backfill.go).
 type Replicator struct {
 	turn     Environment
@@ -52,9 +52,10 @@ type Replicator struct {
 	// backfillStepTime is when backfill was last proposed.
 	backfillStepTime time.Duration
 	// cutTime is when the cut with cutNumber was first seen applied.
-	cutNumber uint64
-	cutTime   time.Duration
-	pace      sendPace
+	cutNumber  uint64
+	cutTime    time.Duration
+	pace       sendPace
+	suspension suspension
 }
 
 // linkFlow is the flow control of the link to one peer.
@@ -88,6 +89,7 @@ type incomingStream struct {
 	jumpTime  time.Duration
 	netChange *incomingNetChange
 	backfill  incomingBackfill
+	lag       lagMonitor
 }
 
 type outgoingStream struct {
@@ -95,6 +97,8 @@ type outgoingStream struct {
 	backfill backfillAssignment
 	// isFlowing means that the peer has been sent plain records since it subscribed.
 	isFlowing bool
+	// pauseTime is when the stream was last suspended or without a subscription, on a link that had long been up.
+	pauseTime time.Duration
 	netChange outgoingNetChange
 	// recordedOffset is the peer's offset that this leader last proposed to store.
 	recordedOffset uint64
@@ -119,6 +123,7 @@ func New(sums *ReadySums, backfill *BackfillSender, group FollowerLister, links 
 		r.incoming[region].netChange = r.resumeNetChange(region)
 		r.outgoing[region] = make([]outgoingStream, regionCount)
 	}
+	r.startSuspension()
 	return r
 }
 
@@ -156,6 +161,9 @@ func (r *Replicator) markUnreadable(peer, origin int, status *wire.LinkStatus) {
 }
 
 func (r *Replicator) chooseSource(origin int) int {
+	if r.isBypassed(origin) && r.links.IsDirect(origin) {
+		return r.incoming[origin].source
+	}
 	if r.canSendStream(origin, origin) || (r.isHealing(origin) && !r.links.IsDirect(origin)) {
 		return origin
 	}
@@ -218,7 +226,7 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 		if r.markUnreadable(peer, origin, status); origin == r.turn.Region {
 			continue
 		}
-		if incoming.source = r.chooseSource(origin); incoming.source == peer && !r.isStagingPaused(origin) {
+		if incoming.source = r.chooseSource(origin); incoming.source == peer && !r.isStagingPaused(origin) && !r.isDraining(origin) {
 			status.SubscriptionMask |= 1 << origin
 			incoming.acknowledged = incoming.committed
 		}
@@ -289,6 +297,7 @@ func (r *Replicator) ReceiveStatus(peer int, update link.Update) {
 		}
 		r.forwardBackfillGrant(peer, origin)
 	}
+	r.checkLag(peer, update.IsNewLink)
 	r.sendBatchesTo(peer, false)
 	r.recordPeerOffset(peer, status)
 }
@@ -311,7 +320,7 @@ func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 		if (relayedOnly && origin == r.turn.Region) || !r.isSubscribed(peer, origin) {
 			continue
 		}
-		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNetChange(peer, origin) {
+		if outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin); !r.needsNetChange(peer, origin) && !r.isSuspended(peer, origin) {
 			r.handleStreamError(peer, origin, r.sendStoredRecords(peer, origin, &outgoing.live, cursor))
 		}
 	}
@@ -322,7 +331,8 @@ func (r *Replicator) sendBatchesTo(peer int, relayedOnly bool) {
 func (r *Replicator) sendStoredRecords(peer, origin int, sender *stream.Sender, cursor stream.Cursor) error {
 	span := r.ledger.History.GetSpan(origin, cursor.Offset)
 	return r.ledger.History.GetArchive().RunAttempt(&r.outgoing[peer][origin].workingSet, func() error {
-		return r.sendRecords(peer, sender, &span, cursor, r.getLimits(peer, sender), batchTemplate{origin: origin})
+		limits := r.clampToAllowance(r.getLimits(peer, sender), origin, cursor.Offset)
+		return r.sendRecords(peer, sender, &span, cursor, limits, batchTemplate{origin: origin})
 	})
 }
 
@@ -431,6 +441,7 @@ func (r *Replicator) receiveLiveBatch(origin int, batch stream.Batch) error {
 // ObserveApplied is called after each entry.
 func (r *Replicator) ObserveApplied() {
 	r.hasApplied = true
+	r.updateSuspension()
 	if number := r.ledger.History.GetCut().Number; number != r.cutNumber {
 		r.cutNumber, r.cutTime = number, r.turn.Now
 	}
@@ -473,6 +484,7 @@ func (r *Replicator) Tick() TickResult {
 			r.incoming[origin].directTime = r.turn.Now
 		}
 	}
+	r.updateSuspension()
 	result := TickResult{IsTransferring: r.IsCatchingUp()}
 	isSending, hasMore := r.continueNetChanges()
 	if result.IsTransferring = isSending || result.IsTransferring; hasMore {

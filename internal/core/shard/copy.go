@@ -30,7 +30,9 @@ func (s *Replica) offerCopyStep() {
 // paced like its transfer, and so is the index that it builds.
 func (s *Replica) runLedgerWork() {
 	fileBudget := &s.turn.Background
-	if s.Files.IsCurrent() || !s.group.IsCopyPaced() || s.turn.HostedShardCount == 1 {
+	if s.Files.IsCurrent() && s.Accounts.IsFolding() {
+		s.turn.Backfill.OfferStep(s.runFoldStep)
+	} else if s.Files.IsCurrent() || !s.group.IsCopyPaced() || s.turn.HostedShardCount == 1 {
 		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunBackgroundWork()))
 	} else if s.runUnbudgetedReplay() {
 		fileBudget = &s.turn.Backfill
@@ -42,6 +44,15 @@ func (s *Replica) runLedgerWork() {
 			return s.Files.HasFileStep()
 		})
 	}
+}
+
+// runFoldStep is a background.Step. No balance waits for it, since an account is folded when it is read.
+func (s *Replica) runFoldStep() (hasMore bool) {
+	if s.Files.IsCurrent() && s.Accounts.IsFolding() && s.turn.Err == nil {
+		s.turn.RecordFailure(s.Files.RunBackgroundWork())
+		return s.Accounts.IsFolding()
+	}
+	return false
 }
 
 // runUnbudgetedReplay runs one short step if the node leads a shard, and followerReplayStepCount otherwise.

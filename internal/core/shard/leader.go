@@ -195,6 +195,7 @@ func (l *Leader) handleTick() {
 	l.borrower.Tick(l.replication.IsCatchingUp())
 	l.lender.Tick()
 	l.placer.Tick()
+	l.archiving.PostponesSeal = l.replication.IsBusyWithNetChanges()
 	l.archiving.Tick(l.replication.GetReplicatedOffset())
 	l.updateClockLag()
 	l.checkHistoryCapacity()

@@ -160,10 +160,11 @@ func (s *Replica) Tick() {
 	if !s.group.IsTransferring() {
 		s.Files.CancelTransfer()
 	}
+	s.sums.Tick()
+	s.archiving.PostponesMirror = s.sums.IsBusyWithNetChanges()
 	if s.archiving.Tick(s.leader != nil, s.CountMismatches() == 0); s.Files.NeedsCheckpoint() {
 		s.group.StartCheckpoint()
 	}
-	s.sums.Tick()
 	s.group.SetStallExpected(s.sums.IsBusyWithNetChanges())
 	s.group.SetWarmingUp(s.sums.IsRebuilding() || s.services.Directory.IsFilling())
 	if s.leader != nil {

@@ -17,7 +17,7 @@ func TestScriptedRunsCatchLinkBugs(t *testing.T) {
 		for _, bug := range bugs {
 			t.Run(bug.name, func(t *testing.T) {
 				t.Parallel()
-				output, _ := exec.Command("go", "test", "-overlay", writeOverlay(t, applySubstitutions(t, bug)), "-vet=off",
+				output, _ := exec.Command("go", "test", "-overlay", writeOverlay(t, applySubstitutions(t, bug)), "-vet=off", "-timeout", "30m",
 					"-run", "^"+testName+"$", "../sim").CombinedOutput()
 				require.Contains(t, string(output), "--- FAIL: "+testName)
 			})

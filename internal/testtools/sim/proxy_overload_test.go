@@ -26,8 +26,19 @@ func startSharedProxy(r *clockRun) *sharedProxy {
 		r.setBlockedCount(region, 1)
 	}
 	r.network.observe = p.enqueueMessage
+	p.setStalled(false)
 	p.forwardMessages()
 	return p
+}
+
+// setStalled applies to the UDP probes too.
+func (p *sharedProxy) setStalled(isStalled bool) {
+	p.isStalled = isStalled
+	for _, links := range p.network.links {
+		for index := range links {
+			links[index].isReconnecting = !isStalled
+		}
+	}
 }
 
 func (p *sharedProxy) enqueueMessage(sent message) {
@@ -53,9 +64,9 @@ func (p *sharedProxy) forwardMessages() {
 // measureDrainDuration stalls the proxy for stallDuration, and returns the time from then until its queue is empty.
 func (p *sharedProxy) measureDrainDuration(stallDuration time.Duration) time.Duration {
 	p.runFor(3 * time.Second)
-	p.isStalled = true
+	p.setStalled(true)
 	p.runFor(stallDuration)
-	p.isStalled = false
+	p.setStalled(false)
 	startTime := p.now
 	p.runUntil(time.Minute, func() bool { return len(p.queue) == 0 })
 	require.Empty(p.t, p.queue)
@@ -69,6 +80,7 @@ func TestRelayProbesDoNotProlongTheOverloadOfASharedProxy(t *testing.T) {
 	baseline := p.measureDrainDuration(stallDuration)
 	p.dropsRelayFrames = false
 	duration := p.measureDrainDuration(stallDuration)
+	t.Logf("the queue drains in %v, and in %v without probes", duration, baseline)
 	p.requireProgress(2 * time.Second)
 	knownbugs.ExpectFailure(t, "relay-probes-prolong-proxy-overload", func(t require.TestingT) { require.LessOrEqual(t, duration, baseline*5/4) })
 }

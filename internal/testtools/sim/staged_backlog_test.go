@@ -2,26 +2,31 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/core/ledger/history"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // runCutOutage stops the coordinator of stoppedRegion while us takes depositCount deposits. It returns the most postings that the
 // leader in eu applies in one turn afterwards, and the number of net changes that it applies.
-func runCutOutage(t *testing.T, stoppedRegion, depositCount int) (maxTurnCount, netChangeCount uint64) {
+func runCutOutage(t *testing.T, stoppedRegion, depositCount int, netChangeThreshold uint64) (maxTurnCount, netChangeCount uint64) {
 	t.Parallel()
 	spec, err := workload.Parse([]byte(`{name: idle, accounts: 1, rate: 1, populations: [{name: all, weight: 1, balance: 0, homes: {us: 1}}],
   classes: [{name: unused, kind: deposit, weight: 1, payee: {population: all}, amount: 1}]}`))
 	require.NoError(t, err)
 	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, RegionCount: 2, RouteToLeaders: true}, func(s *scenario) {
-		s.cluster, s.tuning.NetChangeThreshold = newCluster(s.topology.Regions, 1, func() int { return 6 }), 8<<10
+		s.cluster, s.tuning.NetChangeThreshold = newCluster(s.topology.Regions, 1, func() int { return 6 }), netChangeThreshold
 		s.tuning.CutSize = smallCutSize
 	})
 	r.network.observe = nil
@@ -48,17 +53,93 @@ func runCutOutage(t *testing.T, stoppedRegion, depositCount int) (maxTurnCount, 
 	return maxTurnCount, host.GetCounters()["nets_applied"]
 }
 
+// The threshold is out of reach, as a net change is during an import.
 func TestBacklogOfAnOriginWithoutCutsIsAppliedInParts(t *testing.T) {
-	maxTurnCount, netChangeCount := runCutOutage(t, regionUS, 15_000)
+	maxTurnCount, netChangeCount := runCutOutage(t, regionUS, 15_000, 1<<40)
 	require.Less(t, maxTurnCount, uint64(1500))
-	knownbugs.ExpectFailure(t, "staged-backlog-applied-in-one-turn", func(t require.TestingT) {
-		require.Positive(t, netChangeCount, "only a net change keeps the time to converge independent of the backlog's length")
-	})
+	require.Zero(t, netChangeCount)
 }
 
 func TestRegionWithoutCutsStopsStagingAndTakesANetChange(t *testing.T) {
 	const depositCount = 15_000
-	maxTurnCount, netChangeCount := runCutOutage(t, regionEU, depositCount)
+	maxTurnCount, netChangeCount := runCutOutage(t, regionEU, depositCount, 8<<10)
 	require.Less(t, maxTurnCount, uint64(depositCount/3))
 	require.Positive(t, netChangeCount)
+}
+
+// Shard 1 of us has no quorum, while shard 0 takes transfers to the accounts of both.
+func TestShardOutageLeavesOtherRegionsABoundedBacklog(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
+	t.Parallel()
+	const outage, rate, threshold = 20 * time.Second, 400, 8 << 10
+	spec, err := workload.Parse([]byte(`{name: transfers, accounts: 40, rate: 1, populations: [{name: all, weight: 1, balance: 1000000, homes: {us: 1}}],
+  classes: [{name: unused, kind: deposit, weight: 1, payee: {population: all}, amount: 1}]}`))
+	require.NoError(t, err)
+	r := startScriptedRun(t, Options{Seed: 1, Workload: spec, RegionCount: 2, RouteToLeaders: true}, func(s *scenario) {
+		s.cluster, s.tuning.NetChangeThreshold = newCluster(s.topology.Regions, 2, func() int { return 6 }), threshold
+	})
+	r.network.observe = nil
+	r.runFor(3 * time.Second)
+	home, remote := r.regions[regionUS], r.regions[regionEU]
+	for _, id := range home.placement[1][:2] {
+		home.nodes[id.Index()].killProcess()
+		r.scheduleAfter(outage, home.nodes[id.Index()].startProcess)
+	}
+	getHistory := func(shard int) *history.Store {
+		return &remote.nodes[remote.placement[shard][0].Index()].process.host.GetLedger(shard).History
+	}
+	payer := 0
+	for ids.GetShard(r.traffic.getAccountID(checker.AccountIndex(payer)), 2) != 0 {
+		payer++
+	}
+	for index := range int(outage / time.Second * rate) {
+		write := checker.Write{
+			Kind: pb.PaymentKind_transfer, ID: r.mintOrderedID(regionUS), Account: checker.AccountIndex(payer),
+			Payee: checker.AccountIndex((payer + 1 + index%39) % 40), Amount: 1,
+		}
+		r.client.sendPayment(r.client.recordPayment(write), regionUS, time.Second, func(checker.Outcome) {})
+		if r.runFor(time.Second / rate); index == 10*rate {
+			leader := home.nodes[home.placement[0][0].Index()]
+			leader.stopGracefully(leader.startProcess)
+		}
+	}
+	require.False(t, getHistory(0).IsAbsorbingNetChanges(), "the new leader of shard 0 has sent what no cut covers")
+	backlogSize := home.nodes[home.placement[0][0].Index()].process.host.GetLedger(0).History.GetOwnLength()
+	t.Logf("eu has staged %d of %d bytes", getHistory(0).GetStagedSize(regionUS), backlogSize)
+	require.Less(t, getHistory(0).GetStagedSize(regionUS), backlogSize/7, "the 2 s until the stall is noticed")
+
+	// The credits of minutes take a while, so the new leader has started its stream before they arrive.
+	r.runUntil(convergenceLimit, func() bool {
+		return slices.ContainsFunc(home.placement[1], func(id config.NodeID) bool {
+			restarted := home.nodes[id.Index()].process
+			return restarted != nil && restarted.wonTermCount > 0
+		})
+	})
+	for _, id := range home.placement[0] {
+		home.nodes[id.Index()].pausedUntil = r.now + 500*time.Millisecond
+	}
+
+	// Backfill adds arrivals too, so the balances' work is that of the turns which apply a cut.
+	var maxCutCount uint64
+	var cutNumbers, arrivalCounts [2]uint64
+	r.runUntil(convergenceLimit, func() bool {
+		for shard := range cutNumbers {
+			number, count := getHistory(shard).GetCut().Number, getHistory(shard).GetArrivalCount()
+			if cutNumbers[shard] != 0 && number != cutNumbers[shard] {
+				maxCutCount = max(maxCutCount, count-arrivalCounts[shard])
+			}
+			cutNumbers[shard], arrivalCounts[shard] = number, count
+		}
+		return false
+	})
+	t.Logf("one cut has applied at most %d postings", maxCutCount)
+	require.Less(t, maxCutCount, uint64(5*rate))
+	for shard := range cutNumbers {
+		require.Positive(t, getHistory(shard).CountAppliedNetChanges(), "shard %d", shard)
+	}
+	lag, _ := r.getWorstLag()
+	require.Less(t, lag, convergenceLimit)
+	r.client.isLoading = false
+	r.verifyCluster()
+	require.Empty(t, r.checker.Check().Violations)
 }

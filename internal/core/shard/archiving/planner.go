@@ -27,6 +27,9 @@ const (
 
 // Planner proposes the commands of the archive during one term of a shard's leader.
 type Planner struct {
+	// PostponesSeal is set for a few seconds of a catch-up, whose net changes would otherwise fill a segment and start its upload.
+	PostponesSeal bool
+
 	turn     Environment
 	outbox   *outbox.Outbox
 	ledger   *ledger.Ledger
@@ -84,7 +87,7 @@ func (p *Planner) Tick(replicatedOffset uint64) {
 	applied, proposed := p.ledger.History.GetArchiveProgress(), &p.proposed
 	// The first seal starts the subtotals and the retention of open holds.
 	if proposed.SealedCount == applied.SealedCount && applied.SealedCount-applied.UploadedCount < maxWaitingSegments &&
-		(applied.SealedCount == 0 || p.ledger.History.GetSizeAfter(applied.SealedCount) >= segmentSize) {
+		(applied.SealedCount == 0 || !p.PostponesSeal && p.ledger.History.GetSizeAfter(applied.SealedCount) >= segmentSize) {
 		open := p.proposer.OpenCommand()
 		open.Entry, proposed.SealedCount = ledger.AppendSeal(open.Entry, proposed.SealedCount), proposed.SealedCount+1
 	}

@@ -25,6 +25,9 @@ const (
 
 // Worker does one replica's part: it uploads the segments that the leader asks for, fills the filter, repairs, and deletes.
 type Worker struct {
+	// PostponesMirror is set for a few seconds of a catch-up. The mirror has a backlog of the whole partition then, which can wait.
+	PostponesMirror bool
+
 	turn   Environment
 	outbox *outbox.Outbox
 	ledger *ledger.Ledger
@@ -179,8 +182,10 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	w.checker.handleTick()
 	w.filterCopier.handleTick()
 	w.mirror.calls.handleTick()
-	w.mirrorGuard.handleTick(isLeader)
-	w.mirror.handleTick(isLeader)
+	if !w.PostponesMirror {
+		w.mirrorGuard.handleTick(isLeader)
+		w.mirror.handleTick(isLeader)
+	}
 	w.repairer.handleTick(isLeader, isHealthy)
 	w.runUnpacedSteps()
 	if w.ledger.Index.HasFilterStep() {
