@@ -93,9 +93,13 @@ type Options struct {
 	RebuildCount uint64
 	// CheckpointBytes is the volume of applied entries between checkpoints.
 	CheckpointBytes int
-	Node            Node
-	Random          *rand.Rand
-	Logger          *slog.Logger
+	// MaxAppendDeferral, if set, is how long a busy leader may keep entries from its slower follower. It needs ReadTime, which
+	// returns the monotonic time of the current input.
+	MaxAppendDeferral time.Duration
+	ReadTime          func() time.Duration
+	Node              Node
+	Random            *rand.Rand
+	Logger            *slog.Logger
 	// OnLeadership is called with true once this replica leads and has applied all entries of earlier terms, and with
 	// false when that ends. In between, applied entries are exactly those that Propose accepted, in order.
 	OnLeadership func(leading bool)
@@ -125,6 +129,7 @@ type Group struct {
 	now           time.Duration
 	timers        timers
 	heartbeats    heartbeatFilter
+	deferral      appendDeferral
 	reads         readQueue
 	freshness     freshness
 	checkpoints   checkpointState
@@ -194,6 +199,7 @@ func (g *Group) Receive(encoded *wire.RaftMessage) {
 		return
 	}
 	g.snapshotReceivers.observeResponse(message)
+	g.observeAcknowledgement(message)
 	if g.observeMessage(message); message.GetType() == raftpb.MsgSnap && g.beginTransfer(message) {
 		return
 	}
@@ -228,6 +234,7 @@ func (g *Group) Process() bool {
 		g.confirmReads(ready.ReadStates)
 		g.applyPending()
 	}
+	g.reviewDeferral()
 	g.resolveUncertainTail()
 	return worked
 }
@@ -239,7 +246,7 @@ func (g *Group) setState(state raft.SoftState) {
 	if state.RaftState == raft.StateLeader {
 		g.Node.IncrementCounter("terms_won")
 	}
-	g.state, g.heartbeats, g.warmUp.timer = state, heartbeatFilter{}, timing.Timer{}
+	g.state, g.heartbeats, g.deferral, g.warmUp.timer = state, heartbeatFilter{}, appendDeferral{}, timing.Timer{}
 	clear(g.snapshotReceivers)
 	g.catchUp = pacedAppends{}
 }
@@ -292,9 +299,12 @@ func (g *Group) sendMessage(message *raftpb.Message) {
 }
 
 func (g *Group) sendUnheldMessage(message *raftpb.Message) {
-	if !g.heartbeats.admitMessage(message, g.now) {
-		return
+	if g.heartbeats.admitMessage(message, g.now) && !g.deferMessage(message) {
+		g.transmitMessage(message)
 	}
+}
+
+func (g *Group) transmitMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgSnap {
 		g.Node.IncrementCounter("snapshots_sent")
 		g.snapshotReceivers.recordSnapshot(message.GetTo(), message.Snapshot.GetMetadata().GetIndex())

@@ -64,7 +64,9 @@ func (g *Group) superviseFollowers() {
 			following = append(following, id)
 		}
 	})
+	// Every follower has a whole interval to reach this index.
 	state.previousCommit = g.log.hardState.GetCommit()
+	g.sendDeferredAppends()
 	if len(awaitingSnapshot) == 0 {
 		state.snapshotTime = g.now
 	} else if g.now-state.snapshotTime >= timing.ReplyTimeout {

@@ -24,6 +24,10 @@ type Tuning struct {
 	DirectInterval time.Duration
 	// MaxDirectNodeCount is the number of nodes for replicas up to which a region uses no hub.
 	MaxDirectNodeCount int
+	// MaxAppendDeferral, if set, is how long a busy leader gathers rounds for the follower that its commits do not wait for. That
+	// saves it a third of its Raft packets. It is off by default, since a commit waits a round trip longer whenever the other follower stalls.
+	// Set it where packets saturate a leader (journal/fixed-cost.md).
+	MaxAppendDeferral time.Duration
 	// SpacingPerPeer, times the number of nodes in the region that a node is busy with, is the least time between two
 	// of its messages to one of them.
 	SpacingPerPeer time.Duration
@@ -74,7 +78,7 @@ func NewSingleCoreTuning() Tuning {
 	return Tuning{
 		RoundInterval: 3 * time.Millisecond, LoadedRoundInterval: 6 * time.Millisecond,
 		SpacingPerPeer: 600 * time.Microsecond, RemoteSpacing: 30 * time.Millisecond,
-		MinCutInterval: 50 * time.Millisecond, BackgroundShare: 0.05,
+		MinCutInterval: 50 * time.Millisecond, BackgroundShare: 0.05, MaxAppendDeferral: 20 * time.Millisecond,
 	}
 }
 

@@ -65,6 +65,9 @@ var scenarioBugs = []plantedBug{
 	{"freezes_delay_elections", "", []substitution{
 		{"core/raftgroup/election.go", " && g.Node.IsOverloaded()", ""},
 	}},
+	{"defer_appends_behind_a_stalled_follower", "", []substitution{
+		{"core/raftgroup/deferral.go", "isLate := uncommitted >= 0 && ", "isLate := false && "},
+	}},
 	{"hand_back_to_slow_node", "", []substitution{
 		{"core/raftgroup/leader_choice.go", "return g.isAvoided(preferred) && ", "return false && "},
 	}},

@@ -63,6 +63,8 @@ func drawScenario(random source, options Options) scenario {
 	if options.Seed%5 != 0 {
 		s.tuning.MaxDirectNodeCount = 1
 	}
+	// The drawn traffic is light, so some seeds defer appends for longer than production does.
+	s.tuning.MaxAppendDeferral = [...]time.Duration{0, 20, 60, 0}[options.Seed/3%4] * time.Millisecond
 	// A longer wait would merge ticks into one turn.
 	s.batchDelay = min(s.batchDelay, s.tickInterval)
 	s.cluster = newCluster(s.topology.Regions, drawLogUniform(random, 1, 6), func() int { return drawElement(random, 3, 3, 3, 4, 5, 6) })
