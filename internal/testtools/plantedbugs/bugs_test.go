@@ -68,6 +68,9 @@ var scenarioBugs = []plantedBug{
 	{"defer_appends_behind_a_stalled_follower", "", []substitution{
 		{"core/raftgroup/deferral.go", "isLate := uncommitted >= 0 && ", "isLate := false && "},
 	}},
+	{"poll_an_idle_payee_table", "", []substitution{
+		{"core/shard/payeetable/fetcher.go", "idleDelay = 500 * time.Millisecond", "idleDelay = 100 * time.Millisecond"},
+	}},
 	{"hand_back_to_slow_node", "", []substitution{
 		{"core/raftgroup/leader_choice.go", "return g.isAvoided(preferred) && ", "return false && "},
 	}},
