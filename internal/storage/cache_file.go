@@ -38,7 +38,7 @@ func (w *CacheWriter) Append(data []byte) error {
 
 func (w *CacheWriter) sync() error {
 	w.syncedLength = w.length
-	defer evictPrefix(w.file, w.length)
+	defer EvictPrefix(w.file, w.length)
 	return w.file.Sync()
 }
 
@@ -62,13 +62,8 @@ func (w *CacheWriter) Abort() (err error) {
 	return errors.Join(err, removeIfPresent(w.fs, w.name+temporarySuffix))
 }
 
-// ReadUncached fills buffer from offset of the file name, and drops the file up to there from the page cache.
-func ReadUncached(file File, name string, buffer []byte, offset int64) error {
-	defer evictPrefix(file, offset+int64(len(buffer)))
-	return readFull(file, name, buffer, offset)
-}
-
-func evictPrefix(file File, length int64) {
+// EvictPrefix drops the first length bytes of file from the page cache, if it has one.
+func EvictPrefix(file File, length int64) {
 	if evicter, ok := file.(prefixEvicter); ok {
 		evicter.EvictPrefix(length)
 	}

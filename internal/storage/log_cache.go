@@ -19,7 +19,7 @@ func (l *Log) EvictPrefix(offset uint64) {
 	if l.fileReadCount == 0 {
 		return // LaneHistory may not have set file yet.
 	}
-	evictPrefix(l.file, getLogFileSize(offset))
+	EvictPrefix(l.file, getLogFileSize(offset))
 }
 
 // readFromFile returns a range that lies below writtenLength.

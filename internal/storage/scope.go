@@ -139,6 +139,6 @@ func (f *scopedFile) mapPrefix(length int64) error {
 	return nil
 }
 
-func (f *scopedFile) EvictPrefix(length int64) { evictPrefix(f.File, length) }
+func (f *scopedFile) EvictPrefix(length int64) { EvictPrefix(f.File, length) }
 
 func (f *scopedFile) isDeleted() bool { return isDeleted(f.File) }

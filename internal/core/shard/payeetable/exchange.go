@@ -119,7 +119,8 @@ func (e *Exchange) Tick() {
 	if !e.fetcher.isFull() && !e.store.isLoading {
 		e.fetcher.sendRequests()
 	}
-	if e.store.hasWriteStep() && !e.IsFilling() {
+	// A copy from the time of an import would be outdated at once.
+	if e.store.hasWriteStep() && !e.IsFilling() && e.importAllowance < pageAccountCount {
 		e.turn.Background.OfferStep(e.store.runWriteStep)
 	}
 	// Only the backfill budget grows with the idle CPU time of a node under load.

@@ -82,7 +82,7 @@ func readManifest(file storage.File, identity string, sizeLimit int) (*manifest,
 		return nil, err
 	}
 	tail := make([]byte, min(fileSize, maxManifestSize+footerSize))
-	if err := storage.ReadUncached(file, FileName, tail, fileSize-int64(len(tail))); err != nil {
+	if _, err := file.ReadAt(tail, fileSize-int64(len(tail))); err != nil {
 		return nil, err
 	}
 	end := max(0, len(tail)-footerSize)
@@ -134,7 +134,7 @@ func newStoredTable(m *manifest) *Table {
 // loadPartition reads a partition from offset. Its slot counts are checked too, since memory may have damaged them before the checksum was made.
 func (t *Table) loadPartition(file storage.File, offset int64, stored storedPartition) error {
 	loaded := partition{buckets: make([]bucket, stored.bucketCount), growthCount: int32(stored.growthCount)}
-	if err := storage.ReadUncached(file, FileName, getBucketBytes(loaded.buckets), offset); err != nil {
+	if _, err := file.ReadAt(getBucketBytes(loaded.buckets), offset); err != nil {
 		return err
 	}
 	for index := range loaded.buckets {

@@ -102,7 +102,7 @@ func (s *store) continueLoad(file storage.File, offset int64, stored *manifest, 
 			}
 			offset += int64(stored.partitions[0].bucketCount * bucketSize)
 		}
-		if len(stored.partitions) > 0 {
+		if storage.EvictPrefix(file, offset); len(stored.partitions) > 0 {
 			return nil
 		}
 		return file.Close()
