@@ -33,3 +33,8 @@ Without the salaries' own share, `payday` rose from about 0.945 to 0.967, which 
 On a dev cluster of three regions, at 10,000 payments/s on 150,000 accounts, purchases had 0.942 before and 0.962 after (one run each, on a loaded machine).
 
 With later code, two seeds of `peak` at the simulator's settings above had 0.9882 and 0.9883 before, and 0.9887 and 0.9887 after.
+
+## Against the same balances without salaries
+
+`TestSalariesMakeNoPurchaseLessLocal` counts only the payments other than salaries, at the same rate in both runs. With three regions they have 0.9654 with salaries and 0.9586 without, and with five 0.9686 and 0.9577.
+So the remaining borrows come from the low balances, not from the salaries' rights.

@@ -85,7 +85,7 @@ counters and never change, so it asks a follower for the accounts from a counter
 clock to its source's, so that no cut holds a credit without the payee's opening. A node polls one shard per 100 ms (10 ms during an import), and drains a backlog at once.
 
 An entry is found by 92 bits of a SipHash of the ID, whose key never leaves the node, so a false match is less likely than 2^-66 per lookup.
-The table is only in memory, and ends with its process. That makes it safe across a restore, which reuses the keys of lost openings.
+The table was only in memory, and ended with its process. That made it safe across a restore, which reuses the keys of lost openings. It is [stored](region-restart.md#the-stored-payee-table) now.
 
 Pages are background work at both ends. A node exceeds that budget during an import, in proportion to the openings, and by one page per tick in its
 first 150 s, which refills about 250,000 entries per second.

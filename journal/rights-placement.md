@@ -243,3 +243,36 @@ With `demand`, at least 0.999 of the payments were local in every second except 
 | `circular` at 500 payments/s | p99.9 of 1.1 to 1.3 s with 100 accounts, 1.5 to 1.6 s with 30, and 1.4 to 1.6 s with 8 | Funded debits queue, because money that crosses regions for most payments cannot circulate at that rate. |
 | Rights as a share of the bytes between regions | Over 5% on `travel`, `read_first`, `large`, `circular` and `thin` | Those need a grant for every few payments. |
 | A busy account in a ten-minute partition, with 20% to spare | Over 2% of the debits refused in two of eight simulated runs, at 100 debits/s | The split is estimated from the debits before the partition, 30 s of them in those runs. |
+
+## Can any policy lower the borrows of `peak`?
+
+No, not by more than 0.0002. With 40 million accounts, nearly every debit is its account's first. Its amount is independent of the account, its region is uniform among the other four, and no read precedes it. So a
+policy can only choose a split by balance. Integrating over 400 quantiles of the balances, with the deposits counted as local:
+
+| Split | Local share of `retail` |
+| --- | --- |
+| The policy's grid and fitted distribution | 0.98836 |
+| The true distribution, and equal reserves in steps of 0.5% | 0.98850 |
+| The same, with reserves in only one, two or three regions where that is better | 0.98850 |
+
+The last row was the hope: a small reserve is useless, so two larger ones might beat four. They do not, since the home region loses as much. More grants gain nothing either, as the table of required gains shows.
+Learning which regions a home's customers visit would gain on real travel, which is uneven, but nothing here, and was not built.
+
+## A larger reserve for an outage
+
+While a region is down, its customers arrive in the nearest one. A debit is local there up to that region's share, borrows up to the sum of the reachable shares, and is refused beyond it.
+The forecast can expect the next debit in that region with a further probability. The same integration gives:
+
+| That probability | Local while all regions are up | Local in the outage | Refused in the outage |
+| --- | --- | --- | --- |
+| 0, the default | 0.9884 | 0.754 | 14.8% |
+| 0.01 | 0.9881 | 0.813 | 12.5% |
+| 0.02 | 0.9877 | 0.840 | 11.2% |
+| **0.05** | 0.9861 | 0.885 | 8.9% |
+| 0.1 | 0.9836 | 0.916 | 7.0% |
+| 0.4 | 0.9690 | 0.965 | 2.9% |
+
+The policy itself, in `TestFailoverRegionsTradeBorrowsForRefusals`, has 0.9884, 0.755 and 14.3% by default, and 0.9860, 0.879 and 9.0% with 0.05. Grants per payment rise from 0.095 to 0.100.
+
+For a region that is down one day a year, each refusal that 0.05 avoids costs about 15 late payments, and the 0.0024 is over a quarter of the margin between the limit and the target of 0.98. So the default stays, and
+`failover_regions` offers 0.05. It names the region, instead of measuring the nearest: the operator's load balancer decides where customers go, and all regions must compute the same targets.

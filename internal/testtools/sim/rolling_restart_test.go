@@ -17,8 +17,9 @@ import (
 
 var (
 	outageSeed        = flag.Uint64("outage.seed", 0, "seed of TestMeasureOutages, which 0 skips")
-	outageRegionCount = flag.Int("outage.regions", defaultRegionCount, "regions of TestMeasureOutages, each with 3,000 payments/s per shard on average")
+	outageRegionCount = flag.Int("outage.regions", defaultRegionCount, "regions of TestMeasureOutages")
 	outageShardCount  = flag.Int("outage.shards", 4, "shards of TestMeasureOutages, each on three nodes")
+	outageRate        = flag.Float64("outage.rate", 3000, "mean payments per second of a shard and region in TestMeasureOutages")
 	outageDowntime    = flag.Duration("outage.downtime", 6*time.Second, "time from a node's stop to its start in TestMeasureOutages")
 	outageLogs        = flag.Bool("outage.log", false, "print the nodes' logs in TestMeasureOutages")
 )
@@ -148,7 +149,7 @@ func TestMeasureOutages(t *testing.T) {
 				t.Parallel()
 				groupCount := *outageRegionCount * *outageShardCount
 				options := Options{
-					Seed: *outageSeed, AccountCount: 20_000 * groupCount, Rate: 3000 * float64(groupCount), RegionCount: *outageRegionCount,
+					Seed: *outageSeed, AccountCount: 20_000 * groupCount, Rate: *outageRate * float64(groupCount), RegionCount: *outageRegionCount,
 					ShardCount: *outageShardCount, NodeCount: 3 * *outageShardCount, GatewayCount: gatewayCount, ClientCount: max(1, 200*min(gatewayCount, 1)),
 				}
 				if *outageLogs {
