@@ -52,6 +52,7 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.CaptureHold, option: *write}
     - {method: escrowdb.v1.Ledger.VoidHold, option: *write}
     - {method: escrowdb.v1.Ledger.Refund, option: *write}
+    - {method: escrowdb.v1.Ledger.CreateTransaction, option: *write}
     - {method: escrowdb.v1.Ledger.FreezeAccount, option: *write}
     - {method: escrowdb.v1.Ledger.UnfreezeAccount, option: *write}
     - {method: escrowdb.v1.Ledger.GetHold, option: *read}

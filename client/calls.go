@@ -168,7 +168,11 @@ func (c *Client) executeWrite(ctx context.Context, options callOptions, request 
 	result, err := c.executeOperation(ctx, options, request)
 	response := result.GetWrite()
 	if response.GetStatus() == Refused {
-		return response, &RefusedError{ID: response.GetId(), Reason: response.GetReason()}
+		refusal := &RefusedError{ID: response.GetId(), Reason: response.GetReason()}
+		if transaction := response.GetTransaction(); transaction != nil {
+			refusal.Leg = transaction.RefusedLeg
+		}
+		return response, refusal
 	}
 	return response, err
 }

@@ -45,9 +45,16 @@ type RefusedError struct {
 	// ID is the ID of the payment.
 	ID     string
 	Reason pb.Reason
+	// Leg is the index of the leg that Reason is about, if the write is a transaction.
+	Leg *uint32
 }
 
-func (e *RefusedError) Error() string { return fmt.Sprintf("%s was refused: %s", e.ID, e.Reason) }
+func (e *RefusedError) Error() string {
+	if e.Leg != nil {
+		return fmt.Sprintf("%s was refused: %s in leg %d", e.ID, e.Reason, *e.Leg)
+	}
+	return fmt.Sprintf("%s was refused: %s", e.ID, e.Reason)
+}
 
 // Unwrap returns [ErrRefused].
 func (e *RefusedError) Unwrap() error { return ErrRefused }

@@ -154,6 +154,8 @@ func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writ
 	switch {
 	case request.GetTransfer() != nil:
 		accountID, paymentID = request.GetTransfer().GetAccountId(), &request.GetTransfer().Id
+	case request.GetCreateTransaction() != nil:
+		accountID, paymentID = getFirstPayer(request.GetCreateTransaction()), &request.GetCreateTransaction().Id
 	case request.GetDeposit() != nil:
 		accountID, paymentID = request.GetDeposit().GetAccountId(), &request.GetDeposit().Id
 	case request.GetWithdraw() != nil:

@@ -156,7 +156,7 @@ func (f *apiFlags) reportWrite(command *cobra.Command, response *pb.WriteRespons
 	if names := response.GetReplicatedRegions(); len(names) > 0 {
 		replicated.addRow(strings.Join(names, " "))
 	}
-	if outputErr := f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions, lifted, replicated); outputErr != nil {
+	if outputErr := f.printOutput(command.OutOrStdout(), apiJSON{response}, table, regions, lifted, replicated, buildLegTable(response.GetTransaction())); outputErr != nil {
 		return errors.Join(fmt.Errorf("%s is %s, but printing that failed: %w\nTo print it, %s", response.GetId(), response.GetStatus(), outputErr, retryAdvice), err)
 	}
 	return err

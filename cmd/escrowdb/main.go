@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newDepositCommand(),
 		newWithdrawCommand(),
 		newTransferCommand(),
+		newTransactionCommand(),
 		newHoldCommand(),
 		newRefundCommand(),
 		newPaymentCommand(),

@@ -35,7 +35,7 @@ func newPaymentCommand() *cobra.Command {
 				}
 				table.addRow(payment.GetId(), payment.GetStatus(), formatReason(payment.GetReason()), payment.GetKind(),
 					payment.GetAmount(), formatPayees(payment.GetPayees()), formatTimestamp(payment.GetTime()), formatTokenNames(payment), limit)
-				return flags.printOutput(command.OutOrStdout(), apiJSON{payment}, table)
+				return flags.printOutput(command.OutOrStdout(), apiJSON{payment}, table, buildLegTable(payment.GetTransaction()))
 			})
 		},
 	}

@@ -36,6 +36,8 @@ const (
 	Operation_WITHDRAW Operation = 3
 	// account, payment_id, payees, amount (the sum over payees), local_only.
 	Operation_TRANSFER Operation = 4
+	// account (the first payer), payment_id, local_only, terms.transaction; returns payment.transaction. Cluster version 6.
+	Operation_TRANSACTION Operation = 94
 	// account; returns accounts[0].
 	Operation_GET_ACCOUNT Operation = 5
 	// accounts; returns accounts.
@@ -95,6 +97,13 @@ const (
 	Operation_READ_REFUNDS Operation = 52
 	// terms.coverage_query; returns replicated_region_mask, without the origin. Cluster version 6.
 	Operation_AWAIT_COVERAGE Operation = 90
+	// account, payment_id, amount (the maximum), local_only, terms.reservation; returns reservation. A replay has the whole part in payees
+	// and terms, and gets no reservation if that is in effect.
+	Operation_RESERVE Operation = 91
+	// account, terms.related_id (the transaction), terms.reservation.id.
+	Operation_RELEASE_RESERVATION Operation = 92
+	// account (the first payer), terms.reservation.id; returns reservation if a decision may still use it.
+	Operation_CHECK_RESERVATION Operation = 93
 )
 
 // Enum value maps for Operation.
@@ -105,6 +114,7 @@ var (
 		2:  "DEPOSIT",
 		3:  "WITHDRAW",
 		4:  "TRANSFER",
+		94: "TRANSACTION",
 		5:  "GET_ACCOUNT",
 		6:  "GET_SNAPSHOT",
 		7:  "GET_PAYMENT",
@@ -135,43 +145,50 @@ var (
 		80: "FIND_POSTINGS",
 		52: "READ_REFUNDS",
 		90: "AWAIT_COVERAGE",
+		91: "RESERVE",
+		92: "RELEASE_RESERVATION",
+		93: "CHECK_RESERVATION",
 	}
 	Operation_value = map[string]int32{
-		"UNSPECIFIED":        0,
-		"OPEN":               1,
-		"DEPOSIT":            2,
-		"WITHDRAW":           3,
-		"TRANSFER":           4,
-		"GET_ACCOUNT":        5,
-		"GET_SNAPSHOT":       6,
-		"GET_PAYMENT":        7,
-		"LIST_ENTRIES":       8,
-		"AUDIT":              9,
-		"STATUS":             10,
-		"HOLD":               11,
-		"CAPTURE":            12,
-		"VOID":               13,
-		"ADJUST_HOLD":        29,
-		"REFUND":             14,
-		"FREEZE":             15,
-		"UNFREEZE":           16,
-		"GET_HOLD":           17,
-		"GET_STATEMENT":      18,
-		"LIST_CHANGES":       19,
-		"SET_HINT":           24,
-		"SET_RIGHTS_REGIONS": 70,
-		"READ_STREAM":        28,
-		"LIST_HOLDS":         50,
-		"LIST_REFUNDS":       51,
-		"RESOLVE_PAYEE":      32,
-		"GET_POSITION":       33,
-		"WAIT_FOR_CUT":       34,
-		"READ_AT_CUT":        35,
-		"AUDIT_AT_CUT":       36,
-		"READ_ARRIVALS":      40,
-		"FIND_POSTINGS":      80,
-		"READ_REFUNDS":       52,
-		"AWAIT_COVERAGE":     90,
+		"UNSPECIFIED":         0,
+		"OPEN":                1,
+		"DEPOSIT":             2,
+		"WITHDRAW":            3,
+		"TRANSFER":            4,
+		"TRANSACTION":         94,
+		"GET_ACCOUNT":         5,
+		"GET_SNAPSHOT":        6,
+		"GET_PAYMENT":         7,
+		"LIST_ENTRIES":        8,
+		"AUDIT":               9,
+		"STATUS":              10,
+		"HOLD":                11,
+		"CAPTURE":             12,
+		"VOID":                13,
+		"ADJUST_HOLD":         29,
+		"REFUND":              14,
+		"FREEZE":              15,
+		"UNFREEZE":            16,
+		"GET_HOLD":            17,
+		"GET_STATEMENT":       18,
+		"LIST_CHANGES":        19,
+		"SET_HINT":            24,
+		"SET_RIGHTS_REGIONS":  70,
+		"READ_STREAM":         28,
+		"LIST_HOLDS":          50,
+		"LIST_REFUNDS":        51,
+		"RESOLVE_PAYEE":       32,
+		"GET_POSITION":        33,
+		"WAIT_FOR_CUT":        34,
+		"READ_AT_CUT":         35,
+		"AUDIT_AT_CUT":        36,
+		"READ_ARRIVALS":       40,
+		"FIND_POSTINGS":       80,
+		"READ_REFUNDS":        52,
+		"AWAIT_COVERAGE":      90,
+		"RESERVE":             91,
+		"RELEASE_RESERVATION": 92,
+		"CHECK_RESERVATION":   93,
 	}
 )
 
@@ -642,12 +659,13 @@ type Replay struct {
 	IsUnanswered       bool `protobuf:"varint,13,opt,name=is_unanswered,json=isUnanswered,proto3" json:"is_unanswered,omitempty"`
 	ListsPeriodDigests bool `protobuf:"varint,14,opt,name=lists_period_digests,json=listsPeriodDigests,proto3" json:"lists_period_digests,omitempty"`
 	// These three need cluster version 5, and are as in escrowdb.v1.AnsweredWrite.
-	ReplayedRegions *v1.ReplayedRegions `protobuf:"bytes,15,opt,name=replayed_regions,json=replayedRegions,proto3" json:"replayed_regions,omitempty"`
-	ReturningAmount int64               `protobuf:"varint,16,opt,name=returning_amount,json=returningAmount,proto3" json:"returning_amount,omitempty"`
-	IsSummarized    bool                `protobuf:"varint,17,opt,name=is_summarized,json=isSummarized,proto3" json:"is_summarized,omitempty"`
-	TokenName       string              `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ReplayedRegions  *v1.ReplayedRegions `protobuf:"bytes,15,opt,name=replayed_regions,json=replayedRegions,proto3" json:"replayed_regions,omitempty"`
+	ReturningAmount  int64               `protobuf:"varint,16,opt,name=returning_amount,json=returningAmount,proto3" json:"returning_amount,omitempty"`
+	IsSummarized     bool                `protobuf:"varint,17,opt,name=is_summarized,json=isSummarized,proto3" json:"is_summarized,omitempty"`
+	ReturningAmounts map[string]int64    `protobuf:"bytes,90,rep,name=returning_amounts,json=returningAmounts,proto3" json:"returning_amounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	TokenName        string              `protobuf:"bytes,70,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Replay) Reset() {
@@ -771,6 +789,13 @@ func (x *Replay) GetIsSummarized() bool {
 	return false
 }
 
+func (x *Replay) GetReturningAmounts() map[string]int64 {
+	if x != nil {
+		return x.ReturningAmounts
+	}
+	return nil
+}
+
 func (x *Replay) GetTokenName() string {
 	if x != nil {
 		return x.TokenName
@@ -868,8 +893,11 @@ type Terms struct {
 	// The write has durability two_regions. It is not part of the body. Cluster version 6.
 	NeedsTwoRegions bool           `protobuf:"varint,15,opt,name=needs_two_regions,json=needsTwoRegions,proto3" json:"needs_two_regions,omitempty"`
 	CoverageQuery   *CoverageQuery `protobuf:"bytes,90,opt,name=coverage_query,json=coverageQuery,proto3" json:"coverage_query,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The requested legs. Only a replay has their outcome.
+	Transaction   *v1.Transaction `protobuf:"bytes,92,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Reservation   *Reservation    `protobuf:"bytes,91,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
@@ -972,6 +1000,20 @@ func (x *Terms) GetCoverageQuery() *CoverageQuery {
 	return nil
 }
 
+func (x *Terms) GetTransaction() *v1.Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *Terms) GetReservation() *Reservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
 // CoverageQuery asks which regions cover the shard's postings of origin with timestamp.
 type CoverageQuery struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1042,6 +1084,154 @@ func (x *CoverageQuery) GetWaitMs() uint32 {
 	return 0
 }
 
+// Reservation mirrors ledger.Reservation.
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	DeciderId     string                 `protobuf:"bytes,2,opt,name=decider_id,json=deciderId,proto3" json:"decider_id,omitempty"`
+	MinimumAmount int64                  `protobuf:"varint,3,opt,name=minimum_amount,json=minimumAmount,proto3" json:"minimum_amount,omitempty"`
+	IsInEffect    bool                   `protobuf:"varint,4,opt,name=is_in_effect,json=isInEffect,proto3" json:"is_in_effect,omitempty"`
+	// How long ago the transaction arrived at its decider. The wait for unreachable regions counts from then.
+	AgeMs         uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_wire_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Reservation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reservation) GetDeciderId() string {
+	if x != nil {
+		return x.DeciderId
+	}
+	return ""
+}
+
+func (x *Reservation) GetMinimumAmount() int64 {
+	if x != nil {
+		return x.MinimumAmount
+	}
+	return 0
+}
+
+func (x *Reservation) GetIsInEffect() bool {
+	if x != nil {
+		return x.IsInEffect
+	}
+	return false
+}
+
+func (x *Reservation) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+// ReservationOutcome mirrors ledger.ReservationResult.
+type ReservationOutcome struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Amount            int64                  `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	RightsUnreachable bool                   `protobuf:"varint,2,opt,name=rights_unreachable,json=rightsUnreachable,proto3" json:"rights_unreachable,omitempty"`
+	AmountLimit       []byte                 `protobuf:"bytes,3,opt,name=amount_limit,json=amountLimit,proto3" json:"amount_limit,omitempty"`
+	// The decision must be dated after it.
+	Clock         uint64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservationOutcome) Reset() {
+	*x = ReservationOutcome{}
+	mi := &file_internal_wire_request_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservationOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservationOutcome) ProtoMessage() {}
+
+func (x *ReservationOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservationOutcome.ProtoReflect.Descriptor instead.
+func (*ReservationOutcome) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReservationOutcome) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *ReservationOutcome) GetRightsUnreachable() bool {
+	if x != nil {
+		return x.RightsUnreachable
+	}
+	return false
+}
+
+func (x *ReservationOutcome) GetAmountLimit() []byte {
+	if x != nil {
+		return x.AmountLimit
+	}
+	return nil
+}
+
+func (x *ReservationOutcome) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
 // StatementQuery mirrors listing.StatementQuery. The first page has only start and end, where 0 means now.
 type StatementQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1061,7 +1251,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1263,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1276,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatementQuery) GetStart() uint64 {
@@ -1164,7 +1354,7 @@ type StatementPage struct {
 
 func (x *StatementPage) Reset() {
 	*x = StatementPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1366,7 @@ func (x *StatementPage) String() string {
 func (*StatementPage) ProtoMessage() {}
 
 func (x *StatementPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1379,7 @@ func (x *StatementPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
 func (*StatementPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatementPage) GetStatement() *v1.Statement {
@@ -1218,7 +1408,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1420,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1433,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CutOff) GetTimestamp() uint64 {
@@ -1276,7 +1466,7 @@ type ListingPosition struct {
 
 func (x *ListingPosition) Reset() {
 	*x = ListingPosition{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1478,7 @@ func (x *ListingPosition) String() string {
 func (*ListingPosition) ProtoMessage() {}
 
 func (x *ListingPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1491,7 @@ func (x *ListingPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPosition.ProtoReflect.Descriptor instead.
 func (*ListingPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListingPosition) GetArrivalCount() uint64 {
@@ -1351,7 +1541,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1553,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1566,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListingPage) GetHolds() []*v1.Hold {
@@ -1416,7 +1606,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1618,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1631,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedPage) GetPayments() [][]byte {
@@ -1518,8 +1708,11 @@ type Response struct {
 	PaymentChecksum    *uint64               `protobuf:"fixed64,98,opt,name=payment_checksum,json=paymentChecksum,proto3,oneof" json:"payment_checksum,omitempty"`
 	UnpaidAdvances     *v1.UnpaidAdvanceList `protobuf:"bytes,99,opt,name=unpaid_advances,json=unpaidAdvances,proto3" json:"unpaid_advances,omitempty"`
 	// As in escrowdb.v1.ReplayResult. Cluster version 5.
-	AccountKey *uint32      `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
-	Listing    *ListingPage `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	AccountKey  *uint32             `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
+	Listing     *ListingPage        `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	Reservation *ReservationOutcome `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// With NOT_FOUND: the account that does not exist, if that is the cause.
+	MissingAccount string `protobuf:"bytes,91,opt,name=missing_account,json=missingAccount,proto3" json:"missing_account,omitempty"`
 	// Set by the router for its own node, for a sample of the clients' requests. The driver and the server complete it.
 	Timing *v1.Timing `protobuf:"bytes,111,opt,name=timing,proto3" json:"timing,omitempty"`
 	// The token name that a write has recorded.
@@ -1534,7 +1727,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1739,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1752,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Response) GetCode() Code {
@@ -1800,6 +1993,20 @@ func (x *Response) GetListing() *ListingPage {
 	return nil
 }
 
+func (x *Response) GetReservation() *ReservationOutcome {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
+func (x *Response) GetMissingAccount() string {
+	if x != nil {
+		return x.MissingAccount
+	}
+	return ""
+}
+
 func (x *Response) GetTiming() *v1.Timing {
 	if x != nil {
 		return x.Timing
@@ -1849,7 +2056,7 @@ type AccountState struct {
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +2068,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2081,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountState) GetId() string {
@@ -1966,7 +2173,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2185,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2198,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -2037,7 +2244,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2256,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2269,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -2132,7 +2339,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2351,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2364,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -2194,7 +2401,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2413,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2426,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -2271,7 +2478,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2490,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2503,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyQuery) GetOrigin() uint32 {
@@ -2345,7 +2552,7 @@ type FoundPosting struct {
 
 func (x *FoundPosting) Reset() {
 	*x = FoundPosting{}
-	mi := &file_internal_wire_request_proto_msgTypes[19]
+	mi := &file_internal_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2564,7 @@ func (x *FoundPosting) String() string {
 func (*FoundPosting) ProtoMessage() {}
 
 func (x *FoundPosting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[19]
+	mi := &file_internal_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2577,7 @@ func (x *FoundPosting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPosting.ProtoReflect.Descriptor instead.
 func (*FoundPosting) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FoundPosting) GetOffset() uint64 {
@@ -2431,7 +2638,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12#\n" +
 	"\rarrival_count\x18\x02 \x01(\x04R\farrivalCount\x12%\n" +
 	"\x0ecredit_sources\x18\x03 \x03(\rR\rcreditSources\x12+\n" +
-	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\x9e\x05\n" +
+	"\x11credit_timestamps\x18\x04 \x03(\x06R\x10creditTimestamps\"\xbd\x06\n" +
 	"\x06Replay\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.escrowdb.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12$\n" +
@@ -2445,16 +2652,20 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x14lists_period_digests\x18\x0e \x01(\bR\x12listsPeriodDigests\x12G\n" +
 	"\x10replayed_regions\x18\x0f \x01(\v2\x1c.escrowdb.v1.ReplayedRegionsR\x0freplayedRegions\x12)\n" +
 	"\x10returning_amount\x18\x10 \x01(\x03R\x0freturningAmount\x12#\n" +
-	"\ris_summarized\x18\x11 \x01(\bR\fisSummarized\x12\x1d\n" +
+	"\ris_summarized\x18\x11 \x01(\bR\fisSummarized\x12X\n" +
+	"\x11returning_amounts\x18Z \x03(\v2+.escrowdb.wire.Replay.ReturningAmountsEntryR\x10returningAmounts\x12\x1d\n" +
 	"\n" +
-	"token_name\x18F \x01(\tR\ttokenNameB\x11\n" +
+	"token_name\x18F \x01(\tR\ttokenName\x1aC\n" +
+	"\x15ReturningAmountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x11\n" +
 	"\x0f_hold_remaining\"\x8c\x01\n" +
 	"\x04Hint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12)\n" +
 	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12\x19\n" +
 	"\x05fence\x18\x05 \x01(\x06H\x00R\x05fence\x88\x01\x01B\b\n" +
-	"\x06_fenceJ\x04\b\x01\x10\x02\"\x85\x03\n" +
+	"\x06_fenceJ\x04\b\x01\x10\x02\"\xff\x03\n" +
 	"\x05Terms\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x01 \x01(\fR\n" +
@@ -2469,12 +2680,27 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"token_name\x18F \x01(\tR\ttokenName\x12%\n" +
 	"\x0erights_regions\x18G \x01(\fR\rrightsRegions\x12*\n" +
 	"\x11needs_two_regions\x18\x0f \x01(\bR\x0fneedsTwoRegions\x12C\n" +
-	"\x0ecoverage_query\x18Z \x01(\v2\x1c.escrowdb.wire.CoverageQueryR\rcoverageQuery\"\x85\x01\n" +
+	"\x0ecoverage_query\x18Z \x01(\v2\x1c.escrowdb.wire.CoverageQueryR\rcoverageQuery\x12:\n" +
+	"\vtransaction\x18\\ \x01(\v2\x18.escrowdb.v1.TransactionR\vtransaction\x12<\n" +
+	"\vreservation\x18[ \x01(\v2\x1a.escrowdb.wire.ReservationR\vreservation\"\x85\x01\n" +
 	"\rCoverageQuery\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12%\n" +
 	"\x0ecandidate_mask\x18\x03 \x01(\rR\rcandidateMask\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xe8\x02\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x9c\x01\n" +
+	"\vReservation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"decider_id\x18\x02 \x01(\tR\tdeciderId\x12%\n" +
+	"\x0eminimum_amount\x18\x03 \x01(\x03R\rminimumAmount\x12 \n" +
+	"\fis_in_effect\x18\x04 \x01(\bR\n" +
+	"isInEffect\x12\x15\n" +
+	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\"\x94\x01\n" +
+	"\x12ReservationOutcome\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12-\n" +
+	"\x12rights_unreachable\x18\x02 \x01(\bR\x11rightsUnreachable\x12!\n" +
+	"\famount_limit\x18\x03 \x01(\fR\vamountLimit\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x06R\x05clock\"\xe8\x02\n" +
 	"\x0eStatementQuery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -2506,7 +2732,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xe6\x0e\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xd4\x0f\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2544,7 +2770,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x12$\n" +
 	"\vaccount_key\x18d \x01(\rH\x03R\n" +
 	"accountKey\x88\x01\x01\x124\n" +
-	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12+\n" +
+	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12C\n" +
+	"\vreservation\x18\\ \x01(\v2!.escrowdb.wire.ReservationOutcomeR\vreservation\x12'\n" +
+	"\x0fmissing_account\x18[ \x01(\tR\x0emissingAccount\x12+\n" +
 	"\x06timing\x18o \x01(\v2\x13.escrowdb.v1.TimingR\x06timing\x12\x1d\n" +
 	"\n" +
 	"token_name\x18F \x01(\tR\ttokenName\x12\x1d\n" +
@@ -2607,13 +2835,14 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\x06R\x03end\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record*\xb6\x04\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record*\x84\x05\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
 	"\aDEPOSIT\x10\x02\x12\f\n" +
 	"\bWITHDRAW\x10\x03\x12\f\n" +
 	"\bTRANSFER\x10\x04\x12\x0f\n" +
+	"\vTRANSACTION\x10^\x12\x0f\n" +
 	"\vGET_ACCOUNT\x10\x05\x12\x10\n" +
 	"\fGET_SNAPSHOT\x10\x06\x12\x0f\n" +
 	"\vGET_PAYMENT\x10\a\x12\x10\n" +
@@ -2648,7 +2877,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rREAD_ARRIVALS\x10(\x12\x11\n" +
 	"\rFIND_POSTINGS\x10P\x12\x10\n" +
 	"\fREAD_REFUNDS\x104\x12\x12\n" +
-	"\x0eAWAIT_COVERAGE\x10Z*\x84\x01\n" +
+	"\x0eAWAIT_COVERAGE\x10Z\x12\v\n" +
+	"\aRESERVE\x10[\x12\x17\n" +
+	"\x13RELEASE_RESERVATION\x10\\\x12\x15\n" +
+	"\x11CHECK_RESERVATION\x10]*\x84\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\r\n" +
@@ -2675,7 +2907,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                // 0: escrowdb.wire.Operation
 	(Code)(0),                     // 1: escrowdb.wire.Code
@@ -2685,99 +2917,107 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*Hint)(nil),                  // 5: escrowdb.wire.Hint
 	(*Terms)(nil),                 // 6: escrowdb.wire.Terms
 	(*CoverageQuery)(nil),         // 7: escrowdb.wire.CoverageQuery
-	(*StatementQuery)(nil),        // 8: escrowdb.wire.StatementQuery
-	(*StatementPage)(nil),         // 9: escrowdb.wire.StatementPage
-	(*CutOff)(nil),                // 10: escrowdb.wire.CutOff
-	(*ListingPosition)(nil),       // 11: escrowdb.wire.ListingPosition
-	(*ListingPage)(nil),           // 12: escrowdb.wire.ListingPage
-	(*FeedPage)(nil),              // 13: escrowdb.wire.FeedPage
-	(*Response)(nil),              // 14: escrowdb.wire.Response
-	(*AccountState)(nil),          // 15: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),         // 16: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),              // 17: escrowdb.wire.Position
-	(*CurrencySums)(nil),          // 18: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),            // 19: escrowdb.wire.ShardAudit
-	(*KeyQuery)(nil),              // 20: escrowdb.wire.KeyQuery
-	(*FoundPosting)(nil),          // 21: escrowdb.wire.FoundPosting
-	(*v1.Payee)(nil),              // 22: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 23: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                // 24: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),       // 25: escrowdb.v1.AdjustedHold
-	(*v1.HoldSettlement)(nil),     // 26: escrowdb.v1.HoldSettlement
-	(*v1.ReplayedRegions)(nil),    // 27: escrowdb.v1.ReplayedRegions
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 29: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 30: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 31: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 32: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 33: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 34: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 35: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 36: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 37: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),   // 38: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),  // 39: escrowdb.v1.UnpaidAdvanceList
-	(*v1.Timing)(nil),             // 40: escrowdb.v1.Timing
-	(*v1.ErrorDetails)(nil),       // 41: escrowdb.v1.ErrorDetails
-	(*v1.Freeze)(nil),             // 42: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 43: escrowdb.v1.PlacementHint
+	(*Reservation)(nil),           // 8: escrowdb.wire.Reservation
+	(*ReservationOutcome)(nil),    // 9: escrowdb.wire.ReservationOutcome
+	(*StatementQuery)(nil),        // 10: escrowdb.wire.StatementQuery
+	(*StatementPage)(nil),         // 11: escrowdb.wire.StatementPage
+	(*CutOff)(nil),                // 12: escrowdb.wire.CutOff
+	(*ListingPosition)(nil),       // 13: escrowdb.wire.ListingPosition
+	(*ListingPage)(nil),           // 14: escrowdb.wire.ListingPage
+	(*FeedPage)(nil),              // 15: escrowdb.wire.FeedPage
+	(*Response)(nil),              // 16: escrowdb.wire.Response
+	(*AccountState)(nil),          // 17: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 18: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 19: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 20: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 21: escrowdb.wire.ShardAudit
+	(*KeyQuery)(nil),              // 22: escrowdb.wire.KeyQuery
+	(*FoundPosting)(nil),          // 23: escrowdb.wire.FoundPosting
+	nil,                           // 24: escrowdb.wire.Replay.ReturningAmountsEntry
+	(*v1.Payee)(nil),              // 25: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 26: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 27: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),       // 28: escrowdb.v1.AdjustedHold
+	(*v1.HoldSettlement)(nil),     // 29: escrowdb.v1.HoldSettlement
+	(*v1.ReplayedRegions)(nil),    // 30: escrowdb.v1.ReplayedRegions
+	(*v1.Transaction)(nil),        // 31: escrowdb.v1.Transaction
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 33: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 34: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 35: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 36: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 37: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 38: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 39: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 40: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 41: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),   // 42: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),  // 43: escrowdb.v1.UnpaidAdvanceList
+	(*v1.Timing)(nil),             // 44: escrowdb.v1.Timing
+	(*v1.ErrorDetails)(nil),       // 45: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),             // 46: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 47: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	22, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	25, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
 	3,  // 2: escrowdb.wire.Request.session:type_name -> escrowdb.wire.SessionRead
-	17, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	19, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
 	6,  // 4: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
-	8,  // 5: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
+	10, // 5: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
 	5,  // 6: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	23, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	26, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
 	4,  // 8: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
-	20, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
-	10, // 10: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
-	11, // 11: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
-	24, // 12: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
-	25, // 13: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	26, // 14: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	27, // 15: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	7,  // 16: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
-	28, // 17: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	28, // 18: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	29, // 19: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	8,  // 20: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	28, // 21: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	30, // 22: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	31, // 23: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	11, // 24: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	1,  // 25: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	24, // 26: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	15, // 27: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	31, // 28: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	32, // 29: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	33, // 30: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	34, // 31: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	16, // 32: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	17, // 33: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	19, // 34: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	30, // 35: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	35, // 36: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	9,  // 37: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	13, // 38: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	36, // 39: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	37, // 40: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	21, // 41: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	38, // 42: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	39, // 43: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	12, // 44: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	40, // 45: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	41, // 46: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	42, // 47: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	43, // 48: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	18, // 49: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	22, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
+	12, // 10: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
+	13, // 11: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
+	27, // 12: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
+	28, // 13: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	29, // 14: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	30, // 15: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	24, // 16: escrowdb.wire.Replay.returning_amounts:type_name -> escrowdb.wire.Replay.ReturningAmountsEntry
+	7,  // 17: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
+	31, // 18: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
+	8,  // 19: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
+	32, // 20: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	32, // 21: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	33, // 22: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	10, // 23: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	32, // 24: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	34, // 25: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	35, // 26: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	13, // 27: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	1,  // 28: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	27, // 29: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	17, // 30: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	35, // 31: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	36, // 32: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	37, // 33: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	38, // 34: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	18, // 35: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	19, // 36: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	21, // 37: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	34, // 38: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	39, // 39: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	11, // 40: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	15, // 41: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	40, // 42: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	41, // 43: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	23, // 44: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	42, // 45: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	43, // 46: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	14, // 47: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	9,  // 48: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
+	44, // 49: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	45, // 50: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	46, // 51: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	47, // 52: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	20, // 53: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -2787,15 +3027,15 @@ func file_internal_wire_request_proto_init() {
 	}
 	file_internal_wire_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

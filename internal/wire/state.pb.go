@@ -528,8 +528,10 @@ type LedgerState struct {
 	Layout *Layout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
 	// The number of arrivals, at the end of their log, that have the wide format.
 	WideArrivalCount uint64 `protobuf:"varint,61,opt,name=wide_arrival_count,json=wideArrivalCount,proto3" json:"wide_arrival_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Cluster version 6.
+	Reservations  []*StoredReservation `protobuf:"bytes,90,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -681,6 +683,108 @@ func (x *LedgerState) GetWideArrivalCount() uint64 {
 	return 0
 }
 
+func (x *LedgerState) GetReservations() []*StoredReservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+// StoredReservation is a part of an account's local share that a transaction may debit.
+type StoredReservation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Account     uint32                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	PaymentName string                 `protobuf:"bytes,3,opt,name=payment_name,json=paymentName,proto3" json:"payment_name,omitempty"`
+	// The transaction's first payer, whose shard decides it.
+	DeciderId         string `protobuf:"bytes,4,opt,name=decider_id,json=deciderId,proto3" json:"decider_id,omitempty"`
+	Amount            int64  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	RightsUnreachable bool   `protobuf:"varint,6,opt,name=rights_unreachable,json=rightsUnreachable,proto3" json:"rights_unreachable,omitempty"`
+	// The shard's clock at the reservation.
+	Timestamp     uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredReservation) Reset() {
+	*x = StoredReservation{}
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredReservation) ProtoMessage() {}
+
+func (x *StoredReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredReservation.ProtoReflect.Descriptor instead.
+func (*StoredReservation) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoredReservation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoredReservation) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *StoredReservation) GetPaymentName() string {
+	if x != nil {
+		return x.PaymentName
+	}
+	return ""
+}
+
+func (x *StoredReservation) GetDeciderId() string {
+	if x != nil {
+		return x.DeciderId
+	}
+	return ""
+}
+
+func (x *StoredReservation) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *StoredReservation) GetRightsUnreachable() bool {
+	if x != nil {
+		return x.RightsUnreachable
+	}
+	return false
+}
+
+func (x *StoredReservation) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Layout is the shards and regions that a shard's replicated state covers. Both are numbered from 0, and their counts only rise.
 type Layout struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -695,7 +799,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +811,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +824,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Layout) GetShardCount() uint32 {
@@ -774,7 +878,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +890,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +903,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveState) GetSealed() []*Segment {
@@ -875,7 +979,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +991,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1004,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Segment) GetLogEnds() []uint64 {
@@ -945,7 +1049,7 @@ type SegmentObjects struct {
 
 func (x *SegmentObjects) Reset() {
 	*x = SegmentObjects{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1061,7 @@ func (x *SegmentObjects) String() string {
 func (*SegmentObjects) ProtoMessage() {}
 
 func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1074,7 @@ func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentObjects.ProtoReflect.Descriptor instead.
 func (*SegmentObjects) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SegmentObjects) GetShard() uint32 {
@@ -1020,7 +1124,7 @@ type FreezeChange struct {
 
 func (x *FreezeChange) Reset() {
 	*x = FreezeChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1136,7 @@ func (x *FreezeChange) String() string {
 func (*FreezeChange) ProtoMessage() {}
 
 func (x *FreezeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1149,7 @@ func (x *FreezeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeChange.ProtoReflect.Descriptor instead.
 func (*FreezeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FreezeChange) GetAccount() uint32 {
@@ -1088,7 +1192,7 @@ type LocalBase struct {
 
 func (x *LocalBase) Reset() {
 	*x = LocalBase{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1204,7 @@ func (x *LocalBase) String() string {
 func (*LocalBase) ProtoMessage() {}
 
 func (x *LocalBase) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1217,7 @@ func (x *LocalBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalBase.ProtoReflect.Descriptor instead.
 func (*LocalBase) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LocalBase) GetDeletedSegmentCount() uint64 {
@@ -1152,7 +1256,7 @@ type ReplayState struct {
 
 func (x *ReplayState) Reset() {
 	*x = ReplayState{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1268,7 @@ func (x *ReplayState) String() string {
 func (*ReplayState) ProtoMessage() {}
 
 func (x *ReplayState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1281,7 @@ func (x *ReplayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayState.ProtoReflect.Descriptor instead.
 func (*ReplayState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplayState) GetRestoreTime() uint64 {
@@ -1220,7 +1324,7 @@ type ReconstructedDebit struct {
 
 func (x *ReconstructedDebit) Reset() {
 	*x = ReconstructedDebit{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1336,7 @@ func (x *ReconstructedDebit) String() string {
 func (*ReconstructedDebit) ProtoMessage() {}
 
 func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1349,7 @@ func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconstructedDebit.ProtoReflect.Descriptor instead.
 func (*ReconstructedDebit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReconstructedDebit) GetAccount() uint32 {
@@ -1287,7 +1391,7 @@ type SummarizedPeriod struct {
 
 func (x *SummarizedPeriod) Reset() {
 	*x = SummarizedPeriod{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1403,7 @@ func (x *SummarizedPeriod) String() string {
 func (*SummarizedPeriod) ProtoMessage() {}
 
 func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1416,7 @@ func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizedPeriod.ProtoReflect.Descriptor instead.
 func (*SummarizedPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SummarizedPeriod) GetAfter() uint64 {
@@ -1361,7 +1465,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1477,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1490,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -1416,7 +1520,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1532,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1545,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -1479,7 +1583,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1595,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1608,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -1563,7 +1667,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1679,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1692,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -1702,7 +1806,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1818,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1831,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -1768,7 +1872,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1884,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1897,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -1853,7 +1957,7 @@ type StagedNetChange struct {
 
 func (x *StagedNetChange) Reset() {
 	*x = StagedNetChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1969,7 @@ func (x *StagedNetChange) String() string {
 func (*StagedNetChange) ProtoMessage() {}
 
 func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1982,7 @@ func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChange.ProtoReflect.Descriptor instead.
 func (*StagedNetChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StagedNetChange) GetSource() uint32 {
@@ -1940,7 +2044,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2056,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2069,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -2020,7 +2124,7 @@ type WatchedKeys struct {
 
 func (x *WatchedKeys) Reset() {
 	*x = WatchedKeys{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2136,7 @@ func (x *WatchedKeys) String() string {
 func (*WatchedKeys) ProtoMessage() {}
 
 func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2149,7 @@ func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedKeys.ProtoReflect.Descriptor instead.
 func (*WatchedKeys) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchedKeys) GetKeys() []uint32 {
@@ -2066,7 +2170,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2182,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2195,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -2135,7 +2239,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2251,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2264,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -2237,7 +2341,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2353,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2366,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -2303,7 +2407,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2419,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2432,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -2381,7 +2485,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2497,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2510,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -2470,7 +2574,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2586,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2599,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -2610,7 +2714,7 @@ type WitnessedStarts struct {
 
 func (x *WitnessedStarts) Reset() {
 	*x = WitnessedStarts{}
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2726,7 @@ func (x *WitnessedStarts) String() string {
 func (*WitnessedStarts) ProtoMessage() {}
 
 func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2739,7 @@ func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedStarts.ProtoReflect.Descriptor instead.
 func (*WitnessedStarts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WitnessedStarts) GetWitness() uint32 {
@@ -2672,7 +2776,7 @@ type StoredRollbackNotice struct {
 
 func (x *StoredRollbackNotice) Reset() {
 	*x = StoredRollbackNotice{}
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2788,7 @@ func (x *StoredRollbackNotice) String() string {
 func (*StoredRollbackNotice) ProtoMessage() {}
 
 func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2801,7 @@ func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRollbackNotice.ProtoReflect.Descriptor instead.
 func (*StoredRollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredRollbackNotice) GetNode() uint32 {
@@ -2735,7 +2839,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2851,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2864,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Exposure) GetDiskEnd() *DiskPosition {
@@ -2795,7 +2899,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2911,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2924,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -2852,7 +2956,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2968,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2981,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -2918,7 +3022,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3034,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3047,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -2963,7 +3067,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[38]
+	mi := &file_internal_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3079,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[38]
+	mi := &file_internal_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3092,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -3052,7 +3156,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\fR\x06region\"\x83\x06\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\"\xc9\x06\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -3071,7 +3175,17 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"time_marks\x182 \x03(\x04R\ttimeMarks\x12-\n" +
 	"\x06layout\x18< \x01(\v2\x15.escrowdb.wire.LayoutR\x06layout\x12,\n" +
-	"\x12wide_arrival_count\x18= \x01(\x04R\x10wideArrivalCount\"\xae\x01\n" +
+	"\x12wide_arrival_count\x18= \x01(\x04R\x10wideArrivalCount\x12D\n" +
+	"\freservations\x18Z \x03(\v2 .escrowdb.wire.StoredReservationR\freservations\"\xe4\x01\n" +
+	"\x11StoredReservation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\rR\aaccount\x12!\n" +
+	"\fpayment_name\x18\x03 \x01(\tR\vpaymentName\x12\x1d\n" +
+	"\n" +
+	"decider_id\x18\x04 \x01(\tR\tdeciderId\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12-\n" +
+	"\x12rights_unreachable\x18\x06 \x01(\bR\x11rightsUnreachable\x12\x1c\n" +
+	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\"\xae\x01\n" +
 	"\x06Layout\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12!\n" +
@@ -3273,7 +3387,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),               // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                  // 1: escrowdb.wire.Cut
@@ -3283,37 +3397,38 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*CoordinatorState)(nil),     // 5: escrowdb.wire.CoordinatorState
 	(*Membership)(nil),           // 6: escrowdb.wire.Membership
 	(*LedgerState)(nil),          // 7: escrowdb.wire.LedgerState
-	(*Layout)(nil),               // 8: escrowdb.wire.Layout
-	(*ArchiveState)(nil),         // 9: escrowdb.wire.ArchiveState
-	(*Segment)(nil),              // 10: escrowdb.wire.Segment
-	(*SegmentObjects)(nil),       // 11: escrowdb.wire.SegmentObjects
-	(*FreezeChange)(nil),         // 12: escrowdb.wire.FreezeChange
-	(*LocalBase)(nil),            // 13: escrowdb.wire.LocalBase
-	(*ReplayState)(nil),          // 14: escrowdb.wire.ReplayState
-	(*ReconstructedDebit)(nil),   // 15: escrowdb.wire.ReconstructedDebit
-	(*SummarizedPeriod)(nil),     // 16: escrowdb.wire.SummarizedPeriod
-	(*Debt)(nil),                 // 17: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),          // 18: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),         // 19: escrowdb.wire.Postponement
-	(*OriginState)(nil),          // 20: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),          // 21: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),          // 22: escrowdb.wire.NettedRange
-	(*StagedNetChange)(nil),      // 23: escrowdb.wire.StagedNetChange
-	(*CreditStreamState)(nil),    // 24: escrowdb.wire.CreditStreamState
-	(*WatchedKeys)(nil),          // 25: escrowdb.wire.WatchedKeys
-	(*Inflow)(nil),               // 26: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),          // 27: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),              // 28: escrowdb.wire.LogFile
-	(*AccountImage)(nil),         // 29: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),         // 30: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),           // 31: escrowdb.wire.NodeRecord
-	(*WitnessedStarts)(nil),      // 32: escrowdb.wire.WitnessedStarts
-	(*StoredRollbackNotice)(nil), // 33: escrowdb.wire.StoredRollbackNotice
-	(*Exposure)(nil),             // 34: escrowdb.wire.Exposure
-	(*Quarantine)(nil),           // 35: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),        // 36: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),         // 37: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),        // 38: escrowdb.wire.WitnessRecord
+	(*StoredReservation)(nil),    // 8: escrowdb.wire.StoredReservation
+	(*Layout)(nil),               // 9: escrowdb.wire.Layout
+	(*ArchiveState)(nil),         // 10: escrowdb.wire.ArchiveState
+	(*Segment)(nil),              // 11: escrowdb.wire.Segment
+	(*SegmentObjects)(nil),       // 12: escrowdb.wire.SegmentObjects
+	(*FreezeChange)(nil),         // 13: escrowdb.wire.FreezeChange
+	(*LocalBase)(nil),            // 14: escrowdb.wire.LocalBase
+	(*ReplayState)(nil),          // 15: escrowdb.wire.ReplayState
+	(*ReconstructedDebit)(nil),   // 16: escrowdb.wire.ReconstructedDebit
+	(*SummarizedPeriod)(nil),     // 17: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),                 // 18: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),          // 19: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),         // 20: escrowdb.wire.Postponement
+	(*OriginState)(nil),          // 21: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),          // 22: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),          // 23: escrowdb.wire.NettedRange
+	(*StagedNetChange)(nil),      // 24: escrowdb.wire.StagedNetChange
+	(*CreditStreamState)(nil),    // 25: escrowdb.wire.CreditStreamState
+	(*WatchedKeys)(nil),          // 26: escrowdb.wire.WatchedKeys
+	(*Inflow)(nil),               // 27: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),          // 28: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),              // 29: escrowdb.wire.LogFile
+	(*AccountImage)(nil),         // 30: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),         // 31: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),           // 32: escrowdb.wire.NodeRecord
+	(*WitnessedStarts)(nil),      // 33: escrowdb.wire.WitnessedStarts
+	(*StoredRollbackNotice)(nil), // 34: escrowdb.wire.StoredRollbackNotice
+	(*Exposure)(nil),             // 35: escrowdb.wire.Exposure
+	(*Quarantine)(nil),           // 36: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),        // 37: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),         // 38: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),        // 39: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
@@ -3322,57 +3437,58 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	1,  // 3: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	6,  // 4: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
 	1,  // 5: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	20, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	24, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	26, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	18, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	17, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	14, // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
-	9,  // 12: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
-	13, // 13: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
-	8,  // 14: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
-	10, // 15: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
-	12, // 16: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
-	11, // 17: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
-	29, // 18: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
-	16, // 19: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
-	15, // 20: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
-	19, // 21: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	19, // 22: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 23: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 24: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	22, // 25: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	23, // 26: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
-	21, // 27: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	16, // 28: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
-	0,  // 29: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 30: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 31: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 32: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
-	0,  // 33: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 34: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	25, // 35: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
-	28, // 36: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	29, // 37: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	13, // 38: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
-	28, // 39: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
-	28, // 40: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	30, // 41: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	36, // 42: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	35, // 43: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	33, // 44: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
-	32, // 45: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
-	30, // 46: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
-	30, // 47: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
-	30, // 48: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
-	38, // 49: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
-	38, // 50: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	30, // 51: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	21, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	25, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	27, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	19, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	18, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	15, // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
+	10, // 12: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
+	14, // 13: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
+	9,  // 14: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
+	8,  // 15: escrowdb.wire.LedgerState.reservations:type_name -> escrowdb.wire.StoredReservation
+	11, // 16: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
+	13, // 17: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	12, // 18: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
+	30, // 19: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
+	17, // 20: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	16, // 21: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
+	20, // 22: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	20, // 23: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 24: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 25: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	23, // 26: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	24, // 27: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
+	22, // 28: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	17, // 29: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
+	0,  // 30: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 31: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 32: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 33: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
+	0,  // 34: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 35: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	26, // 36: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
+	29, // 37: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	30, // 38: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	14, // 39: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	29, // 40: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	29, // 41: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	31, // 42: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	37, // 43: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	36, // 44: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	34, // 45: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
+	33, // 46: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
+	31, // 47: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
+	31, // 48: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
+	31, // 49: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
+	39, // 50: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
+	39, // 51: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	31, // 52: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -3380,15 +3496,15 @@ func file_internal_wire_state_proto_init() {
 	if File_internal_wire_state_proto != nil {
 		return
 	}
-	file_internal_wire_state_proto_msgTypes[33].OneofWrappers = []any{}
 	file_internal_wire_state_proto_msgTypes[34].OneofWrappers = []any{}
+	file_internal_wire_state_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,8 @@ func (x *Operation) GetDurability() Durability {
 	switch request := x.GetRequest().(type) {
 	case *Operation_Transfer:
 		return request.Transfer.GetDurability()
+	case *Operation_CreateTransaction:
+		return request.CreateTransaction.GetDurability()
 	case *Operation_CreateAccount:
 		return request.CreateAccount.GetDurability()
 	case *Operation_Deposit:

@@ -1029,6 +1029,335 @@ func (x *TransferRequest) GetDurability() Durability {
 	return Durability_one_region
 }
 
+// Leg is one movement of a transaction, between two accounts of one currency.
+type Leg struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Required without remainder_of.
+	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Move less, down to 0, if the payer's other legs leave less than the amount.
+	UpTo bool `protobuf:"varint,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// The index, from 0, of an earlier leg with up_to and another payer. This leg's amount is what that one did not move.
+	RemainderOf   *uint32 `protobuf:"varint,5,opt,name=remainder_of,json=remainderOf,proto3,oneof" json:"remainder_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leg) Reset() {
+	*x = Leg{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leg) ProtoMessage() {}
+
+func (x *Leg) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leg.ProtoReflect.Descriptor instead.
+func (*Leg) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Leg) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Leg) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Leg) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Leg) GetUpTo() bool {
+	if x != nil {
+		return x.UpTo
+	}
+	return false
+}
+
+func (x *Leg) GetRemainderOf() uint32 {
+	if x != nil && x.RemainderOf != nil {
+		return *x.RemainderOf
+	}
+	return 0
+}
+
+type CreateTransactionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No payer may have used it for another write.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// At most 32, with at most 8 payers. A payer's legs cannot spend what another leg credits to it.
+	Legs []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	// Use only this region's rights: refuse at once, with rights_unavailable, or move less in a leg with up_to.
+	LocalOnly bool `protobuf:"varint,3,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	// At most 256 bytes.
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// At most 16 entries, with keys of 1 to 64 bytes, and 1024 bytes in total.
+	Metadata      map[string]string `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Durability    Durability        `protobuf:"varint,15,opt,name=durability,proto3,enum=escrowdb.v1.Durability" json:"durability,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTransactionRequest) Reset() {
+	*x = CreateTransactionRequest{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTransactionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTransactionRequest) ProtoMessage() {}
+
+func (x *CreateTransactionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTransactionRequest.ProtoReflect.Descriptor instead.
+func (*CreateTransactionRequest) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CreateTransactionRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CreateTransactionRequest) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *CreateTransactionRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
+}
+
+func (x *CreateTransactionRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *CreateTransactionRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *CreateTransactionRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_one_region
+}
+
+type LegOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// What the leg has moved. 0 if the transaction was refused.
+	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// As in the request.
+	UpTo        bool    `protobuf:"varint,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	RemainderOf *uint32 `protobuf:"varint,5,opt,name=remainder_of,json=remainderOf,proto3,oneof" json:"remainder_of,omitempty"`
+	// The amount in the request.
+	RequestedAmount int64 `protobuf:"varint,6,opt,name=requested_amount,json=requestedAmount,proto3" json:"requested_amount,omitempty"`
+	// Empty if the transaction was refused.
+	Currency      string `protobuf:"bytes,7,opt,name=currency,proto3" json:"currency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegOutcome) Reset() {
+	*x = LegOutcome{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegOutcome) ProtoMessage() {}
+
+func (x *LegOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegOutcome.ProtoReflect.Descriptor instead.
+func (*LegOutcome) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LegOutcome) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *LegOutcome) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *LegOutcome) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *LegOutcome) GetUpTo() bool {
+	if x != nil {
+		return x.UpTo
+	}
+	return false
+}
+
+func (x *LegOutcome) GetRemainderOf() uint32 {
+	if x != nil && x.RemainderOf != nil {
+		return *x.RemainderOf
+	}
+	return 0
+}
+
+func (x *LegOutcome) GetRequestedAmount() int64 {
+	if x != nil {
+		return x.RequestedAmount
+	}
+	return 0
+}
+
+func (x *LegOutcome) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+// Transaction is the outcome of a CreateTransactionRequest.
+type Transaction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request.
+	Legs []*LegOutcome `protobuf:"bytes,1,rep,name=legs,proto3" json:"legs,omitempty"`
+	// The index of the leg that the reason of a refusal is about.
+	RefusedLeg *uint32 `protobuf:"varint,2,opt,name=refused_leg,json=refusedLeg,proto3,oneof" json:"refused_leg,omitempty"`
+	// A leg with up_to has moved less than its amount, and its payer may have more in a region that was unreachable or, with local_only, not asked.
+	RightsUnreachable bool `protobuf:"varint,3,opt,name=rights_unreachable,json=rightsUnreachable,proto3" json:"rights_unreachable,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Transaction) Reset() {
+	*x = Transaction{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transaction) ProtoMessage() {}
+
+func (x *Transaction) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
+func (*Transaction) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Transaction) GetLegs() []*LegOutcome {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *Transaction) GetRefusedLeg() uint32 {
+	if x != nil && x.RefusedLeg != nil {
+		return *x.RefusedLeg
+	}
+	return 0
+}
+
+func (x *Transaction) GetRightsUnreachable() bool {
+	if x != nil {
+		return x.RightsUnreachable
+	}
+	return false
+}
+
 type CreateHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AccountId string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
@@ -1050,7 +1379,7 @@ type CreateHoldRequest struct {
 
 func (x *CreateHoldRequest) Reset() {
 	*x = CreateHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[5]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1391,7 @@ func (x *CreateHoldRequest) String() string {
 func (*CreateHoldRequest) ProtoMessage() {}
 
 func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[5]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1404,7 @@ func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateHoldRequest.ProtoReflect.Descriptor instead.
 func (*CreateHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateHoldRequest) GetAccountId() string {
@@ -1164,7 +1493,7 @@ type AdjustHoldRequest struct {
 
 func (x *AdjustHoldRequest) Reset() {
 	*x = AdjustHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1505,7 @@ func (x *AdjustHoldRequest) String() string {
 func (*AdjustHoldRequest) ProtoMessage() {}
 
 func (x *AdjustHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[6]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1518,7 @@ func (x *AdjustHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustHoldRequest.ProtoReflect.Descriptor instead.
 func (*AdjustHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdjustHoldRequest) GetAccountId() string {
@@ -1282,7 +1611,7 @@ type CaptureHoldRequest struct {
 
 func (x *CaptureHoldRequest) Reset() {
 	*x = CaptureHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1623,7 @@ func (x *CaptureHoldRequest) String() string {
 func (*CaptureHoldRequest) ProtoMessage() {}
 
 func (x *CaptureHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[7]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1636,7 @@ func (x *CaptureHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureHoldRequest.ProtoReflect.Descriptor instead.
 func (*CaptureHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CaptureHoldRequest) GetAccountId() string {
@@ -1406,7 +1735,7 @@ type VoidHoldRequest struct {
 
 func (x *VoidHoldRequest) Reset() {
 	*x = VoidHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1747,7 @@ func (x *VoidHoldRequest) String() string {
 func (*VoidHoldRequest) ProtoMessage() {}
 
 func (x *VoidHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[8]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1760,7 @@ func (x *VoidHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidHoldRequest.ProtoReflect.Descriptor instead.
 func (*VoidHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VoidHoldRequest) GetAccountId() string {
@@ -1506,7 +1835,7 @@ type RefundRequest struct {
 
 func (x *RefundRequest) Reset() {
 	*x = RefundRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1847,7 @@ func (x *RefundRequest) String() string {
 func (*RefundRequest) ProtoMessage() {}
 
 func (x *RefundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[9]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1860,7 @@ func (x *RefundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundRequest.ProtoReflect.Descriptor instead.
 func (*RefundRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RefundRequest) GetAccountId() string {
@@ -1612,7 +1941,7 @@ type FreezeRequest struct {
 
 func (x *FreezeRequest) Reset() {
 	*x = FreezeRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1953,7 @@ func (x *FreezeRequest) String() string {
 func (*FreezeRequest) ProtoMessage() {}
 
 func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[10]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1966,7 @@ func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
 func (*FreezeRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FreezeRequest) GetAccountId() string {
@@ -1692,7 +2021,7 @@ type UnfreezeRequest struct {
 
 func (x *UnfreezeRequest) Reset() {
 	*x = UnfreezeRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +2033,7 @@ func (x *UnfreezeRequest) String() string {
 func (*UnfreezeRequest) ProtoMessage() {}
 
 func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[11]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +2046,7 @@ func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeRequest.ProtoReflect.Descriptor instead.
 func (*UnfreezeRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnfreezeRequest) GetAccountId() string {
@@ -1780,7 +2109,7 @@ type SetRightsRegionsRequest struct {
 
 func (x *SetRightsRegionsRequest) Reset() {
 	*x = SetRightsRegionsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2121,7 @@ func (x *SetRightsRegionsRequest) String() string {
 func (*SetRightsRegionsRequest) ProtoMessage() {}
 
 func (x *SetRightsRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[12]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2134,7 @@ func (x *SetRightsRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRightsRegionsRequest.ProtoReflect.Descriptor instead.
 func (*SetRightsRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetRightsRegionsRequest) GetAccountId() string {
@@ -1862,7 +2191,7 @@ type RegionProgress struct {
 
 func (x *RegionProgress) Reset() {
 	*x = RegionProgress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2203,7 @@ func (x *RegionProgress) String() string {
 func (*RegionProgress) ProtoMessage() {}
 
 func (x *RegionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[13]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2216,7 @@ func (x *RegionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionProgress.ProtoReflect.Descriptor instead.
 func (*RegionProgress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegionProgress) GetApplied() []string {
@@ -1926,13 +2255,15 @@ type WriteResponse struct {
 	TokenName *string `protobuf:"bytes,20,opt,name=token_name,json=tokenName,proto3,oneof" json:"token_name,omitempty"`
 	// With durability two_regions: the owner of the ID, and then the other regions that are known to have the write. Otherwise empty.
 	ReplicatedRegions []string `protobuf:"bytes,15,rep,name=replicated_regions,json=replicatedRegions,proto3" json:"replicated_regions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only for a transaction. A replay needs it if a leg has up_to.
+	Transaction   *Transaction `protobuf:"bytes,40,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2275,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[14]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2288,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteResponse) GetId() string {
@@ -2037,6 +2368,13 @@ func (x *WriteResponse) GetReplicatedRegions() []string {
 	return nil
 }
 
+func (x *WriteResponse) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2050,7 +2388,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2400,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[15]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2413,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAccountRequest) GetId() string {
@@ -2125,7 +2463,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2475,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[16]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2488,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Account) GetId() string {
@@ -2258,7 +2596,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2608,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[17]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2621,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Freeze) GetId() string {
@@ -2323,7 +2661,7 @@ type BatchGetAccountsRequest struct {
 
 func (x *BatchGetAccountsRequest) Reset() {
 	*x = BatchGetAccountsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2673,7 @@ func (x *BatchGetAccountsRequest) String() string {
 func (*BatchGetAccountsRequest) ProtoMessage() {}
 
 func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[18]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2686,7 @@ func (x *BatchGetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchGetAccountsRequest) GetIds() []string {
@@ -2368,7 +2706,7 @@ type BatchGetAccountsResponse struct {
 
 func (x *BatchGetAccountsResponse) Reset() {
 	*x = BatchGetAccountsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2718,7 @@ func (x *BatchGetAccountsResponse) String() string {
 func (*BatchGetAccountsResponse) ProtoMessage() {}
 
 func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[19]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2731,7 @@ func (x *BatchGetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BatchGetAccountsResponse) GetAccounts() []*Account {
@@ -2413,7 +2751,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2763,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[20]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2776,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetPaymentRequest) GetAccountId() string {
@@ -2496,13 +2834,15 @@ type Payment struct {
 	ReplayTokenName *string `protobuf:"bytes,51,opt,name=replay_token_name,json=replayTokenName,proto3,oneof" json:"replay_token_name,omitempty"`
 	// Of an opening or a rights change.
 	RightsRegions []string `protobuf:"bytes,52,rep,name=rights_regions,json=rightsRegions,proto3" json:"rights_regions,omitempty"`
+	// The whole transaction, if this transfer is one payer's part of one. Only amount and payees are changes of this payment.
+	Transaction   *Transaction `protobuf:"bytes,70,opt,name=transaction,proto3,oneof" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2854,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[21]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2867,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Payment) GetId() string {
@@ -2698,6 +3038,13 @@ func (x *Payment) GetRightsRegions() []string {
 	return nil
 }
 
+func (x *Payment) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
 type ListRefundsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payer of the payment.
@@ -2713,7 +3060,7 @@ type ListRefundsRequest struct {
 
 func (x *ListRefundsRequest) Reset() {
 	*x = ListRefundsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +3072,7 @@ func (x *ListRefundsRequest) String() string {
 func (*ListRefundsRequest) ProtoMessage() {}
 
 func (x *ListRefundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[22]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +3085,7 @@ func (x *ListRefundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefundsRequest.ProtoReflect.Descriptor instead.
 func (*ListRefundsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRefundsRequest) GetAccountId() string {
@@ -2780,7 +3127,7 @@ type ListRefundsResponse struct {
 
 func (x *ListRefundsResponse) Reset() {
 	*x = ListRefundsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +3139,7 @@ func (x *ListRefundsResponse) String() string {
 func (*ListRefundsResponse) ProtoMessage() {}
 
 func (x *ListRefundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[23]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +3152,7 @@ func (x *ListRefundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefundsResponse.ProtoReflect.Descriptor instead.
 func (*ListRefundsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRefundsResponse) GetRefunds() []*Payment {
@@ -2835,7 +3182,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +3194,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[24]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3207,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListHoldsRequest) GetAccountId() string {
@@ -2896,7 +3243,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3255,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[25]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3268,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -2948,7 +3295,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3307,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[26]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3320,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetHoldRequest) GetAccountId() string {
@@ -3014,7 +3361,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3373,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[27]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3386,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Hold) GetId() string {
@@ -3159,7 +3506,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3518,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[28]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3531,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStatementRequest) GetAccountId() string {
@@ -3250,7 +3597,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3609,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[29]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3622,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Statement) GetAccountId() string {
@@ -3351,7 +3698,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3710,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[30]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3723,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetBalanceRequest) GetAccountId() string {
@@ -3408,7 +3755,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3767,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[31]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3780,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Balance) GetAccountId() string {
@@ -3486,7 +3833,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3845,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[32]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3858,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListChangesRequest) GetCursor() string {
@@ -3550,7 +3897,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3909,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[33]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3922,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Payment {
@@ -3621,7 +3968,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3980,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[34]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3993,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEntriesRequest) GetAccountId() string {
@@ -3704,7 +4051,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +4063,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[35]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +4076,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Entry) GetPaymentId() string {
@@ -3827,7 +4174,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +4186,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[36]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +4199,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -3885,7 +4232,7 @@ type PlacementHint struct {
 
 func (x *PlacementHint) Reset() {
 	*x = PlacementHint{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4244,7 @@ func (x *PlacementHint) String() string {
 func (*PlacementHint) ProtoMessage() {}
 
 func (x *PlacementHint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[37]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4257,7 @@ func (x *PlacementHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementHint.ProtoReflect.Descriptor instead.
 func (*PlacementHint) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PlacementHint) GetAccountId() string {
@@ -3951,7 +4298,7 @@ type GetAuditRequest struct {
 
 func (x *GetAuditRequest) Reset() {
 	*x = GetAuditRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4310,7 @@ func (x *GetAuditRequest) String() string {
 func (*GetAuditRequest) ProtoMessage() {}
 
 func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[38]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4323,7 @@ func (x *GetAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetAuditRequest) GetTime() *timestamppb.Timestamp {
@@ -3999,7 +4346,7 @@ type CurrencyTotal struct {
 
 func (x *CurrencyTotal) Reset() {
 	*x = CurrencyTotal{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4358,7 @@ func (x *CurrencyTotal) String() string {
 func (*CurrencyTotal) ProtoMessage() {}
 
 func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[39]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4371,7 @@ func (x *CurrencyTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencyTotal.ProtoReflect.Descriptor instead.
 func (*CurrencyTotal) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CurrencyTotal) GetCurrency() string {
@@ -4052,7 +4399,7 @@ type Audit struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Totals       []*CurrencyTotal       `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
 	AccountCount uint64                 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
-	// Confirmed deposits, withdrawals, transfers, captures and refunds.
+	// Confirmed deposits, withdrawals, transfers, captures and refunds. A transaction counts once for each payer that it has debited.
 	PaymentCount uint64 `protobuf:"varint,3,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
 	// Covers every balance and every confirmed payment. Converged regions have equal digests. The first half covers the
 	// balances. The second covers the history, and differs until a region has backfilled it after a partition.
@@ -4067,7 +4414,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4426,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[40]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4439,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Audit) GetTotals() []*CurrencyTotal {
@@ -4147,7 +4494,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4506,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[41]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4519,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetStatusRequest) GetHotAccountCount() uint32 {
@@ -4194,7 +4541,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4206,7 +4553,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[42]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4219,7 +4566,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HotAccount) GetId() string {
@@ -4266,7 +4613,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4625,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[43]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4638,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReplicaStatus) GetGroup() string {
@@ -4407,7 +4754,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4766,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[44]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4779,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -4492,7 +4839,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4504,7 +4851,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[45]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4517,7 +4864,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 type Configuration struct {
@@ -4530,7 +4877,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4889,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[46]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4902,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Configuration) GetContent() string {
@@ -4573,7 +4920,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4932,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[47]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4945,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 type ListConfigurationChangesRequest struct {
@@ -4611,7 +4958,7 @@ type ListConfigurationChangesRequest struct {
 
 func (x *ListConfigurationChangesRequest) Reset() {
 	*x = ListConfigurationChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4970,7 @@ func (x *ListConfigurationChangesRequest) String() string {
 func (*ListConfigurationChangesRequest) ProtoMessage() {}
 
 func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[48]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4983,7 @@ func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListConfigurationChangesRequest) GetPageToken() string {
@@ -4662,7 +5009,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +5021,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[49]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +5034,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ConfigurationChange) GetVersion() uint64 {
@@ -4737,7 +5084,7 @@ type ListConfigurationChangesResponse struct {
 
 func (x *ListConfigurationChangesResponse) Reset() {
 	*x = ListConfigurationChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +5096,7 @@ func (x *ListConfigurationChangesResponse) String() string {
 func (*ListConfigurationChangesResponse) ProtoMessage() {}
 
 func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[50]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +5109,7 @@ func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
@@ -4802,14 +5149,16 @@ type AnsweredWrite struct {
 	// If the region is closed and the account lacks at most this amount, it gets an advance, which those writes repay.
 	ReturningAmount *int64 `protobuf:"varint,8,opt,name=returning_amount,json=returningAmount,proto3,oneof" json:"returning_amount,omitempty"`
 	// A digest proves that the summarized period which ends at the answer's timestamp has the write.
-	IsSummarized  *bool `protobuf:"varint,9,opt,name=is_summarized,json=isSummarized,proto3,oneof" json:"is_summarized,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSummarized *bool `protobuf:"varint,9,opt,name=is_summarized,json=isSummarized,proto3,oneof" json:"is_summarized,omitempty"`
+	// The returning_amount of a confirmed transaction.
+	ReturningAmounts *PayerAmounts `protobuf:"bytes,40,opt,name=returning_amounts,json=returningAmounts,proto3,oneof" json:"returning_amounts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4821,7 +5170,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4834,7 +5183,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -4900,6 +5249,57 @@ func (x *AnsweredWrite) GetIsSummarized() bool {
 	return false
 }
 
+func (x *AnsweredWrite) GetReturningAmounts() *PayerAmounts {
+	if x != nil {
+		return x.ReturningAmounts
+	}
+	return nil
+}
+
+type PayerAmounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByPayer       map[string]int64       `protobuf:"bytes,1,rep,name=by_payer,json=byPayer,proto3" json:"by_payer,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayerAmounts) Reset() {
+	*x = PayerAmounts{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayerAmounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayerAmounts) ProtoMessage() {}
+
+func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayerAmounts.ProtoReflect.Descriptor instead.
+func (*PayerAmounts) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *PayerAmounts) GetByPayer() map[string]int64 {
+	if x != nil {
+		return x.ByPayer
+	}
+	return nil
+}
+
 type ReplayedRegions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -4911,7 +5311,7 @@ type ReplayedRegions struct {
 
 func (x *ReplayedRegions) Reset() {
 	*x = ReplayedRegions{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +5323,7 @@ func (x *ReplayedRegions) String() string {
 func (*ReplayedRegions) ProtoMessage() {}
 
 func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +5336,7 @@ func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedRegions.ProtoReflect.Descriptor instead.
 func (*ReplayedRegions) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReplayedRegions) GetNames() []string {
@@ -4979,7 +5379,7 @@ type HoldSettlement struct {
 
 func (x *HoldSettlement) Reset() {
 	*x = HoldSettlement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5391,7 @@ func (x *HoldSettlement) String() string {
 func (*HoldSettlement) ProtoMessage() {}
 
 func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5404,7 @@ func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
 func (*HoldSettlement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HoldSettlement) GetCaptured() int64 {
@@ -5080,7 +5480,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5492,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5505,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -5146,7 +5546,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5158,7 +5558,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5171,7 +5571,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -5206,7 +5606,7 @@ type ReplayResult struct {
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5218,7 +5618,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5231,7 +5631,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -5307,7 +5707,7 @@ type UnpaidAdvanceList struct {
 
 func (x *UnpaidAdvanceList) Reset() {
 	*x = UnpaidAdvanceList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5719,7 @@ func (x *UnpaidAdvanceList) String() string {
 func (*UnpaidAdvanceList) ProtoMessage() {}
 
 func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5732,7 @@ func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvanceList.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvanceList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *UnpaidAdvanceList) GetAdvances() []*UnpaidAdvance {
@@ -5355,7 +5755,7 @@ type UnpaidAdvance struct {
 
 func (x *UnpaidAdvance) Reset() {
 	*x = UnpaidAdvance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5367,7 +5767,7 @@ func (x *UnpaidAdvance) String() string {
 func (*UnpaidAdvance) ProtoMessage() {}
 
 func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5380,7 +5780,7 @@ func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvance.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UnpaidAdvance) GetAccountId() string {
@@ -5413,7 +5813,7 @@ type PeriodDigestList struct {
 
 func (x *PeriodDigestList) Reset() {
 	*x = PeriodDigestList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5425,7 +5825,7 @@ func (x *PeriodDigestList) String() string {
 func (*PeriodDigestList) ProtoMessage() {}
 
 func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5438,7 +5838,7 @@ func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
 func (*PeriodDigestList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
@@ -5463,7 +5863,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5475,7 +5875,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5488,7 +5888,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -5529,7 +5929,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5541,7 +5941,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5554,7 +5954,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -5578,7 +5978,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5990,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5603,7 +6003,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -5652,7 +6052,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5664,7 +6064,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5677,7 +6077,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -5726,7 +6126,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5738,7 +6138,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5751,7 +6151,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -5792,7 +6192,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5804,7 +6204,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5817,7 +6217,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -5901,7 +6301,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5913,7 +6313,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5926,7 +6326,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6105,6 +6505,7 @@ type Operation struct {
 	//	*Operation_UnfreezeAccount
 	//	*Operation_AdjustHold
 	//	*Operation_SetRightsRegions
+	//	*Operation_CreateTransaction
 	Request       isOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6112,7 +6513,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6124,7 +6525,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6137,7 +6538,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -6287,6 +6688,15 @@ func (x *Operation) GetSetRightsRegions() *SetRightsRegionsRequest {
 	return nil
 }
 
+func (x *Operation) GetCreateTransaction() *CreateTransactionRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Operation_CreateTransaction); ok {
+			return x.CreateTransaction
+		}
+	}
+	return nil
+}
+
 type isOperation_Request interface {
 	isOperation_Request()
 }
@@ -6347,6 +6757,10 @@ type Operation_SetRightsRegions struct {
 	SetRightsRegions *SetRightsRegionsRequest `protobuf:"bytes,20,opt,name=set_rights_regions,json=setRightsRegions,proto3,oneof"`
 }
 
+type Operation_CreateTransaction struct {
+	CreateTransaction *CreateTransactionRequest `protobuf:"bytes,21,opt,name=create_transaction,json=createTransaction,proto3,oneof"`
+}
+
 func (*Operation_CreateAccount) isOperation_Request() {}
 
 func (*Operation_Deposit) isOperation_Request() {}
@@ -6375,6 +6789,8 @@ func (*Operation_AdjustHold) isOperation_Request() {}
 
 func (*Operation_SetRightsRegions) isOperation_Request() {}
 
+func (*Operation_CreateTransaction) isOperation_Request() {}
+
 type OperationBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -6391,7 +6807,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6403,7 +6819,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6416,7 +6832,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -6463,7 +6879,7 @@ type ErrorDetails struct {
 
 func (x *ErrorDetails) Reset() {
 	*x = ErrorDetails{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6475,7 +6891,7 @@ func (x *ErrorDetails) String() string {
 func (*ErrorDetails) ProtoMessage() {}
 
 func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6488,7 +6904,7 @@ func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetails.ProtoReflect.Descriptor instead.
 func (*ErrorDetails) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ErrorDetails) GetCause() ErrorCause {
@@ -6534,7 +6950,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6546,7 +6962,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6559,7 +6975,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -6608,7 +7024,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6620,7 +7036,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6633,7 +7049,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -6747,7 +7163,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6759,7 +7175,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6772,7 +7188,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Timing) GetNode() string {
@@ -6855,7 +7271,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6867,7 +7283,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6880,7 +7296,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -7012,7 +7428,43 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"durability\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x99\x01\n" +
+	"\x03Leg\x12\x17\n" +
+	"\x04from\x18\x01 \x01(\tB\x03\xe0A\x02R\x04from\x12\x13\n" +
+	"\x02to\x18\x02 \x01(\tB\x03\xe0A\x02R\x02to\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x13\n" +
+	"\x05up_to\x18\x04 \x01(\bR\x04upTo\x12&\n" +
+	"\fremainder_of\x18\x05 \x01(\rH\x00R\vremainderOf\x88\x01\x01B\x0f\n" +
+	"\r_remainder_of\"\xde\x02\n" +
+	"\x18CreateTransactionRequest\x12\x13\n" +
+	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x12)\n" +
+	"\x04legs\x18\x02 \x03(\v2\x10.escrowdb.v1.LegB\x03\xe0A\x02R\x04legs\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x03 \x01(\bR\tlocalOnly\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12O\n" +
+	"\bmetadata\x18\x05 \x03(\v23.escrowdb.v1.CreateTransactionRequest.MetadataEntryR\bmetadata\x127\n" +
+	"\n" +
+	"durability\x18\x0f \x01(\x0e2\x17.escrowdb.v1.DurabilityR\n" +
+	"durability\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdd\x01\n" +
+	"\n" +
+	"LegOutcome\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x13\n" +
+	"\x05up_to\x18\x04 \x01(\bR\x04upTo\x12&\n" +
+	"\fremainder_of\x18\x05 \x01(\rH\x00R\vremainderOf\x88\x01\x01\x12)\n" +
+	"\x10requested_amount\x18\x06 \x01(\x03R\x0frequestedAmount\x12\x1a\n" +
+	"\bcurrency\x18\a \x01(\tR\bcurrencyB\x0f\n" +
+	"\r_remainder_of\"\x9f\x01\n" +
+	"\vTransaction\x12+\n" +
+	"\x04legs\x18\x01 \x03(\v2\x17.escrowdb.v1.LegOutcomeR\x04legs\x12$\n" +
+	"\vrefused_leg\x18\x02 \x01(\rH\x00R\n" +
+	"refusedLeg\x88\x01\x01\x12-\n" +
+	"\x12rights_unreachable\x18\x03 \x01(\bR\x11rightsUnreachableB\x0e\n" +
+	"\f_refused_leg\"\xb0\x03\n" +
 	"\x11CreateHoldRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\x13\n" +
@@ -7141,7 +7593,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0eRegionProgress\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\tR\aapplied\x12\x18\n" +
-	"\apending\x18\x02 \x03(\tR\apending\"\xf9\x03\n" +
+	"\apending\x18\x02 \x03(\tR\apending\"\xca\x04\n" +
 	"\rWriteResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -7154,11 +7606,13 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\rhold_deadline\x18\t \x01(\x06H\x01R\fholdDeadline\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"token_name\x18\x14 \x01(\tH\x02R\ttokenName\x88\x01\x01\x12-\n" +
-	"\x12replicated_regions\x18\x0f \x03(\tR\x11replicatedRegionsB\n" +
+	"\x12replicated_regions\x18\x0f \x03(\tR\x11replicatedRegions\x12?\n" +
+	"\vtransaction\x18( \x01(\v2\x18.escrowdb.v1.TransactionH\x03R\vtransaction\x88\x01\x01B\n" +
 	"\n" +
 	"\b_regionsB\x10\n" +
 	"\x0e_hold_deadlineB\r\n" +
-	"\v_token_name\"\x98\x01\n" +
+	"\v_token_nameB\x0e\n" +
+	"\f_transaction\"\x98\x01\n" +
 	"\x11GetAccountRequest\x12\x13\n" +
 	"\x02id\x18\x01 \x01(\tB\x03\xe0A\x02R\x02id\x122\n" +
 	"\x15allow_pending_credits\x18\x02 \x01(\bR\x13allowPendingCredits\x12:\n" +
@@ -7200,7 +7654,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
 	"\n" +
-	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xe7\b\n" +
+	"payment_id\x18\x02 \x01(\tB\x03\xe0A\x02R\tpaymentId\"\xb8\t\n" +
 	"\aPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.escrowdb.v1.StatusR\x06status\x12+\n" +
@@ -7231,7 +7685,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"token_name\x182 \x01(\tH\x05R\ttokenName\x88\x01\x01\x12/\n" +
 	"\x11replay_token_name\x183 \x01(\tH\x06R\x0freplayTokenName\x88\x01\x01\x12%\n" +
-	"\x0erights_regions\x184 \x03(\tR\rrightsRegions\x1a;\n" +
+	"\x0erights_regions\x184 \x03(\tR\rrightsRegions\x12?\n" +
+	"\vtransaction\x18F \x01(\v2\x18.escrowdb.v1.TransactionH\aR\vtransaction\x88\x01\x01\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
@@ -7241,7 +7696,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\f_held_changeB\x0f\n" +
 	"\r_amount_limitB\r\n" +
 	"\v_token_nameB\x14\n" +
-	"\x12_replay_token_name\"\x98\x01\n" +
+	"\x12_replay_token_nameB\x0e\n" +
+	"\f_transaction\"\x98\x01\n" +
 	"\x12ListRefundsRequest\x12\"\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\tB\x03\xe0A\x02R\taccountId\x12\"\n" +
@@ -7437,7 +7893,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x06R\x02id\"\x86\x01\n" +
 	" ListConfigurationChangesResponse\x12:\n" +
 	"\achanges\x18\x01 \x03(\v2 .escrowdb.v1.ConfigurationChangeR\achanges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa3\x05\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x86\x06\n" +
 	"\rAnsweredWrite\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.escrowdb.v1.OperationB\x03\xe0A\x02R\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.escrowdb.v1.WriteResponseR\x06answer\x12*\n" +
@@ -7447,14 +7903,21 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x14lists_period_digests\x18\x06 \x01(\bH\x03R\x12listsPeriodDigests\x88\x01\x01\x12L\n" +
 	"\x10replayed_regions\x18\a \x01(\v2\x1c.escrowdb.v1.ReplayedRegionsH\x04R\x0freplayedRegions\x88\x01\x01\x12.\n" +
 	"\x10returning_amount\x18\b \x01(\x03H\x05R\x0freturningAmount\x88\x01\x01\x12(\n" +
-	"\ris_summarized\x18\t \x01(\bH\x06R\fisSummarized\x88\x01\x01B\x11\n" +
+	"\ris_summarized\x18\t \x01(\bH\x06R\fisSummarized\x88\x01\x01\x12K\n" +
+	"\x11returning_amounts\x18( \x01(\v2\x19.escrowdb.v1.PayerAmountsH\aR\x10returningAmounts\x88\x01\x01B\x11\n" +
 	"\x0f_hold_remainingB\x10\n" +
 	"\x0e_adjusted_holdB\x12\n" +
 	"\x10_hold_settlementB\x17\n" +
 	"\x15_lists_period_digestsB\x13\n" +
 	"\x11_replayed_regionsB\x13\n" +
 	"\x11_returning_amountB\x10\n" +
-	"\x0e_is_summarized\"H\n" +
+	"\x0e_is_summarizedB\x14\n" +
+	"\x12_returning_amounts\"\x8d\x01\n" +
+	"\fPayerAmounts\x12A\n" +
+	"\bby_payer\x18\x01 \x03(\v2&.escrowdb.v1.PayerAmounts.ByPayerEntryR\abyPayer\x1a:\n" +
+	"\fByPayerEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"H\n" +
 	"\x0fReplayedRegions\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
 	"\vaccount_ids\x18\x02 \x03(\tR\n" +
@@ -7566,7 +8029,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10withdrawal_cause\x18\xaa\x01 \x01(\tR\x0fwithdrawalCause\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfd\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd5\b\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x11consistency_token\x18\x0f \x01(\tR\x10consistencyToken\x12J\n" +
@@ -7588,7 +8051,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10unfreeze_account\x18\r \x01(\v2\x1c.escrowdb.v1.UnfreezeRequestH\x00R\x0funfreezeAccount\x12A\n" +
 	"\vadjust_hold\x18\x0e \x01(\v2\x1e.escrowdb.v1.AdjustHoldRequestH\x00R\n" +
 	"adjustHold\x12T\n" +
-	"\x12set_rights_regions\x18\x14 \x01(\v2$.escrowdb.v1.SetRightsRegionsRequestH\x00R\x10setRightsRegionsB\t\n" +
+	"\x12set_rights_regions\x18\x14 \x01(\v2$.escrowdb.v1.SetRightsRegionsRequestH\x00R\x10setRightsRegions\x12V\n" +
+	"\x12create_transaction\x18\x15 \x01(\v2%.escrowdb.v1.CreateTransactionRequestH\x00R\x11createTransactionB\t\n" +
 	"\arequest\"\xbd\x01\n" +
 	"\x0eOperationBatch\x126\n" +
 	"\n" +
@@ -7726,7 +8190,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10last_admin_token\x10\x05\x12\x15\n" +
 	"\x11concurrent_change\x10\x06\x12\x0f\n" +
 	"\vfile_locked\x10\a\x12\x12\n" +
-	"\x0enot_replicated\x10\x0f2\xb1\x1c\n" +
+	"\x0enot_replicated\x10\x0f2\xa6\x1d\n" +
 	"\x06Ledger\x12g\n" +
 	"\rCreateAccount\x12!.escrowdb.v1.CreateAccountRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12]\n" +
 	"\n" +
@@ -7734,7 +8198,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x10BatchGetAccounts\x12$.escrowdb.v1.BatchGetAccountsRequest\x1a%.escrowdb.v1.BatchGetAccountsResponse\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v1/accounts:batchGet\x12q\n" +
 	"\aDeposit\x12\x1b.escrowdb.v1.DepositRequest\x1a\x1a.escrowdb.v1.WriteResponse\"-\x82\xd3\xe4\x93\x02':\x01*\"\"/v1/accounts/{account_id}/deposits\x12v\n" +
 	"\bWithdraw\x12\x1c.escrowdb.v1.WithdrawRequest\x1a\x1a.escrowdb.v1.WriteResponse\"0\x82\xd3\xe4\x93\x02*:\x01*\"%/v1/accounts/{account_id}/withdrawals\x12t\n" +
-	"\bTransfer\x12\x1c.escrowdb.v1.TransferRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/transfers\x12t\n" +
+	"\bTransfer\x12\x1c.escrowdb.v1.TransferRequest\x1a\x1a.escrowdb.v1.WriteResponse\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/accounts/{account_id}/transfers\x12s\n" +
+	"\x11CreateTransaction\x12%.escrowdb.v1.CreateTransactionRequest\x1a\x1a.escrowdb.v1.WriteResponse\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/transactions\x12t\n" +
 	"\n" +
 	"CreateHold\x12\x1e.escrowdb.v1.CreateHoldRequest\x1a\x1a.escrowdb.v1.WriteResponse\"*\x82\xd3\xe4\x93\x02$:\x01*\"\x1f/v1/accounts/{account_id}/holds\x12\x8a\x01\n" +
 	"\n" +
@@ -7780,7 +8245,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -7795,280 +8260,298 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*WithdrawRequest)(nil),                  // 10: escrowdb.v1.WithdrawRequest
 	(*Payee)(nil),                            // 11: escrowdb.v1.Payee
 	(*TransferRequest)(nil),                  // 12: escrowdb.v1.TransferRequest
-	(*CreateHoldRequest)(nil),                // 13: escrowdb.v1.CreateHoldRequest
-	(*AdjustHoldRequest)(nil),                // 14: escrowdb.v1.AdjustHoldRequest
-	(*CaptureHoldRequest)(nil),               // 15: escrowdb.v1.CaptureHoldRequest
-	(*VoidHoldRequest)(nil),                  // 16: escrowdb.v1.VoidHoldRequest
-	(*RefundRequest)(nil),                    // 17: escrowdb.v1.RefundRequest
-	(*FreezeRequest)(nil),                    // 18: escrowdb.v1.FreezeRequest
-	(*UnfreezeRequest)(nil),                  // 19: escrowdb.v1.UnfreezeRequest
-	(*SetRightsRegionsRequest)(nil),          // 20: escrowdb.v1.SetRightsRegionsRequest
-	(*RegionProgress)(nil),                   // 21: escrowdb.v1.RegionProgress
-	(*WriteResponse)(nil),                    // 22: escrowdb.v1.WriteResponse
-	(*GetAccountRequest)(nil),                // 23: escrowdb.v1.GetAccountRequest
-	(*Account)(nil),                          // 24: escrowdb.v1.Account
-	(*Freeze)(nil),                           // 25: escrowdb.v1.Freeze
-	(*BatchGetAccountsRequest)(nil),          // 26: escrowdb.v1.BatchGetAccountsRequest
-	(*BatchGetAccountsResponse)(nil),         // 27: escrowdb.v1.BatchGetAccountsResponse
-	(*GetPaymentRequest)(nil),                // 28: escrowdb.v1.GetPaymentRequest
-	(*Payment)(nil),                          // 29: escrowdb.v1.Payment
-	(*ListRefundsRequest)(nil),               // 30: escrowdb.v1.ListRefundsRequest
-	(*ListRefundsResponse)(nil),              // 31: escrowdb.v1.ListRefundsResponse
-	(*ListHoldsRequest)(nil),                 // 32: escrowdb.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),                // 33: escrowdb.v1.ListHoldsResponse
-	(*GetHoldRequest)(nil),                   // 34: escrowdb.v1.GetHoldRequest
-	(*Hold)(nil),                             // 35: escrowdb.v1.Hold
-	(*GetStatementRequest)(nil),              // 36: escrowdb.v1.GetStatementRequest
-	(*Statement)(nil),                        // 37: escrowdb.v1.Statement
-	(*GetBalanceRequest)(nil),                // 38: escrowdb.v1.GetBalanceRequest
-	(*Balance)(nil),                          // 39: escrowdb.v1.Balance
-	(*ListChangesRequest)(nil),               // 40: escrowdb.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),              // 41: escrowdb.v1.ListChangesResponse
-	(*ListEntriesRequest)(nil),               // 42: escrowdb.v1.ListEntriesRequest
-	(*Entry)(nil),                            // 43: escrowdb.v1.Entry
-	(*ListEntriesResponse)(nil),              // 44: escrowdb.v1.ListEntriesResponse
-	(*PlacementHint)(nil),                    // 45: escrowdb.v1.PlacementHint
-	(*GetAuditRequest)(nil),                  // 46: escrowdb.v1.GetAuditRequest
-	(*CurrencyTotal)(nil),                    // 47: escrowdb.v1.CurrencyTotal
-	(*Audit)(nil),                            // 48: escrowdb.v1.Audit
-	(*GetStatusRequest)(nil),                 // 49: escrowdb.v1.GetStatusRequest
-	(*HotAccount)(nil),                       // 50: escrowdb.v1.HotAccount
-	(*ReplicaStatus)(nil),                    // 51: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),                 // 52: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 53: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 54: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 55: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 56: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 57: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 58: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 59: escrowdb.v1.AnsweredWrite
-	(*ReplayedRegions)(nil),                  // 60: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 61: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 62: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 63: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 64: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 65: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 66: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 67: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 68: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 69: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 70: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 71: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 72: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 73: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 74: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 75: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 76: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 77: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 78: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 79: escrowdb.v1.Result
-	(*Timing)(nil),                           // 80: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 81: escrowdb.v1.ResultBatch
-	nil,                                      // 82: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 83: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 84: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 85: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 86: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 87: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 88: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 89: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 90: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 91: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 92: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 93: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 94: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 95: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 96: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 97: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 98: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 99: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 100: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 101: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 102: google.protobuf.Timestamp
+	(*Leg)(nil),                              // 13: escrowdb.v1.Leg
+	(*CreateTransactionRequest)(nil),         // 14: escrowdb.v1.CreateTransactionRequest
+	(*LegOutcome)(nil),                       // 15: escrowdb.v1.LegOutcome
+	(*Transaction)(nil),                      // 16: escrowdb.v1.Transaction
+	(*CreateHoldRequest)(nil),                // 17: escrowdb.v1.CreateHoldRequest
+	(*AdjustHoldRequest)(nil),                // 18: escrowdb.v1.AdjustHoldRequest
+	(*CaptureHoldRequest)(nil),               // 19: escrowdb.v1.CaptureHoldRequest
+	(*VoidHoldRequest)(nil),                  // 20: escrowdb.v1.VoidHoldRequest
+	(*RefundRequest)(nil),                    // 21: escrowdb.v1.RefundRequest
+	(*FreezeRequest)(nil),                    // 22: escrowdb.v1.FreezeRequest
+	(*UnfreezeRequest)(nil),                  // 23: escrowdb.v1.UnfreezeRequest
+	(*SetRightsRegionsRequest)(nil),          // 24: escrowdb.v1.SetRightsRegionsRequest
+	(*RegionProgress)(nil),                   // 25: escrowdb.v1.RegionProgress
+	(*WriteResponse)(nil),                    // 26: escrowdb.v1.WriteResponse
+	(*GetAccountRequest)(nil),                // 27: escrowdb.v1.GetAccountRequest
+	(*Account)(nil),                          // 28: escrowdb.v1.Account
+	(*Freeze)(nil),                           // 29: escrowdb.v1.Freeze
+	(*BatchGetAccountsRequest)(nil),          // 30: escrowdb.v1.BatchGetAccountsRequest
+	(*BatchGetAccountsResponse)(nil),         // 31: escrowdb.v1.BatchGetAccountsResponse
+	(*GetPaymentRequest)(nil),                // 32: escrowdb.v1.GetPaymentRequest
+	(*Payment)(nil),                          // 33: escrowdb.v1.Payment
+	(*ListRefundsRequest)(nil),               // 34: escrowdb.v1.ListRefundsRequest
+	(*ListRefundsResponse)(nil),              // 35: escrowdb.v1.ListRefundsResponse
+	(*ListHoldsRequest)(nil),                 // 36: escrowdb.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),                // 37: escrowdb.v1.ListHoldsResponse
+	(*GetHoldRequest)(nil),                   // 38: escrowdb.v1.GetHoldRequest
+	(*Hold)(nil),                             // 39: escrowdb.v1.Hold
+	(*GetStatementRequest)(nil),              // 40: escrowdb.v1.GetStatementRequest
+	(*Statement)(nil),                        // 41: escrowdb.v1.Statement
+	(*GetBalanceRequest)(nil),                // 42: escrowdb.v1.GetBalanceRequest
+	(*Balance)(nil),                          // 43: escrowdb.v1.Balance
+	(*ListChangesRequest)(nil),               // 44: escrowdb.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),              // 45: escrowdb.v1.ListChangesResponse
+	(*ListEntriesRequest)(nil),               // 46: escrowdb.v1.ListEntriesRequest
+	(*Entry)(nil),                            // 47: escrowdb.v1.Entry
+	(*ListEntriesResponse)(nil),              // 48: escrowdb.v1.ListEntriesResponse
+	(*PlacementHint)(nil),                    // 49: escrowdb.v1.PlacementHint
+	(*GetAuditRequest)(nil),                  // 50: escrowdb.v1.GetAuditRequest
+	(*CurrencyTotal)(nil),                    // 51: escrowdb.v1.CurrencyTotal
+	(*Audit)(nil),                            // 52: escrowdb.v1.Audit
+	(*GetStatusRequest)(nil),                 // 53: escrowdb.v1.GetStatusRequest
+	(*HotAccount)(nil),                       // 54: escrowdb.v1.HotAccount
+	(*ReplicaStatus)(nil),                    // 55: escrowdb.v1.ReplicaStatus
+	(*PeerRegionStatus)(nil),                 // 56: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 57: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 58: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 59: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 60: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 61: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 62: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 63: escrowdb.v1.AnsweredWrite
+	(*PayerAmounts)(nil),                     // 64: escrowdb.v1.PayerAmounts
+	(*ReplayedRegions)(nil),                  // 65: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 66: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 67: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 68: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 69: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 70: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 71: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 72: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 73: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 74: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 75: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 76: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 77: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 78: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 79: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 80: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 81: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 82: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 83: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 84: escrowdb.v1.Result
+	(*Timing)(nil),                           // 85: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 86: escrowdb.v1.ResultBatch
+	nil,                                      // 87: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 88: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 89: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 90: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 91: escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	nil,                                      // 92: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 93: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 94: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 95: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 96: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 97: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 98: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 99: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 100: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 101: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 102: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 103: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 104: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 105: escrowdb.v1.PayerAmounts.ByPayerEntry
+	nil,                                      // 106: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 107: escrowdb.v1.NodeStatus.CountersEntry
+	(*durationpb.Duration)(nil),              // 108: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 109: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	82,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	87,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
 	3,   // 1: escrowdb.v1.CreateAccountRequest.durability:type_name -> escrowdb.v1.Durability
-	83,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	88,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
 	3,   // 3: escrowdb.v1.DepositRequest.durability:type_name -> escrowdb.v1.Durability
-	84,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	89,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	3,   // 5: escrowdb.v1.WithdrawRequest.durability:type_name -> escrowdb.v1.Durability
 	11,  // 6: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	85,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	90,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
 	3,   // 8: escrowdb.v1.TransferRequest.durability:type_name -> escrowdb.v1.Durability
-	101, // 9: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	86,  // 10: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
-	3,   // 11: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	101, // 12: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	87,  // 13: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	3,   // 14: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	88,  // 15: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	11,  // 16: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
-	3,   // 17: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	89,  // 18: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
-	3,   // 19: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	90,  // 20: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
-	3,   // 21: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
-	91,  // 22: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
-	3,   // 23: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	92,  // 24: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
-	3,   // 25: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	93,  // 26: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	3,   // 27: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
-	0,   // 28: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
-	1,   // 29: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
-	21,  // 30: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
-	4,   // 31: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
-	94,  // 32: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	95,  // 33: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
-	25,  // 34: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
-	45,  // 35: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	102, // 36: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
-	24,  // 37: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
-	0,   // 38: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
-	1,   // 39: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
-	2,   // 40: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
-	11,  // 41: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	102, // 42: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	96,  // 43: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	102, // 44: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
-	29,  // 45: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
-	35,  // 46: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
-	5,   // 47: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	102, // 48: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	102, // 49: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	97,  // 50: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	102, // 51: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	102, // 52: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	102, // 53: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	102, // 54: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
-	43,  // 55: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	102, // 56: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	102, // 57: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	102, // 58: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
-	29,  // 59: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	102, // 60: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	2,   // 61: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
-	11,  // 62: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	98,  // 63: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
-	43,  // 64: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	102, // 65: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
-	47,  // 66: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	102, // 67: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	102, // 68: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	57,  // 69: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	75,  // 70: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	22,  // 71: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	62,  // 72: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	61,  // 73: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	60,  // 74: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	5,   // 75: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	101, // 76: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	59,  // 77: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	6,   // 78: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	22,  // 79: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	67,  // 80: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	65,  // 81: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	66,  // 82: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	68,  // 83: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	64,  // 84: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	99,  // 85: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	51,  // 86: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	52,  // 87: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	100, // 88: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	72,  // 89: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	50,  // 90: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	73,  // 91: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	8,   // 92: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	9,   // 93: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	10,  // 94: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	12,  // 95: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	23,  // 96: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	28,  // 97: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	13,  // 98: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	15,  // 99: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	16,  // 100: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	17,  // 101: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	18,  // 102: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	19,  // 103: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	14,  // 104: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	20,  // 105: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	75,  // 106: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	7,   // 107: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	77,  // 108: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	22,  // 109: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	24,  // 110: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	29,  // 111: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	78,  // 112: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	80,  // 113: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	79,  // 114: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	8,   // 115: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	23,  // 116: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	26,  // 117: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	9,   // 118: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	10,  // 119: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	12,  // 120: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	13,  // 121: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	14,  // 122: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	15,  // 123: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	16,  // 124: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	34,  // 125: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	32,  // 126: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	17,  // 127: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	18,  // 128: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	19,  // 129: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	36,  // 130: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	38,  // 131: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	40,  // 132: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	28,  // 133: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	30,  // 134: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	42,  // 135: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	20,  // 136: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	45,  // 137: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	46,  // 138: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	49,  // 139: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	53,  // 140: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	54,  // 141: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	56,  // 142: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	63,  // 143: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	70,  // 144: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	76,  // 145: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	22,  // 146: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	24,  // 147: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	27,  // 148: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	22,  // 149: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	22,  // 150: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	22,  // 151: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	22,  // 152: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	22,  // 153: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	22,  // 154: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	22,  // 155: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	35,  // 156: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	33,  // 157: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	22,  // 158: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	22,  // 159: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	22,  // 160: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	37,  // 161: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	39,  // 162: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	41,  // 163: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	29,  // 164: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	31,  // 165: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	44,  // 166: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	22,  // 167: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	45,  // 168: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	48,  // 169: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	74,  // 170: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	54,  // 171: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	55,  // 172: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	58,  // 173: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	69,  // 174: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	71,  // 175: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	81,  // 176: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	146, // [146:177] is the sub-list for method output_type
-	115, // [115:146] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	13,  // 9: escrowdb.v1.CreateTransactionRequest.legs:type_name -> escrowdb.v1.Leg
+	91,  // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	3,   // 11: escrowdb.v1.CreateTransactionRequest.durability:type_name -> escrowdb.v1.Durability
+	15,  // 12: escrowdb.v1.Transaction.legs:type_name -> escrowdb.v1.LegOutcome
+	108, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	92,  // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	3,   // 15: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
+	108, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	93,  // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	3,   // 18: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
+	94,  // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	11,  // 20: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
+	3,   // 21: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
+	95,  // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	3,   // 23: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
+	96,  // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	3,   // 25: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
+	97,  // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	3,   // 27: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
+	98,  // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	3,   // 29: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
+	99,  // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	3,   // 31: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
+	0,   // 32: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
+	1,   // 33: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
+	25,  // 34: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
+	16,  // 35: escrowdb.v1.WriteResponse.transaction:type_name -> escrowdb.v1.Transaction
+	4,   // 36: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
+	100, // 37: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	101, // 38: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	29,  // 39: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
+	49,  // 40: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	109, // 41: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	28,  // 42: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
+	0,   // 43: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
+	1,   // 44: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
+	2,   // 45: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
+	11,  // 46: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
+	109, // 47: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	102, // 48: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	109, // 49: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	16,  // 50: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
+	33,  // 51: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
+	39,  // 52: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
+	5,   // 53: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
+	109, // 54: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	109, // 55: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	103, // 56: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	109, // 57: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	109, // 58: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	109, // 59: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	109, // 60: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	47,  // 61: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
+	109, // 62: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	109, // 63: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	109, // 64: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	33,  // 65: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
+	109, // 66: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	2,   // 67: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
+	11,  // 68: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
+	104, // 69: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	47,  // 70: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
+	109, // 71: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	51,  // 72: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
+	109, // 73: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	109, // 74: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	61,  // 75: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	80,  // 76: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	26,  // 77: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	67,  // 78: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	66,  // 79: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	65,  // 80: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	64,  // 81: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
+	105, // 82: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
+	5,   // 83: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	108, // 84: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	63,  // 85: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	6,   // 86: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	26,  // 87: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	72,  // 88: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	70,  // 89: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	71,  // 90: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	73,  // 91: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	69,  // 92: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	106, // 93: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	55,  // 94: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	56,  // 95: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	107, // 96: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	77,  // 97: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	54,  // 98: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	78,  // 99: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	8,   // 100: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	9,   // 101: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	10,  // 102: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	12,  // 103: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	27,  // 104: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	32,  // 105: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	17,  // 106: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	19,  // 107: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	20,  // 108: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	21,  // 109: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	22,  // 110: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	23,  // 111: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	18,  // 112: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	24,  // 113: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	14,  // 114: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
+	80,  // 115: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	7,   // 116: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	82,  // 117: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	26,  // 118: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	28,  // 119: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	33,  // 120: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	83,  // 121: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	85,  // 122: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	84,  // 123: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	8,   // 124: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	27,  // 125: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	30,  // 126: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	9,   // 127: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	10,  // 128: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	12,  // 129: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	14,  // 130: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
+	17,  // 131: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	18,  // 132: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	19,  // 133: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	20,  // 134: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	38,  // 135: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	36,  // 136: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	21,  // 137: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	22,  // 138: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	23,  // 139: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	40,  // 140: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	42,  // 141: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	44,  // 142: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	32,  // 143: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	34,  // 144: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	46,  // 145: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	24,  // 146: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	49,  // 147: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	50,  // 148: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	53,  // 149: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	57,  // 150: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	58,  // 151: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	60,  // 152: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	68,  // 153: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	75,  // 154: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	81,  // 155: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	26,  // 156: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	28,  // 157: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	31,  // 158: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	26,  // 159: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	26,  // 160: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	26,  // 161: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	26,  // 162: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
+	26,  // 163: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 164: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 165: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 166: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	39,  // 167: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	37,  // 168: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	26,  // 169: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	26,  // 170: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	26,  // 171: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	41,  // 172: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	43,  // 173: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	45,  // 174: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	33,  // 175: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	35,  // 176: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	48,  // 177: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	26,  // 178: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	49,  // 179: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	52,  // 180: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	79,  // 181: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	58,  // 182: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	59,  // 183: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	62,  // 184: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	74,  // 185: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	76,  // 186: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	86,  // 187: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	156, // [156:188] is the sub-list for method output_type
+	124, // [124:156] is the sub-list for method input_type
+	124, // [124:124] is the sub-list for extension type_name
+	124, // [124:124] is the sub-list for extension extendee
+	0,   // [0:124] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -8076,18 +8559,21 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	if File_api_escrowdb_v1_ledger_proto != nil {
 		return
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[72].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -8102,9 +8588,10 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_UnfreezeAccount)(nil),
 		(*Operation_AdjustHold)(nil),
 		(*Operation_SetRightsRegions)(nil),
+		(*Operation_CreateTransaction)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[75].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -8116,7 +8603,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   93,
+			NumMessages:   100,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

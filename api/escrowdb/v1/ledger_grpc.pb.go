@@ -25,6 +25,7 @@ const (
 	Ledger_Deposit_FullMethodName                  = "/escrowdb.v1.Ledger/Deposit"
 	Ledger_Withdraw_FullMethodName                 = "/escrowdb.v1.Ledger/Withdraw"
 	Ledger_Transfer_FullMethodName                 = "/escrowdb.v1.Ledger/Transfer"
+	Ledger_CreateTransaction_FullMethodName        = "/escrowdb.v1.Ledger/CreateTransaction"
 	Ledger_CreateHold_FullMethodName               = "/escrowdb.v1.Ledger/CreateHold"
 	Ledger_AdjustHold_FullMethodName               = "/escrowdb.v1.Ledger/AdjustHold"
 	Ledger_CaptureHold_FullMethodName              = "/escrowdb.v1.Ledger/CaptureHold"
@@ -73,6 +74,8 @@ type LedgerClient interface {
 	Withdraw(ctx context.Context, in *WithdrawRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Moves money from an account to one or more payees, atomically.
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Moves money from up to 8 payers in up to 32 legs, of which all take effect or none. Cluster version 6.
+	CreateTransaction(ctx context.Context, in *CreateTransactionRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Reserves money for a payee until it is captured, voided or expires.
 	CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Raises, lowers or extends an open hold.
@@ -189,6 +192,16 @@ func (c *ledgerClient) Transfer(ctx context.Context, in *TransferRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Ledger_Transfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) CreateTransaction(ctx context.Context, in *CreateTransactionRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Ledger_CreateTransaction_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -469,6 +482,8 @@ type LedgerServer interface {
 	Withdraw(context.Context, *WithdrawRequest) (*WriteResponse, error)
 	// Moves money from an account to one or more payees, atomically.
 	Transfer(context.Context, *TransferRequest) (*WriteResponse, error)
+	// Moves money from up to 8 payers in up to 32 legs, of which all take effect or none. Cluster version 6.
+	CreateTransaction(context.Context, *CreateTransactionRequest) (*WriteResponse, error)
 	// Reserves money for a payee until it is captured, voided or expires.
 	CreateHold(context.Context, *CreateHoldRequest) (*WriteResponse, error)
 	// Raises, lowers or extends an open hold.
@@ -548,6 +563,9 @@ func (UnimplementedLedgerServer) Withdraw(context.Context, *WithdrawRequest) (*W
 }
 func (UnimplementedLedgerServer) Transfer(context.Context, *TransferRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
+}
+func (UnimplementedLedgerServer) CreateTransaction(context.Context, *CreateTransactionRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateTransaction not implemented")
 }
 func (UnimplementedLedgerServer) CreateHold(context.Context, *CreateHoldRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateHold not implemented")
@@ -749,6 +767,24 @@ func _Ledger_Transfer_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Transfer(ctx, req.(*TransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_CreateTransaction_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateTransactionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CreateTransaction(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CreateTransaction_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CreateTransaction(ctx, req.(*CreateTransactionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1222,6 +1258,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Transfer",
 			Handler:    _Ledger_Transfer_Handler,
+		},
+		{
+			MethodName: "CreateTransaction",
+			Handler:    _Ledger_CreateTransaction_Handler,
 		},
 		{
 			MethodName: "CreateHold",

@@ -79,7 +79,7 @@ func (l *Ledger) ListUnpaidAdvances(regionMask uint32, accountIDs []string) *pb.
 func (l *Ledger) RepayAdvances() error {
 	for l.Restores.HasChangedDebtor() {
 		key := l.Restores.TakeChangedDebtor()
-		amount := min(l.Restores.GetDebt(key), l.Accounts.GetShare(key, l.options.Region))
+		amount := min(l.Restores.GetDebt(key), l.getSpendableShare(key).Clamp())
 		if amount <= 0 {
 			continue
 		}

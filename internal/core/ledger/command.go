@@ -47,6 +47,7 @@ const (
 	commandExpireHolds = 46
 	commandLayout      = 60
 	commandSizedCut    = 61
+	commandRelease     = 90
 )
 
 // Payee is what the payer's shard must know about a payee. All of it is immutable.
@@ -72,6 +73,8 @@ type Write struct {
 	OriginalAmount int64
 	// Answer is set for a replay.
 	Answer *Answer
+	// Reservation may be set with a Transaction.
+	Reservation *Reservation
 	// ignoresFreezes marks a write that was confirmed before any freeze that applies now.
 	ignoresFreezes bool
 	// evidence is the command that CollectEvidence has produced, if any.
@@ -115,6 +118,8 @@ func AppendWrite(entry []byte, write *Write) []byte {
 	}
 	if write.Kind == postings.KindRefund {
 		entry = binary.AppendUvarint(entry, uint64(write.OriginalAmount))
+	} else if len(write.Transaction) > 0 {
+		entry = write.Reservation.appendTo(entry)
 	}
 	return entry
 }
@@ -220,8 +225,10 @@ func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
 			Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
 		})
 	}
-	if write.Kind == postings.KindRefund {
+	if write.Reservation = nil; write.Kind == postings.KindRefund {
 		write.OriginalAmount = int64(reader.ReadUvarint(math.MaxInt64))
+	} else if len(write.Transaction) > 0 {
+		write.Reservation = readReservation(reader)
 	}
 }
 
@@ -282,6 +289,8 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		if shard, batch := l.unpacker.ReadBatch(reader, l.countShards()); reader.Err() == nil {
 			return l.receiveCredits(shard, batch)
 		}
+	case commandRelease:
+		l.applyRelease(reader)
 	case commandTrimCredits:
 		l.credits[reader.ReadUvarint(lastShard)].backlog.Trim(reader.ReadUvarint(math.MaxUint64))
 	case commandWatchList, commandWatchedKeys:
@@ -345,6 +354,8 @@ const (
 	RemainderRefused
 	// NotReplayed means that a replay recorded nothing; see Result.Replay.
 	NotReplayed
+	// Blocked means that nothing was recorded, because a reservation has the write's ID, or money that it needs.
+	Blocked
 )
 
 // IsDeferred reports whether the write must wait for another region.
@@ -372,8 +383,10 @@ type Result struct {
 	PaidAmount int64
 	// Remaining is the rest of the hold or payment that a refused amount exceeds. Only postWrite reads it.
 	Remaining int64
-	// Account is set for ShareTooSmall.
+	// Account is set for ShareTooSmall and Blocked.
 	Account postings.AccountKey
+	// Reservation is set for Blocked, and for a reservation that is made or refused.
+	Reservation *ReservationResult
 	// IDHash is the HashWriteID of a deferred write.
 	IDHash uint64
 	// PayeeID is set for a confirmed capture whose request names no payee.

@@ -16,6 +16,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/ledger/replaystate"
+	"woodhaven.example/escrowdb/internal/core/ledger/reservations"
 	"woodhaven.example/escrowdb/internal/core/stream"
 	"woodhaven.example/escrowdb/internal/storage"
 	"woodhaven.example/escrowdb/internal/storage/archive"
@@ -64,6 +65,8 @@ type Ledger struct {
 	Freezes    freezes.Resolver
 	Listings   listing.Reader
 	Files      checkpoint.Files
+	// Reservations refers to no other component.
+	Reservations reservations.Table
 
 	options Options
 	version version.Number

@@ -17,8 +17,10 @@ type Activity struct {
 	HasPlacement bool
 	// IsTransferCredit marks a credit that may follow later postings in its stream, since its transfer was confirmed earlier.
 	IsTransferCredit bool
-	Origin           int
-	Timestamp        cut.Timestamp
+	// IsTransactionPart marks a debit whose timestamp another shard may have chosen.
+	IsTransactionPart bool
+	Origin            int
+	Timestamp         cut.Timestamp
 	// Change is the addition to the origin's share: negative for a debit, and positive for a credit.
 	Change int64
 	// Share is the origin's share before the posting. It may lack a net change that was applied seconds ago.
@@ -62,6 +64,7 @@ func (l *Ledger) notifyObserver(record *postings.Record) {
 		account := l.Accounts.GetRow(activity.Account)
 		activity.Currency, activity.Share = account.GetCurrency(), max(0, l.Accounts.GetStoredShare(activity.Account, account, record.Origin).Clamp())
 		activity.HasPlacement, activity.IsTransferCredit = account.HasPlacement(), record.Kind == postings.KindCredit
+		activity.IsTransactionPart = record.IsTransactionPart()
 		l.observer.ObserveActivity(activity)
 	}
 }

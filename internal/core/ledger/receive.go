@@ -38,6 +38,7 @@ func (l *Ledger) receiveCredits(shard int, batch stream.Batch) error {
 			if l.version >= version.V6 {
 				l.credits[shard].receivedTimestamp = l.creditBatch[index].Timestamp
 			}
+			l.settleReservation(&l.creditBatch[index].Posting)
 			if err := l.postEncoded(&l.creditBatch[index], payload); err != nil {
 				return err
 			}

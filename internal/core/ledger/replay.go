@@ -133,7 +133,9 @@ func (l *Ledger) replayWithAdvance(write Write) (pb.ReplayOutcome, error) {
 // replayWrite adds one Result, and returns the outcome that applies if that is Decided or NotReplayed.
 func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 	answer, exists := write.Answer, false
-	write.Account, exists = l.Accounts.FindAccount(write.AccountID)
+	if write.Account, exists = l.Accounts.FindAccount(write.AccountID); exists && l.answerReservedID(write) {
+		return pb.ReplayOutcome_applied, nil
+	}
 	var first postings.Record
 	found, err := l.Index.FindNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, &first)
 	isPartial := found && first.IsPartial() && first.IsPartOf(&write.Posting)
@@ -142,6 +144,9 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		var isMissed bool
 		isMissed, err = l.isMissedByReopenedHold(write)
 		isSummarized = !isMissed
+	}
+	if write.Reservation != nil && write.Reservation.IsInEffect {
+		isSummarized, isAmbiguous = true, false
 	}
 	if found && first.IsTombstone() && write.Kind == postings.KindHold && l.Restores.IsEnabled() {
 		// The replay of its void has overtaken the hold, which is therefore only recorded.

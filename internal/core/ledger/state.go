@@ -20,6 +20,7 @@ func (l *Ledger) buildState() *wire.LedgerState {
 	state := l.History.EncodeState()
 	state.Clock, state.Version, state.ExpiryClock = l.clock, l.version, l.Holds.Clock.EncodeState()
 	state.Layout = l.layout
+	state.Reservations = l.Reservations.ListAll()
 	l.Restores.EncodeState(state)
 	l.Audits.Totals.EncodeState(state)
 	for shard, credits := range l.credits {
@@ -54,6 +55,7 @@ func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
 	}
 	l.clock, l.Holds.Clock = state.Clock, holds.DecodeClock(state.ExpiryClock)
 	l.Restores.RestoreState(state)
+	l.Reservations.ReplaceAll(state.Reservations)
 	l.version = state.Version
 	clear(l.credits)
 	for _, stored := range state.CreditStreams {

@@ -16,6 +16,9 @@ func (l *Ledger) applyWrite(write *Write) error {
 	if write.Account = key; write.Kind == postings.KindHint {
 		return l.postHint(write, exists)
 	}
+	if exists && !l.Reservations.IsEmpty() && l.answerReservedID(write) {
+		return nil
+	}
 	if exists || write.Kind != postings.KindOpening {
 		var first postings.Record
 		found, err := l.findEarlierAttempt(write, &first)
@@ -45,7 +48,7 @@ func (l *Ledger) applyWrite(write *Write) error {
 	if err != nil {
 		return err
 	}
-	if result.Refusal != pb.Reason_none {
+	if result.Refusal != pb.Reason_none && !write.IsTransactionPart() {
 		write.Derived = l.encodeAmountLimit(write, &result)
 	}
 	return l.postWrite(write, result)
@@ -63,6 +66,8 @@ func getRetryResult(p *postings.Posting) Result {
 // prepareWrite is checkWrite for any kind of write. It also sets what the ledger derives for it.
 func (l *Ledger) prepareWrite(write *Write, exists bool) (result Result, err error) {
 	switch {
+	case write.IsTransactionPart():
+		result = l.prepareTransaction(write, exists)
 	case write.Kind == postings.KindHold:
 		result = l.prepareHold(write, exists)
 	case write.Kind.FollowsHold():
@@ -86,6 +91,9 @@ func (l *Ledger) postWrite(write *Write, result Result) error {
 	}
 	if result.Outcome != Decided {
 		return l.addResult(result)
+	}
+	if result.Reservation != nil {
+		return l.addReservation(write, result)
 	}
 	l.clock++
 	posting := write.Posting
@@ -145,7 +153,10 @@ func (l *Ledger) checkWrite(write *Write, key postings.AccountKey, exists bool) 
 	if account.IsFrozen() && !write.ignoresFreezes {
 		return Result{Refusal: pb.Reason_account_frozen}
 	}
-	if l.Accounts.GetLocalShare(key, account).AddAmount(-write.Reserve).Clamp() >= write.Amount {
+	if share := l.Accounts.GetLocalShare(key, account).AddAmount(-write.Reserve); share.Clamp() >= write.Amount {
+		if !l.Reservations.IsEmpty() && l.Reservations.SubtractReserved(key, share).Clamp() < write.Amount {
+			return l.newBlockedResult(key)
+		}
 		return Result{}
 	}
 	// From version.V4 a credit may be pending, so the leader decides when to refuse a local_only debit.
@@ -164,6 +175,9 @@ func (l *Ledger) checkWrite(write *Write, key postings.AccountKey, exists bool) 
 
 // issueCredits posts or enqueues the credits of the debit that was just posted. They keep its timestamp.
 func (l *Ledger) issueCredits(write *Write) error {
+	if write.IsTransactionPart() {
+		return l.issueTransaction(write)
+	}
 	credit := write.NewCredit(write.AccountID, l.clock)
 	var err error
 	payees := write.Payees
@@ -175,15 +189,19 @@ func (l *Ledger) issueCredits(write *Write) error {
 			return
 		}
 		credit.Account, credit.Amount = payees[0].Key, amount
-		if shard := payees[0].Shard; shard == l.options.Shard {
-			err = l.AppendPosting(&credit)
-		} else {
-			l.payloadBuffer = credit.AppendTo(l.payloadBuffer[:0])
-			l.credits[shard].backlog.Append(l.payloadBuffer)
-		}
-		payees = payees[1:]
+		err, payees = l.issueRecord(&credit, payees[0].Shard), payees[1:]
 	})
 	return err
+}
+
+// issueRecord posts a record for an account of this shard, and enqueues one for any other.
+func (l *Ledger) issueRecord(posting *postings.Posting, shard int) error {
+	if shard == l.options.Shard {
+		return l.AppendPosting(posting)
+	}
+	l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
+	l.credits[shard].backlog.Append(l.payloadBuffer)
+	return nil
 }
 
 // applyGrant moves rights to other regions, as far as the local share exceeds reserve.
@@ -191,7 +209,7 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 	grant := postings.Posting{Kind: postings.KindGrant, Account: key}
 	var amounts [config.MaxRegions]int64
 	if l.Accounts.HasAccount(key) {
-		spare := max(0, l.Accounts.GetLocalShare(key, l.Accounts.GetRow(key)).AddAmount(-reserve).Clamp())
+		spare := max(0, l.getSpendableShare(key).AddAmount(-reserve).Clamp())
 		postings.VisitShareList(requested, func(region int, amount int64) {
 			if region != l.options.Region && region < l.History.CountRegions() {
 				amount = min(amount, spare-grant.Amount)

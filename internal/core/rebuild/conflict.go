@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -33,7 +34,7 @@ func (r *Rebuilder) checkMissingCredits() error {
 	if credit.Timestamp > l.History.GetCut().Vector[l.GetRegion()] {
 		return nil
 	}
-	debitShard := ids.GetShard(credit.PayerID, r.ShardCount)
+	debitShard := ids.GetShard(cmp.Or(credit.DeciderID, credit.PayerID), r.ShardCount)
 	return &ConflictError{
 		DebitShard: debitShard, Timestamp: credit.Timestamp, CreditShard: l.GetShard(), IsCreditMissing: true,
 		Description: fmt.Sprintf("shard %d has payment %q of account %q, but shard %d has a later cut without its credit",

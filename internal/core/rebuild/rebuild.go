@@ -56,7 +56,8 @@ type Rebuilder struct {
 	// credits are the region's postings above Floor, and holds those above HoldFloor. expectedCredits are those that its debits imply.
 	credits, expectedCredits, holds []TailPosting
 	// unmatched has the payments whose half on this shard is still missing.
-	unmatched []TailPosting
+	unmatched    []TailPosting
+	transactions tailTransactions
 	// replacement is nil unless the shard's own stream has one. needsFeedCorrections means that any shard's has.
 	replacement          *replacementReplay
 	needsFeedCorrections bool
@@ -65,7 +66,7 @@ type Rebuilder struct {
 	grantSearch *grantSearch
 	// nameCount is the number of repair names that are used or skipped.
 	nameCount int
-	// lastDecisionTimestamp is that of the region's last posting above Floor that is no credit. It only rises in a stream.
+	// lastDecisionTimestamp is that of the region's last posting above Floor that is not delivered like a credit. It only rises in a stream.
 	lastDecisionTimestamp cut.Timestamp
 	lastOpening           lastOpening
 }
@@ -74,7 +75,9 @@ type Rebuilder struct {
 type TailPosting struct {
 	postings.Posting
 	PayerID, PayeeID string
-	Currency         money.Currency
+	// DeciderID is the first payer of a transaction, of which the posting may also be a part.
+	DeciderID string
+	Currency  money.Currency
 	// IsDebitLost marks a credit that survives alone. If it is a refund's, OriginalAmount is the amount that could be refunded.
 	IsDebitLost    bool
 	OriginalAmount int64
@@ -177,14 +180,14 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 	if err := posting.Decode(bytes.Clone(payload)); err != nil {
 		return err
 	}
-	if isAboveFloor && posting.Kind != postings.KindCredit {
+	if isAboveFloor && !posting.IsDelivered() {
 		r.lastDecisionTimestamp = max(r.lastDecisionTimestamp, posting.Timestamp)
 	}
 	accountID := string(posting.AccountID)
 	if !posting.IsRefused() {
 		accountID = string(l.Accounts.GetAccountID(posting.Account))
 	}
-	if posting.Timestamp > r.CommittedTimestamp && posting.Kind != postings.KindCredit && !posting.IsTombstone() {
+	if posting.Timestamp > r.CommittedTimestamp && !posting.IsDelivered() && !posting.IsTombstone() {
 		r.UncommittedWrites = append(r.UncommittedWrites, TailPosting{Posting: posting, PayerID: accountID})
 	}
 	if posting.IsRefused() {
@@ -193,6 +196,10 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 	currency := l.Accounts.GetCurrency(posting.Account)
 	if posting.Kind == postings.KindCredit {
 		r.credits = append(r.credits, TailPosting{Posting: posting, PayerID: string(posting.Detail), PayeeID: accountID, Currency: currency})
+	}
+	if len(posting.Transaction) > 0 {
+		r.transactions.addRecord(&posting, accountID)
+		return nil
 	}
 	posting.VisitPayees(func(payeeID []byte, amount int64) {
 		if posting.Kind == postings.KindHold {

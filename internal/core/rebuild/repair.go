@@ -19,7 +19,7 @@ type RepairKind string
 const (
 	// RepairCredit is the credit of a surviving debit.
 	RepairCredit RepairKind = "credit"
-	// RepairDebit is the debit of surviving credits.
+	// RepairDebit is the debit of surviving credits, or a part of a surviving transaction.
 	RepairDebit RepairKind = "debit"
 	// RepairOpening opens, without its opening balance, an account that a surviving posting names.
 	RepairOpening RepairKind = "opening"
@@ -62,12 +62,15 @@ func (r *Rebuilder) completePayments() error {
 		if err != nil || r.lacksRemoteOpening(first.getRepairedAccountID()) {
 			return err
 		}
-		if first.IsDebitLost {
+		switch {
+		case first.IsTransactionPart():
+			err = r.addPart(first)
+		case first.IsDebitLost:
 			for count < len(r.unmatched) && comparePayments(first, r.unmatched[count]) == 0 {
 				count++
 			}
 			err = r.addDebit(r.unmatched[:count])
-		} else {
+		default:
 			err = r.addCredit(first)
 		}
 		if err != nil {

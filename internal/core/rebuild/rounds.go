@@ -20,6 +20,8 @@ type Message struct {
 	HasReplacement bool
 	// Postings name an account of the receiver. The round says what they are.
 	Postings []TailPosting
+	// Transactions store a transaction with an account of the receiver.
+	Transactions []postings.Posting
 	// OpeningVector covers the openings in other regions that the sender needs, and that no surviving cut covers. It also covers the
 	// summarized periods that the last cut splits.
 	OpeningVector cut.Vector
@@ -79,6 +81,7 @@ func (r *Rebuilder) sendExpectedCredits(_ []Message, output outbox) error {
 		output.addPosting(credit.PayeeID, credit)
 	}
 	r.cuts, r.expectedCredits = nil, nil
+	r.sendTransactions(output)
 	if err := r.finishLastOpening(); err != nil {
 		return err
 	}
@@ -96,22 +99,24 @@ func (r *Rebuilder) matchCredits(inbox []Message, output outbox) (err error) {
 		r.needsFeedCorrections = r.needsFeedCorrections || message.HasReplacement
 	}
 	type creditKey struct {
-		timestamp        cut.Timestamp
-		payerID, payeeID string
-		amount           int64
+		timestamp              cut.Timestamp
+		name, payerID, payeeID string
+		amount                 int64
 	}
 	surplus := map[creditKey]int{}
 	getKey := func(credit *TailPosting) creditKey {
-		return creditKey{credit.Timestamp, credit.PayerID, credit.PayeeID, credit.Amount}
+		return creditKey{credit.Timestamp, credit.PaymentName.String(), credit.PayerID, credit.PayeeID, credit.Amount}
 	}
 	for index := range r.credits {
 		surplus[getKey(&r.credits[index])]++
 	}
-	for _, message := range inbox {
-		for _, credit := range message.Postings {
-			if surplus[getKey(&credit)]--; surplus[getKey(&credit)] < 0 {
-				r.unmatched = append(r.unmatched, credit)
-			}
+	transactionCredits, err := r.matchTransactions(inbox, output)
+	if err != nil {
+		return err
+	}
+	for _, credit := range append(listPostings(inbox), transactionCredits...) {
+		if surplus[getKey(&credit)]--; surplus[getKey(&credit)] < 0 {
+			r.unmatched = append(r.unmatched, credit)
 		}
 	}
 	for _, credit := range r.credits {
@@ -130,7 +135,10 @@ func (r *Rebuilder) matchCredits(inbox []Message, output outbox) (err error) {
 }
 
 func comparePayments(a, b TailPosting) int {
-	return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.PayerID, b.PayerID))
+	if order := cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.PayerID, b.PayerID)); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.PaymentName.String(), b.PaymentName.String()) // Another shard has dated a part of a transaction.
 }
 
 // completeCoveredPayments posts the missing halves up to the first that needs a lost cut. It sends each hold to the shard of its payee.

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -20,6 +21,8 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	switch {
 	case failure != nil:
 		done(index, failure)
+	case request.Operation == wire.Operation_TRANSACTION && r.turn.ClusterVersion < version.V6:
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "a transaction").Error()))
 	case !request.IsWrite() && r.countPending() >= maxPendingCallsForReads,
 		!isPriority && request.IsFreezeChange() && (r.admission.activeFreezeCount >= maxActiveFreezes || r.countPending() >= maxPendingCallsForReads),
 		!isPriority && !r.admission.admitRequest(request.Client, r.countPending()) && !r.admission.isWriteLoadLight(request, r.countPending()):
@@ -48,6 +51,11 @@ func (r *Router) CallAll(shards []int, requests []*wire.Request, deadline time.D
 	for index, shard := range shards {
 		r.callShard(shard, requests[index], deadline, index, collect)
 	}
+}
+
+// CallShard is CallAll for one request. It calls done with any response.
+func (r *Router) CallShard(shard int, request *wire.Request, deadline time.Duration, done func(index int, response *wire.Response)) {
+	r.callShard(shard, request, deadline, 0, done)
 }
 
 // newCollector returns the handler of CallAll for count requests.

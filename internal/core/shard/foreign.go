@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -26,7 +27,8 @@ func (l *Leader) serveForeignID(operation *call.Operation) {
 
 func (l *Leader) receiveOwnerReply(reply *wire.Reply) {
 	if operation := l.forwarder.FinishCall(reply); operation != nil {
-		l.setPayeeShards(operation, slices.Concat(operation.Payees, reply.Response.Payment.GetPayees()))
+		payment := reply.Response.Payment
+		l.setPayeeShards(operation, slices.Concat(operation.Payees, payment.GetPayees(), legs.ListChangedAccounts(payment.GetTransaction().GetLegs())))
 		l.replyWithOutcome(operation, reply.Response)
 	}
 }

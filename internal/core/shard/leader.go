@@ -22,6 +22,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/shard/credit"
 	"woodhaven.example/escrowdb/internal/core/shard/forward"
 	"woodhaven.example/escrowdb/internal/core/shard/query"
+	"woodhaven.example/escrowdb/internal/core/shard/transaction"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/core/walltime"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -66,6 +67,8 @@ type Leader struct {
 	lender        *borrow.Lender
 	placer        *borrow.Placer
 	forwarder     *forward.Forwarder
+	decider       *transaction.Decider
+	participant   *transaction.Participant
 	reader        *query.Reader
 	archiving     *archiving.Planner
 	expiry        holdExpiry
@@ -93,9 +96,10 @@ type Leader struct {
 	responses  slab.Allocator[wire.Response]
 
 	// Buffers that are reused between writes.
-	write        ledger.Write
-	detailBuffer []byte
-	nameBuffer   []byte
+	write             ledger.Write
+	detailBuffer      []byte
+	nameBuffer        []byte
+	transactionBuffer []byte
 }
 
 func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock *walltime.ShardClock,
@@ -121,6 +125,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 		Reply: l.reply, ProposeWrite: l.proposeWrite, WatchAccount: l.creditBarrier.WatchAccount, ExpireHolds: l.accountExpiry.expireBatch,
 	})
 	l.forwarder = forward.New(forward.NewEnvironment(context), l.links, l.reply)
+	l.createTransactionParts()
 	l.reader = query.NewReader(query.NewEnvironment(context), state, l.replyToRead)
 	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
 	l.expiry = holdExpiry{turn: context, ledger: state, proposer: l.proposer}
@@ -159,6 +164,7 @@ func (l *Leader) observeApplied() {
 	l.proposed = slices.Delete(l.proposed, 0, len(writeResults))
 	l.lender.FinishGrants(grantResults)
 	l.resumeHintWaiters()
+	l.participant.PollWaiters()
 	l.expiry.observeApplied(isLate)
 	l.accountExpiry.resumeWaiters()
 	l.credits.ObserveApplied()
@@ -215,6 +221,8 @@ func (l *Leader) sweepWaiters() {
 	l.creditBarrier.PollWaiters()
 	l.cuts.waiters.ExpireItems(l.turn.Now)
 	l.forwarder.SweepCalls()
+	l.decider.SweepAttempts()
+	l.participant.SweepReservations()
 	l.expiry.isBlocked = false
 }
 

@@ -63,8 +63,16 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	switch operation.Operation {
 	case wire.Operation_OPEN, wire.Operation_DEPOSIT, wire.Operation_WITHDRAW, wire.Operation_TRANSFER,
 		wire.Operation_HOLD, wire.Operation_ADJUST_HOLD, wire.Operation_CAPTURE, wire.Operation_VOID, wire.Operation_REFUND,
-		wire.Operation_FREEZE, wire.Operation_UNFREEZE, wire.Operation_SET_RIGHTS_REGIONS:
+		wire.Operation_FREEZE, wire.Operation_UNFREEZE, wire.Operation_SET_RIGHTS_REGIONS, wire.Operation_TRANSACTION:
 		l.serveWrite(operation)
+	case wire.Operation_RESERVE:
+		if !l.participant.DeferReservation(operation) {
+			l.serveWrite(operation)
+		}
+	case wire.Operation_RELEASE_RESERVATION:
+		l.serveRelease(operation)
+	case wire.Operation_CHECK_RESERVATION:
+		l.serveReservationCheck(operation)
 	case wire.Operation_GET_PAYMENT:
 		l.servePaymentLookup(operation)
 	case wire.Operation_GET_ACCOUNT:
@@ -82,7 +90,7 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 	case wire.Operation_GET_STATEMENT:
 		l.serveAccountRead(operation, l.reader.StartStatement)
 	case wire.Operation_READ_ARRIVALS:
-		l.serveRead(operation, l.reader.ReplyWithArrivals) // The feed lists no credit, so it need not wait for any.
+		l.serveDebitRead(operation, l.reader.ReplyWithArrivals) // The feed lists no credit, so it need not wait for any.
 	case wire.Operation_GET_POSITION:
 		if operation.AllowPendingCredits {
 			l.serveRead(operation, l.reader.ReplyWithPosition)

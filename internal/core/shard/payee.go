@@ -44,11 +44,12 @@ func (l *Leader) resolvePayeeList(operation *call.Operation, payees []*pb.Payee)
 		}
 		l.proposeFirstAttempt(operation)
 	}, func(failure *wire.Response) {
-		if failure.Code == wire.Code_NOT_FOUND {
-			operation.ResolvedPayees, operation.CrossRegion = nil, failure.CrossRegion
-			l.proposeFirstAttempt(operation)
-		} else {
+		if failure.Code != wire.Code_NOT_FOUND {
 			l.replyAfterFailedLookup(operation, failure)
+		} else if operation.ResolvedPayees, operation.CrossRegion = nil, failure.CrossRegion; needsDecider(operation) {
+			l.startTransaction(operation, failure.MissingAccount)
+		} else {
+			l.proposeFirstAttempt(operation)
 		}
 	})
 }

@@ -26,7 +26,7 @@ func (l *Leader) serveShardRead(operation *call.Operation, respond continuation)
 // serveAccountRead is serveRead at a moment when the live state of the operation's account is linearizable.
 func (l *Leader) serveAccountRead(operation *call.Operation, respond continuation) {
 	if operation.AllowPendingCredits {
-		l.serveRead(operation, respond)
+		l.serveDebitRead(operation, respond)
 		return
 	}
 	// The credit barrier comes last, because nothing may wait between it and the answer.
@@ -86,7 +86,9 @@ func (l *Leader) requireAccounts(operation *call.Operation, accountIDs []string,
 	}
 	l.barrier.AwaitOwner(operation, accountIDs[index], func() {
 		if isMissing(accountIDs[index]) {
-			l.reply.SendFailure(operation, wire.Code_NOT_FOUND, "account %q does not exist", accountIDs[index])
+			failure := wire.NewFailure(wire.Code_NOT_FOUND, fmt.Sprintf("account %q does not exist", accountIDs[index]))
+			failure.MissingAccount = accountIDs[index]
+			l.reply(operation, failure)
 		} else {
 			l.requireAccounts(operation, accountIDs[index+1:], respond)
 		}
@@ -112,7 +114,7 @@ func (l *Leader) servePaymentLookup(operation *call.Operation) {
 		return
 	}
 	l.group.Read(func() {
-		if !l.replyFromHistory(operation) {
+		if !l.replyFromHistory(operation) && !l.participant.DeferLookup(operation) {
 			l.barrier.AwaitOwner(operation, operation.PaymentId, func() {
 				l.reply(operation, l.newNotFoundFailure(operation.PaymentId,
 					fmt.Sprintf("account %q has no payment %q", operation.Account, operation.PaymentId)))

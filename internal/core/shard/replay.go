@@ -28,7 +28,9 @@ func (l *Leader) serveReplay(operation *call.Operation) {
 	switch {
 	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
 		l.serveForeignID(operation)
-	case cluster.IsClosed(l.turn.Region) || isRestricted && (isSummarized || replay.Reason != pb.Reason_none || replay.HoldRemaining != nil):
+	case needsDecider(operation) && (cluster.IsClosed(l.turn.Region) || isRestricted):
+		l.resolveLegs(operation)
+	case cluster.IsClosed(l.turn.Region) || isRestricted && (isSummarized || operation.Terms.GetReservation().GetIsInEffect() || replay.Reason != pb.Reason_none || replay.HoldRemaining != nil):
 		l.proposeReplay(operation)
 	default:
 		result := &ledger.Result{Replay: pb.ReplayOutcome_lost}
@@ -80,6 +82,9 @@ func (l *Leader) lookUpUnanswered(operation *call.Operation) {
 	response, write := wire.NewFailure(wire.Code_NOT_FOUND, ""), &l.buildWrite(operation).Posting
 	if found && (record.HasSameBody(write) || (record.IsPartial() && record.IsPartOf(write))) {
 		response = &wire.Response{Reason: record.Refusal, Origin: uint32(l.turn.Region), Timestamp: record.Timestamp, HoldDeadline: record.GetAgreedDeadline()}
+		if record.IsTransactionPart() {
+			response.Payment = &pb.Payment{Transaction: record.DecodeTransaction()}
+		}
 	}
 	if !found {
 		response.PaymentChecksum = l.ledger.ComputePaymentChecksum(write)

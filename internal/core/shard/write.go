@@ -7,6 +7,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
@@ -40,6 +41,8 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 		l.resolveOriginal(operation)
 	case operation.Operation == wire.Operation_UNFREEZE:
 		l.proposeUnfreeze(operation)
+	case operation.Operation == wire.Operation_TRANSACTION:
+		l.resolveLegs(operation)
 	default:
 		l.resolvePayees(operation)
 	}
@@ -85,6 +88,8 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 	case wire.Operation_REFUND:
 		write.Kind, l.detailBuffer = postings.KindRefund, postings.AppendRefundDetail(l.detailBuffer, operation.GetRelatedName(),
 			operation.Payees)
+	case wire.Operation_TRANSACTION, wire.Operation_RESERVE:
+		l.buildTransactionWrite(operation, write)
 	case wire.Operation_FREEZE:
 		write.Kind = postings.KindFreeze
 		write.RefuseAtFreezeLimit()
@@ -130,21 +135,30 @@ func (l *Leader) proposeWrite(operation *call.Operation, refusal pb.Reason, rese
 
 // proposeFirstAttempt proposes a write optimistically. Most are decided by this one commit.
 func (l *Leader) proposeFirstAttempt(operation *call.Operation) {
-	operation.ArrivalPosition = l.ledger.History.GetArrivalCount()
-	if l.borrower.JoinEarlierAttempt(operation) {
+	if needsDecider(operation) {
+		l.startTransaction(operation, "")
 		return
 	}
-	for _, payee := range operation.ResolvedPayees {
-		if l.credits.IsBacklogged(payee.Shard) {
-			l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d, which holds a payee, is not taking credits", payee.Shard)
-			return
-		}
+	operation.ArrivalPosition = l.ledger.History.GetArrivalCount()
+	if l.borrower.JoinEarlierAttempt(operation) || l.rejectIfBacklogged(operation) {
+		return
 	}
 	refusal := pb.Reason_none
 	if l.turn.GetOwner(operation.Account) == l.turn.Region {
 		refusal = pb.Reason_account_not_found
 	}
 	l.proposeWrite(operation, refusal, l.borrower.GetReserve(operation))
+}
+
+// rejectIfBacklogged reports whether it has turned a write away, because the shard of a payee has too many credits waiting.
+func (l *Leader) rejectIfBacklogged(operation *call.Operation) bool {
+	for _, payee := range operation.ResolvedPayees {
+		if l.credits.IsBacklogged(payee.Shard) {
+			l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d, which holds a payee, is not taking credits", payee.Shard)
+			return true
+		}
+	}
+	return false
 }
 
 // hasWaitedForPeer reports whether this or a recent attempt of a write has waited for another region.
@@ -161,7 +175,7 @@ func releaseWatch(operation *call.Operation) {
 
 func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	releaseWatch(operation)
-	if operation.Replay != nil && l.finishReplay(operation, result) {
+	if l.finishTransactionStep(operation, result) || operation.Replay != nil && l.finishReplay(operation, result) {
 		return
 	}
 	if result.Outcome == ledger.ShareTooSmall && operation.LocalOnly {
@@ -268,6 +282,9 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 		raiseTokenTimestamp(response, record.TokenTimestamp)
 	}
 	payees := record.GetPayees()
+	if transaction := record.DecodeTransaction(); transaction != nil {
+		payees, response.Payment = legs.ListChangedAccounts(transaction.Legs), cmp.Or(response.Payment, &pb.Payment{Transaction: transaction})
+	}
 	l.setPayeeShards(operation, payees)
 	if operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0 && !record.IsRefused() {
 		l.attachCapturePayees(operation, payees, response)
@@ -289,10 +306,10 @@ func (l *Leader) replyWithOutcome(operation *call.Operation, response *wire.Resp
 		l.replyConflict(operation)
 	case response.Code != wire.Code_OK:
 		l.reply(operation, response)
-	case int(response.Origin) == l.turn.Region:
-		l.credits.ReplyAfterCredits(operation, response)
-	default:
+	case int(response.Origin) != l.turn.Region:
 		l.replyAfterCut(operation, response)
+	case !l.replyAfterDecider(operation, response):
+		l.credits.ReplyAfterCredits(operation, response)
 	}
 }
 

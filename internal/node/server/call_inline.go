@@ -19,7 +19,8 @@ var inlineMethods = map[string]*inlineMethod{
 	"CreateAccount": {wire.Operation_OPEN, true}, "Deposit": {wire.Operation_DEPOSIT, true}, "Withdraw": {wire.Operation_WITHDRAW, true},
 	"Transfer": {wire.Operation_TRANSFER, true}, "Refund": {wire.Operation_REFUND, true}, "CreateHold": {wire.Operation_HOLD, true},
 	"AdjustHold": {wire.Operation_ADJUST_HOLD, true}, "CaptureHold": {wire.Operation_CAPTURE, true}, "VoidHold": {wire.Operation_VOID, true},
-	"GetAccount": {wire.Operation_GET_ACCOUNT, false}, "GetPayment": {wire.Operation_GET_PAYMENT, false}, "GetHold": {wire.Operation_GET_HOLD, false},
+	"CreateTransaction": {wire.Operation_TRANSACTION, true},
+	"GetAccount":        {wire.Operation_GET_ACCOUNT, false}, "GetPayment": {wire.Operation_GET_PAYMENT, false}, "GetHold": {wire.Operation_GET_HOLD, false},
 }
 
 // maxInlineBodySize keeps the decoding of a large request from delaying the others of its connection.

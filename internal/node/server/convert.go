@@ -53,6 +53,8 @@ func (c *Converter) ConvertOperation(source *pb.Operation, target *wire.Request)
 		return c.ConvertWithdraw(request.Withdraw, target)
 	case *pb.Operation_Transfer:
 		return c.ConvertTransfer(request.Transfer, target)
+	case *pb.Operation_CreateTransaction:
+		return c.ConvertCreateTransaction(request.CreateTransaction, target)
 	case *pb.Operation_CreateHold:
 		return c.ConvertCreateHold(request.CreateHold, target)
 	case *pb.Operation_AdjustHold:

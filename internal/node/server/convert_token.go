@@ -10,6 +10,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/base/token"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -139,7 +140,11 @@ func (c *Converter) formatWriteToken(request *wire.Request, response *wire.Respo
 		}
 		return merged.String()
 	}
-	shard := uint16(ids.GetShard(request.Account, cluster.ShardCount))
+	sourceID := request.Account
+	if list := response.Payment.GetTransaction().GetLegs(); len(list) > 0 {
+		sourceID = list[0].From
+	}
+	shard := uint16(ids.GetShard(sourceID, cluster.ShardCount))
 	written := token.Position{
 		Origin: c.getTokenOrigin(int(response.Origin)), ShardCount: uint16(cluster.ShardCount), Shard: shard, PayeeShard: shard, Timestamp: response.Timestamp,
 	}
@@ -183,6 +188,9 @@ func listCreditedPayees(request *wire.Request, response *wire.Response) (payees 
 	kind := response.Payment.GetKind()
 	if response.Reason != pb.Reason_none || request.Operation == wire.Operation_HOLD || kind == pb.PaymentKind_hold {
 		return nil, true
+	}
+	if transaction := response.Payment.GetTransaction(); transaction != nil {
+		return legs.ListChangedAccounts(transaction.Legs), true // A payer's part travels like a credit.
 	}
 	if payees = request.Payees; len(payees) == 0 {
 		payees = response.Payment.GetPayees()

@@ -94,6 +94,7 @@ func TestInlineMethodsDeclareTheOperationsThatTheySubmit(t *testing.T) {
 	bodies := map[string]string{
 		"CreateAccount": `{"id":"us.b","currency":"USD"}`, "Transfer": `{"id":"us.k","to":"us.b","amount":1}`,
 		"CreateHold": `{"id":"us.k","to":"us.b","amount":1}`, "VoidHold": `{"id":"us.k"}`, "Refund": `{"id":"us.k","payer":"us.b","payment_id":"us.p","amount":1}`,
+		"CreateTransaction": `{"id":"us.k","legs":[{"from":"us.a","to":"us.b","amount":1}]}`,
 	}
 	checkedCount := 0
 	for _, method := range f.listMethods(t) {

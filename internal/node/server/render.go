@@ -95,6 +95,7 @@ func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Resp
 		Regions:          response.Regions,
 		Timestamp:        cmp.Or(response.WriteTimestamp, response.Timestamp),
 		LiftedFreezeIds:  response.LiftedFreezeIds,
+		Transaction:      response.Payment.GetTransaction(),
 	}
 	if request.Operation == wire.Operation_OPEN {
 		result.Id = request.Account

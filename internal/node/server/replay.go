@@ -13,6 +13,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
+	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -21,7 +22,7 @@ const MaxReplayWrites = 1000
 
 // ReplayOrder finds the earlier writes that a replay depends on: those that name one of its accounts, except that the
 // credits of an account commute. A write is identified by a Completion, which tells when it has finished.
-type ReplayOrder[Completion any] struct {
+type ReplayOrder[Completion comparable] struct {
 	// lastWrites is, by account, its last write that is no credit, and credits lists its credits since then.
 	lastWrites map[string]Completion
 	credits    map[string][]Completion
@@ -30,12 +31,20 @@ type ReplayOrder[Completion any] struct {
 }
 
 // NewReplayOrder returns an order without writes.
-func NewReplayOrder[Completion any]() *ReplayOrder[Completion] {
+func NewReplayOrder[Completion comparable]() *ReplayOrder[Completion] {
 	return &ReplayOrder[Completion]{lastWrites: map[string]Completion{}, credits: map[string][]Completion{}}
 }
 
 // AddWrite returns the predecessors of request, of which some may be the zero value.
 func (o *ReplayOrder[Completion]) AddWrite(request *wire.Request, finished Completion) (predecessors []Completion) {
+	if list := request.Terms.GetTransaction().GetLegs(); len(list) > 0 {
+		for _, payerID := range legs.ListPayers(list) {
+			part := &wire.Request{Operation: wire.Operation_TRANSFER, Account: payerID}
+			part.Payees, _ = legs.ListPayees(list, payerID)
+			predecessors = append(predecessors, o.AddWrite(part, finished)...)
+		}
+		return slices.DeleteFunc(predecessors, func(other Completion) bool { return other == finished })
+	}
 	predecessors = append(predecessors, o.lastWrites[request.Account])
 	for _, payee := range request.Payees {
 		predecessors = append(predecessors, o.lastWrites[payee.To])
@@ -192,7 +201,11 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	target.Replay = &wire.Replay{Reason: answer.Reason, Timestamp: answer.Timestamp, LiftedFreezeIds: answer.LiftedFreezeIds}
 	target.Replay.TokenName, target.Replay.HoldSettlement, target.Replay.ReturningAmount = answer.GetTokenName(), settlement, source.GetReturningAmount()
 	target.Replay.HoldDeadline, target.Replay.HoldRemaining, target.Replay.AdjustedHold = answer.GetHoldDeadline(), source.HoldRemaining, adjusted
-	target.Replay.IsSummarized = source.GetIsSummarized()
+	if target.Replay.IsSummarized = source.GetIsSummarized(); target.Operation == wire.Operation_TRANSACTION {
+		if err := convertTransactionAnswer(source, target); err != nil {
+			return err
+		}
+	}
 	if answer.Timestamp == 0 && answer.Status == pb.Status_confirmed {
 		if err := c.ValidateToken("answer.consistency_token", answer.ConsistencyToken); err != nil {
 			return err
@@ -218,7 +231,7 @@ func RenderReplay(response *wire.Response) *pb.ReplayResult {
 		return nil
 	case response.ReplayOutcome == pb.ReplayOutcome_unanswered && response.Code == wire.Code_OK:
 		answer := &pb.WriteResponse{Status: pb.Status_confirmed, Reason: response.Reason, Timestamp: cmp.Or(response.WriteTimestamp, response.Timestamp)}
-		if response.Reason != pb.Reason_none {
+		if answer.Transaction = response.Payment.GetTransaction(); response.Reason != pb.Reason_none {
 			answer.Status = pb.Status_refused
 		} else if response.HoldDeadline != 0 {
 			answer.HoldDeadline = &response.HoldDeadline

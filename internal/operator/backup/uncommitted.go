@@ -38,7 +38,8 @@ type TailLimit struct {
 }
 
 func (l *TailLimit) isReachedBy(payload []byte) bool {
-	return postings.Kind(payload[0]&postings.KindMask) != postings.KindCredit && postings.GetTimestamp(payload) >= l.Timestamp
+	var posting postings.Posting
+	return postings.GetTimestamp(payload) >= l.Timestamp && (posting.Decode(payload) != nil || !posting.IsDelivered()) // A marker is no posting.
 }
 
 // LimitTails implements Builder. It needs no peer.

@@ -40,7 +40,7 @@ func (h unclosedHolds) listDue(debit *Write) []*holdHistory {
 // unfunded, it expires those holds and sends it again, before a later write can take its money.
 func (r *replayer) sendWithExpiries(writes []*Write) (results []*pb.ReplayResult, _ error) {
 	for index, write := range writes {
-		hasDueHolds := write.mayNeedFunds && len(r.holds.listDue(write)) > 0
+		hasDueHolds := write.mayNeedFunds && slices.ContainsFunc(listParts(write), func(part *Write) bool { return len(r.holds.listDue(part)) > 0 })
 		if index < len(writes)-1 && !hasDueHolds {
 			continue
 		}
@@ -52,8 +52,10 @@ func (r *replayer) sendWithExpiries(writes []*Write) (results []*pb.ReplayResult
 		if results[index].GetOutcome() != pb.ReplayOutcome_unfunded || !hasDueHolds {
 			continue
 		}
-		if err := r.expireDue(write); err != nil {
-			return nil, err
+		for _, part := range listParts(write) {
+			if err := r.expireDue(part); err != nil {
+				return nil, err
+			}
 		}
 		if sent, err = r.sendBatches(write); err != nil {
 			return nil, err

@@ -8,6 +8,11 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
+// newOrderedRequest returns what server.ReplayOrder needs of w.
+func (w *Write) newOrderedRequest() *wire.Request {
+	return &wire.Request{Operation: w.operation, Account: w.Account, Payees: w.payees, Terms: &wire.Terms{Transaction: w.transaction}}
+}
+
 // splitByRegion returns queues with the writes of one region each. Sent in this order, each write follows its predecessors in
 // server.ReplayOrder. Otherwise a later debit in one region could take the money of an earlier one in another.
 func splitByRegion(writes []*Write) (queues [][]*Write) {
@@ -16,7 +21,7 @@ func splitByRegion(writes []*Write) (queues [][]*Write) {
 	openQueues, order := map[int]int{}, server.NewReplayOrder[*Write]()
 	isMixed := slices.ContainsFunc(writes, func(write *Write) bool { return write.region != writes[0].region })
 	for _, write := range writes {
-		request := &wire.Request{Operation: write.operation, Account: write.Account, Payees: write.payees}
+		request := write.newOrderedRequest()
 		switch write.operation {
 		case wire.Operation_HOLD:
 			holdPayees[write.getKey()] = write.payees
@@ -48,7 +53,7 @@ func countUpToDebitChain(writes []*Write) int {
 	order := server.NewReplayOrder[*int]()
 	for index, write := range writes {
 		chainLength := new(int)
-		for _, predecessor := range order.AddWrite(&wire.Request{Operation: write.operation, Account: write.Account, Payees: write.payees}, chainLength) {
+		for _, predecessor := range order.AddWrite(write.newOrderedRequest(), chainLength) {
 			if predecessor != nil {
 				*chainLength = max(*chainLength, *predecessor)
 			}

@@ -75,7 +75,7 @@ func (r *replayer) fetchPeriods(write *Write) (periods []summarizedPeriod, _ err
 // hasKeyScopedName reports whether w may have left a postings.NewKeyScopedName in a digest.
 func (w *Write) hasKeyScopedName() bool {
 	return w.message.Answer.GetStatus() != pb.Status_refused &&
-		(w.operation == wire.Operation_HOLD || w.operation == wire.Operation_ADJUST_HOLD || w.operation == wire.Operation_VOID)
+		(w.operation == wire.Operation_HOLD || w.operation == wire.Operation_ADJUST_HOLD || w.operation == wire.Operation_VOID || w.transaction != nil)
 }
 
 // fetchAccountKeys returns, by ID, the keys of the existing accounts of those writes of one shard that satisfy hasKeyScopedName.

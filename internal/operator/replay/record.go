@@ -36,7 +36,7 @@ var rejectionCodes = []codes.Code{codes.InvalidArgument, codes.AlreadyExists, co
 
 var debitOperations = []wire.Operation{
 	wire.Operation_WITHDRAW, wire.Operation_TRANSFER, wire.Operation_HOLD, wire.Operation_CAPTURE, wire.Operation_REFUND,
-	wire.Operation_ADJUST_HOLD,
+	wire.Operation_ADJUST_HOLD, wire.Operation_TRANSACTION,
 }
 
 // Write is one line of a record.
@@ -49,6 +49,9 @@ type Write struct {
 
 	operation wire.Operation
 	payees    []*pb.Payee
+	// transaction is set for one, and whole for each result of its listParts.
+	transaction *pb.Transaction
+	whole       *Write
 	// region owns ID.
 	region    int
 	timestamp uint64
@@ -214,7 +217,7 @@ func newWrite(cluster *config.Cluster, message *pb.AnsweredWrite) (*Write, error
 	}
 	write := &Write{
 		Account: request.Account, ID: cmp.Or(request.PaymentId, request.Account), operation: request.Operation, payees: request.Payees,
-		timestamp: request.Replay.GetTimestamp(), message: message,
+		timestamp: request.Replay.GetTimestamp(), message: message, transaction: request.Terms.GetTransaction(),
 	}
 	isDebit := answer.GetStatus() == pb.Status_confirmed && slices.Contains(debitOperations, request.Operation)
 	if isDebit && request.Terms.GetHoldTimeout() != 0 {

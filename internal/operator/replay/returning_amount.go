@@ -106,10 +106,10 @@ func (r *replayer) setReturningAmounts(debits []unfundedDebit) error {
 	}
 	isInsolvent, credits := findInsolventPayers(byPayer, funds), map[string]int64{}
 	for _, debit := range slices.Backward(debits) {
-		if debit.message.ReturningAmount = &debit.released; isInsolvent[debit.Account] {
+		if debit.setReturningAmount(debit.released); isInsolvent[debit.Account] {
 			continue
 		}
-		debit.message.ReturningAmount = new(money.AddSaturating(debit.released, credits[debit.Account]))
+		debit.setReturningAmount(money.AddSaturating(debit.released, credits[debit.Account]))
 		for _, payee := range debit.credits {
 			credits[payee.To] = money.AddSaturating(credits[payee.To], payee.Amount)
 		}

@@ -38,7 +38,7 @@ func (r *replayer) recordSummarizedReplays(problems []Problem) ([]Problem, error
 		}
 	}
 	periodEnds := map[writeKey]uint64{}
-	for _, writes := range groupByShard(r.cluster, slices.Concat(ambiguous, r.unanswered)) {
+	for _, writes := range groupByShard(r.cluster, listParts(slices.Concat(ambiguous, r.unanswered)...)) {
 		if writes[0].message.Answer == nil {
 			continue
 		}
@@ -99,7 +99,10 @@ func (r *replayer) findSummarizedWrites(writes []*Write, periodEnds map[writeKey
 		if period.UnreplayedPaymentCount > 0 && period.digest.HasPayments(required, optional) {
 			for _, write := range summarized {
 				if mayRemainInPeriod(r.cluster, write, period) {
-					periodEnds[write.getKey()] = period.Until
+					// The periods that have the parts of a transaction all include the earliest of their ends.
+					if key := write.getWhole().getKey(); write.whole == nil || periodEnds[key] == 0 || period.Until < periodEnds[key] {
+						periodEnds[key] = period.Until
+					}
 				}
 			}
 		}

@@ -16,7 +16,7 @@ func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 		return problems, nil
 	}
 	histories, lastDebits, isAnswered := indexHoldHistories(r.answered), map[string]*Write{}, map[writeKey]bool{}
-	for _, write := range r.answered {
+	for _, write := range listParts(r.answered...) {
 		if isAnswered[write.getKey()] = true; write.isDebit {
 			lastDebits[write.Account] = write
 		}
@@ -27,7 +27,7 @@ func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 			isUnfunded[problem.Write] = problem.Outcome == pb.ReplayOutcome_unfunded.String()
 		}
 		unfunded := slices.DeleteFunc(slices.Clone(r.answered), func(write *Write) bool { return !isUnfunded[write] })
-		if err := r.setReturningAmounts(listUnfundedDebits(unfunded, histories, lastDebits, isAnswered)); err != nil {
+		if err := r.setReturningAmounts(listUnfundedDebits(listParts(unfunded...), histories, lastDebits, isAnswered)); err != nil {
 			return nil, err
 		}
 		// A returning_amount is outdated once one of its credits is applied, so each is sent only once.
@@ -37,7 +37,7 @@ func (r *replayer) fundTemporaryDebits(problems []Problem) ([]Problem, error) {
 			return problem.countIfInEffect(results[problem.Write].GetOutcome(), r.counts)
 		})
 		if hasProgress = len(problems) < problemCount; err == nil && !hasProgress {
-			hasProgress, err = r.expireWhereFundsLack(unfunded, lastDebits)
+			hasProgress, err = r.expireWhereFundsLack(listParts(unfunded...), lastDebits)
 		}
 		if err != nil {
 			return nil, err

@@ -364,7 +364,7 @@ func (d *dispatcher) handleAnswer(item *request) {
 	}
 
 	hasPendingReaction := item.schedule.Reaction != workload.Reaction{} && d.checker.GetOutcome(item.writeIndex) == checker.Unknown
-	if d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome); item.needsTwoRegions {
+	if d.checker.RecordResult(item.writeIndex, item.attempt, item.result); item.needsTwoRegions {
 		d.checker.RecordReplicatedRegions(item.writeIndex, item.attempt, item.result.GetWrite())
 	}
 	if outcome != checker.Unknown {

@@ -46,6 +46,8 @@ func selectMethod(operation *pb.Operation) (path string, message requestMessage)
 	switch request := operation.GetRequest().(type) {
 	case *pb.Operation_Transfer:
 		return pb.Ledger_Transfer_FullMethodName, request.Transfer
+	case *pb.Operation_CreateTransaction:
+		return pb.Ledger_CreateTransaction_FullMethodName, request.CreateTransaction
 	case *pb.Operation_Deposit:
 		return pb.Ledger_Deposit_FullMethodName, request.Deposit
 	case *pb.Operation_Withdraw:

@@ -36,7 +36,7 @@ const (
 	// redialDelay keeps the retries to a dead node from taking the CPU time that the answers of the others need.
 	redialDelay     = 10 * time.Millisecond
 	maxResponseSize = 1 << 20
-	accountsPath    = "/v1/accounts/"
+	apiPath         = "/v1/"
 )
 
 // unsentResult ends an attempt that the generator could not send.
@@ -51,8 +51,8 @@ var httpErrorCodes = map[int]codes.Code{
 // jsonConnection is a pool of HTTP/1.1 connections. It uses fasthttp, because net/http's two goroutines per connection saturate the generator while thousands
 // of calls wait. See journal/retry-storms.md.
 type jsonConnection struct {
-	client                     *fasthttp.HostClient
-	accountsURL, authorization string
+	client                *fasthttp.HostClient
+	apiURL, authorization string
 	// slots has one element per request of a bounded pool that has a connection. It is nil for an unbounded pool.
 	slots       chan struct{}
 	tasks       chan func()
@@ -83,7 +83,7 @@ func (o *ClientOptions) dialJSON(node client.NodeEndpoint, bearerToken string, t
 		tlsConfig = nil
 	}
 	if o.HTTPVersion == HTTP2 {
-		return newHTTP2Connection(address, tlsConfig, jsonCodec{strings.TrimSuffix(parsed.EscapedPath(), "/") + accountsPath}, bearerToken), nil
+		return newHTTP2Connection(address, tlsConfig, jsonCodec{strings.TrimSuffix(parsed.EscapedPath(), "/") + apiPath}, bearerToken), nil
 	}
 	pool := &fasthttp.HostClient{
 		Addr: address, IsTLS: isTLS, TLSConfig: tlsConfig,
@@ -96,7 +96,7 @@ func (o *ClientOptions) dialJSON(node client.NodeEndpoint, bearerToken string, t
 	}
 	return &jsonConnection{
 		client: pool, slots: slots, tasks: make(chan func()), closed: make(chan struct{}),
-		accountsURL: strings.TrimSuffix(node.HTTP, "/") + accountsPath, authorization: "Bearer " + bearerToken,
+		apiURL: strings.TrimSuffix(node.HTTP, "/") + apiPath, authorization: "Bearer " + bearerToken,
 	}, nil
 }
 
@@ -119,7 +119,7 @@ func (c *jsonConnection) closeConnection() {
 	c.client.CloseIdleConnections()
 }
 
-// encodeJSONRequest returns the path after accountsPath, and the body of a POST or nil for a GET.
+// encodeJSONRequest returns the path after apiPath, and the body of a POST or nil for a GET.
 func encodeJSONRequest(operation *pb.Operation) (path string, content []byte, err error) {
 	var body any
 	var durability string
@@ -130,6 +130,9 @@ func encodeJSONRequest(operation *pb.Operation) (path string, content []byte, er
 	case *pb.Operation_Transfer:
 		transfer := request.Transfer
 		path, body = transfer.GetAccountId()+"/transfers", paymentBody{transfer.GetId(), transfer.GetTo(), transfer.GetAmount(), durability}
+	case *pb.Operation_CreateTransaction:
+		content, err = protojson.Marshal(request.CreateTransaction)
+		return "transactions", content, err
 	case *pb.Operation_Deposit:
 		path, body = request.Deposit.GetAccountId()+"/deposits", paymentBody{request.Deposit.GetId(), "", request.Deposit.GetAmount(), durability}
 	case *pb.Operation_Withdraw:
@@ -149,10 +152,10 @@ func encodeJSONRequest(operation *pb.Operation) (path string, content []byte, er
 		} else if operation.GetGetAccount().GetConsistency() == pb.Consistency_session {
 			path += "?consistency=session"
 		}
-		return path, nil, nil
+		return "accounts/" + path, nil, nil
 	}
 	content, err = json.Marshal(body)
-	return path, content, err
+	return "accounts/" + path, content, err
 }
 
 // jsonCodec is the http2Codec of InterfaceJSON.
@@ -220,7 +223,7 @@ func (c *jsonConnection) executeOperation(startTime time.Time, operation *pb.Ope
 	if err != nil {
 		return newErrorResult(codes.InvalidArgument, err)
 	}
-	request.SetRequestURI(c.accountsURL + path)
+	request.SetRequestURI(c.apiURL + path)
 	if body != nil {
 		request.Header.SetMethod(http.MethodPost)
 		request.Header.SetContentType("application/json")

@@ -357,6 +357,8 @@ func (r *run) buildRequest(operation workload.Operation, start time.Duration) *r
 		item.write.Payee, item.write.LocalOnly = checker.AccountIndex(operation.Payee), operation.IsLocalOnly
 		if write := &item.write; operation.Kind == workload.Hold {
 			*write = checker.NewHold(write.ID, write.Account, write.Payee, write.Amount, workload.HoldTimeout)
+		} else if operation.Kind == workload.Transaction {
+			*write = write.WithSecondPayer(checker.AccountIndex(operation.SecondPayer))
 		}
 	}
 	return item

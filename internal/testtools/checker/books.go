@@ -106,7 +106,9 @@ func computeAudit(changes []*pb.Payment, cutOff time.Time) *pb.Audit {
 			audit.PaymentCount++
 			inflows[change.GetCurrency()] -= change.GetAmount()
 		case pb.PaymentKind_transfer, pb.PaymentKind_capture, pb.PaymentKind_refund:
-			audit.PaymentCount++
+			if change.GetAmount() > 0 { // The first payer of a transaction may have paid nothing.
+				audit.PaymentCount++
+			}
 		default:
 		}
 	}
@@ -193,7 +195,8 @@ func (s *FeedSuffix) checkChanges(changes []*pb.Payment) error {
 
 // RecordRefusalLookup records the lookup of a refused payment. If that has an amount_limit, the amount must exceed it.
 func (c *Checker) RecordRefusalLookup(payment *pb.Payment) {
-	if limit := payment.GetAmountLimit(); payment.AmountLimit != nil && (limit < 0 || limit >= payment.GetAmount()) {
+	// A refused transaction has no amount of its own.
+	if limit := payment.GetAmountLimit(); payment.AmountLimit != nil && (limit < 0 || limit >= payment.GetAmount() && payment.Transaction == nil) {
 		c.violations.addViolation(RuleBooks, "the amount of {%v} does not exceed its amount_limit", payment)
 	}
 }

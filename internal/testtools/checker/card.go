@@ -25,6 +25,8 @@ type Terms struct {
 	KeepOpen, AllowExcess, AllowMissing bool
 	// RightsRegions has the names of an opening or a rights change, separated by spaces.
 	RightsRegions string
+	// Legs makes a transfer a transaction.
+	Legs []TransactionLeg
 }
 
 // NewHold returns a hold.

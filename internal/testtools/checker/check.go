@@ -47,7 +47,7 @@ func (c *Checker) Check() Report {
 
 	var counts [ClassFalseRefusal + 1]int
 	for index := range c.writes.length {
-		if c.writes.get(index).getKind() != pb.PaymentKind_opening {
+		if write := c.writes.get(index); write.getKind() != pb.PaymentKind_opening && write.flags&flagLaterPart == 0 {
 			counts[c.GetClass(WriteIndex(index+1))]++
 		}
 	}
@@ -91,7 +91,7 @@ func (p *checkPass) runSteps(stepCount int, step func(worker *checkPass, index i
 	for _, worker := range workers {
 		p.found.merge(worker.found)
 		for _, index := range worker.falseRefusals {
-			p.getWrite(index).flags |= flagFalseRefusal
+			p.getWrite(p.getFirstPart(index)).flags |= flagFalseRefusal
 		}
 	}
 }
@@ -163,6 +163,7 @@ func (p *checkPass) checkParties(index WriteIndex) {
 		sameCurrency = sameCurrency && (opening == nil || payerOpening == nil || opening.argument == payerOpening.argument)
 	})
 	switch {
+	case write.flags&flagOtherLegRefused != 0:
 	case write.outcome == Confirmed && (!allOpened || !sameCurrency):
 		p.found.addViolation(RuleValidAnswer, "%s: an account does not exist or has another currency", p.describeWrite(index))
 	case write.outcome == AccountNotFound && allOpenBefore:
@@ -233,7 +234,7 @@ func (p *checkPass) checkListing(listing *listingRecord) {
 			continue
 		}
 		visibleAt, visible := p.getVisibleTime(index, listing.attempt.Region)
-		if expected != 0 && (visible && visibleAt < listing.attempt.SentAt || index == listing.attempt.Token) {
+		if expected != 0 && (visible && visibleAt < listing.attempt.SentAt || p.getFirstPart(index) == listing.attempt.Token) {
 			p.found.addViolation(RuleHistory, "entries of %s in %s at %v lack %s", accountID, region, listing.attempt.SentAt,
 				p.describeWrite(index))
 		}

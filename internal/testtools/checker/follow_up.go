@@ -204,7 +204,10 @@ func (c *Checker) mayNeedFunds(index WriteIndex) bool {
 // mustNeedFunds reports whether the confirmed write at index has certainly spent available money.
 func (p *checkPass) mustNeedFunds(index WriteIndex) bool {
 	write := p.getWrite(index)
-	return needsFunds(write.getKind()) || (p.mayNeedFunds(index) && write.amount > p.computeTotalBounds(index).maximum)
+	if needsFunds(write.getKind()) {
+		return write.amount > 0 // A payer of a transaction may have paid nothing.
+	}
+	return p.mayNeedFunds(index) && write.amount > p.computeTotalBounds(index).maximum
 }
 
 // heldPeriod is a period in which a hold or adjustment may keep amount from the available balance.

@@ -41,7 +41,7 @@ func (p *checkPass) checkFreezes(account AccountIndex) {
 	for _, rawIndex := range p.writesByAccount.get(account) {
 		index := WriteIndex(rawIndex)
 		switch write := p.getWrite(index); {
-		case write.account != account:
+		case write.account != account || write.flags&flagOtherLegRefused != 0:
 		case write.outcome == Confirmed && history.countCertainFreezes(index) > 0 && p.mustNeedFunds(index):
 			p.found.addViolation(RuleFreeze, "%s: the account was frozen", p.describeWrite(index))
 		case write.outcome == AccountFrozen && (!p.mayNeedFunds(index) || history.countPossibleFreezes(index) == 0):

@@ -75,13 +75,16 @@ func (c *Checker) RecordFeed(region int, changes []*pb.Payment) {
 	confirmedCount := 0
 	for index := range c.writes.length {
 		write := c.writes.get(index)
-		if write.outcome != Confirmed {
+		if write.outcome != Confirmed || write.isEmptyLaterPart() {
 			continue
 		}
 		confirmedCount++
 		change := listed[getEntryKey(write.idHash, c.options.GetAccountID(write.account))]
 		if change.GetKind() != write.getKind() || (change.GetAmount() != write.amount && write.getKind() != pb.PaymentKind_hold_void) {
 			report("lacks", c.describeWrite(WriteIndex(index+1)))
+		} else if first := c.getWrite(c.getFirstPart(WriteIndex(index + 1))); first != write &&
+			!change.GetTime().AsTime().Equal(listed[getEntryKey(first.idHash, c.options.GetAccountID(first.account))].GetTime().AsTime()) {
+			report("has another time than in its first part for", c.describeWrite(WriteIndex(index+1)))
 		} else if strings.Join(change.GetRightsRegions(), " ") != c.terms[WriteIndex(index+1)].RightsRegions {
 			report("has other rights regions for", c.describeWrite(WriteIndex(index+1)))
 		}

@@ -151,6 +151,9 @@ func (c *Checker) validateHeader(header RecordHeader) error {
 		isValid = isValid && isWrite(index)
 	}
 	for index, terms := range header.Terms {
+		for legIndex, leg := range terms.Legs {
+			isValid = isValid && int(max(leg.From, leg.To)) < header.AccountCount && leg.RemainderOf <= legIndex
+		}
 		isValid = isValid && isWrite(index) && (terms.Related == 0 || isWrite(terms.Related))
 	}
 	if !isValid {
@@ -203,6 +206,8 @@ func (i *Importer) importWrite(reader *codec.Reader, sentAt, answeredAt time.Dur
 	}
 	index := i.TranslateIndex(WriteIndex(i.importedCount + 1))
 	switch {
+	case write.flags&flagLaterPart != 0 && i.importedCount == 0:
+		reader.Fail()
 	case write.getKind() == pb.PaymentKind_opening:
 		i.checker.openings[write.account] = index
 	case write.legCount > 0:

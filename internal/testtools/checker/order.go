@@ -157,7 +157,7 @@ func (s *subsetSearch) visitSubsets(index int, current subset) {
 	if candidate.effective.start <= s.read.answeredAt {
 		s.visitSubsets(index+1, including)
 	}
-	if candidate.write != s.read.token {
+	if candidate.write != s.read.token && (candidate.firstPart != s.read.token || s.read.token == 0) {
 		s.visitSubsets(index+1, excluding)
 	}
 }

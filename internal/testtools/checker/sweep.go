@@ -216,6 +216,9 @@ func (p *checkPass) finishQuery(item query, start queryStart, getSubject func() 
 // rights_unavailable, and minimum is the tightest.
 func (p *checkPass) classifyRefusal(index WriteIndex, intervalMinimum, minimum int64) {
 	switch write := p.getWrite(index); {
+	case write.outcome == Confirmed:
+		p.classifyShortfall(index, intervalMinimum, minimum)
+		return
 	case minimum < write.amount:
 		return
 	case p.timeline.scope == scopeShare:

@@ -32,13 +32,15 @@ const (
 )
 
 type posting struct {
-	amount    int64
-	write     WriteIndex
+	amount int64
+	write  WriteIndex
+	// firstPart is that of the write's transaction, or else write.
+	firstPart WriteIndex
 	certainIn regionMask
 	isDeposit bool
 }
 
-// query is a read, or a refusal for lack of funds or rights if read is nil.
+// query is a read or, if read is nil, a refusal or a shortfall for lack of funds or rights.
 type query struct {
 	read    *readRecord
 	refusal WriteIndex
@@ -107,7 +109,7 @@ func (p *checkPass) addPosting(index WriteIndex, amount int64) {
 		return
 	}
 	postingIndex := uint32(len(t.postings))
-	t.postings = append(t.postings, posting{amount: amount, write: index, isDeposit: write.getKind() == pb.PaymentKind_deposit})
+	t.postings = append(t.postings, posting{amount: amount, write: index, firstPart: p.getFirstPart(index), isDeposit: write.getKind() == pb.PaymentKind_deposit})
 	t.events = append(t.events, event{write.sentAt, postingIndex, 0, eventSent})
 	if write.outcome == Confirmed {
 		t.events = append(t.events, event{write.answeredAt, postingIndex, 1<<write.owner | 1<<write.region, eventConfirmed})
@@ -136,7 +138,8 @@ func (p *checkPass) addWrite(index WriteIndex, account AccountIndex) {
 		return
 	}
 	p.addHold(index)
-	if write.outcome == InsufficientFunds || write.outcome == RightsUnavailable {
+	isShortfall := write.flags&(flagShortfall|flagLocalOnly) == flagShortfall && p.timeline.scope == scopeAccount
+	if isShortfall || (write.outcome == InsufficientFunds || write.outcome == RightsUnavailable) && write.flags&flagOtherLegRefused == 0 {
 		p.timeline.addQuery(query{refusal: index, region: write.owner}, write.sentAt, write.answeredAt)
 	}
 }
@@ -186,7 +189,7 @@ func (p *checkPass) checkAccountSet(set *accountSet) {
 	var postings []posting
 	for _, account := range set.members {
 		for _, index := range p.writesByAccount.get(account) {
-			postings = append(postings, posting{amount: p.getAmount(p.getWrite(WriteIndex(index)), account), write: WriteIndex(index)})
+			postings = append(postings, posting{amount: p.getAmount(p.getWrite(WriteIndex(index)), account), write: p.getFirstPart(WriteIndex(index))})
 		}
 	}
 	slices.SortFunc(postings, func(a, b posting) int { return cmp.Compare(a.write, b.write) })
@@ -223,7 +226,7 @@ func (t *timeline) findPosting(write WriteIndex) *posting {
 	index, found := slices.BinarySearchFunc(t.postings, write, func(item posting, write WriteIndex) int {
 		return cmp.Compare(item.write, write)
 	})
-	if !found {
+	if !found && (index == len(t.postings) || t.postings[index].firstPart != write) {
 		return nil
 	}
 	return &t.postings[index]

@@ -172,7 +172,7 @@ func (v *verifier) resolvePendingWrites() bool {
 		resolved := !hasFailed && executeAll(v, region, byOwner[region],
 			func(index WriteIndex) *pb.Operation { return v.BuildOperation(v.getPendingWrite(index)) },
 			func(index WriteIndex, attempt Attempt, result *pb.Result) {
-				v.RecordAnswer(index, attempt, ParseResult(result))
+				v.RecordResult(index, attempt, result)
 			})
 		hasFailed = hasFailed || !resolved
 	})

@@ -158,6 +158,11 @@ const (
 	flagLocalOnly uint8 = 1 << iota
 	flagRepeated
 	flagFalseRefusal
+	// The others are for the parts of a transaction.
+	flagLaterPart
+	flagOtherLegRefused
+	flagShortfall
+	flagRightsUnreachable
 )
 
 func (w *writeRecord) getKind() pb.PaymentKind { return pb.PaymentKind(w.kind) }
@@ -174,6 +179,9 @@ func (c *Checker) getWrite(index WriteIndex) *writeRecord { return c.writes.get(
 // RecordWrite records a write before its first attempt. Call it once per ID, and once per account for an opening.
 // It panics if write.ID does not start with one of Options.Regions.
 func (c *Checker) RecordWrite(write Write, sentAt time.Duration) WriteIndex {
+	if write.IsTransaction() {
+		return c.recordTransaction(write, sentAt)
+	}
 	prefix, _, _ := strings.Cut(write.ID, ".")
 	owner := slices.Index(c.options.Regions, prefix)
 	if owner < 0 {
@@ -230,6 +238,14 @@ func unpackCurrency(packed uint32) string {
 // RecordAnswer records one attempt of a write: the first, or a retry with the same body in any region.
 func (c *Checker) RecordAnswer(index WriteIndex, attempt Attempt, outcome Outcome) {
 	c.checkDeadline(attempt)
+	for index = c.getFirstPart(index); ; index++ {
+		if c.recordPartAnswer(index, attempt, outcome); !c.hasNextPart(index) {
+			return
+		}
+	}
+}
+
+func (c *Checker) recordPartAnswer(index WriteIndex, attempt Attempt, outcome Outcome) {
 	write := c.getWrite(index)
 	switch {
 	case outcome == Unknown:
@@ -240,7 +256,9 @@ func (c *Checker) RecordAnswer(index WriteIndex, attempt Attempt, outcome Outcom
 		c.violations.addViolation(RuleValidAnswer, "%s: %s in %s", c.describeWrite(index), outcome, c.options.Regions[attempt.Region])
 	case write.outcome == Unknown:
 		write.outcome, write.answeredAt, write.region = outcome, attempt.AnsweredAt, uint8(attempt.Region)
-		c.pendingIDs.remove(index)
+		if write.flags&flagLaterPart == 0 {
+			c.pendingIDs.remove(index)
+		}
 	case write.outcome != outcome:
 		c.violations.addViolation(RuleSingleOutcome, "%s: later %s in %s at %v",
 			c.describeWrite(index), outcome, c.options.Regions[attempt.Region], attempt.AnsweredAt)
@@ -257,7 +275,7 @@ func (c *Checker) RecordLookup(index WriteIndex, attempt Attempt, outcome Outcom
 		return
 	}
 	c.checkDeadline(attempt)
-	if write := c.getWrite(index); write.outcome != Unknown && write.answeredAt < attempt.SentAt {
+	if write := c.getWrite(index); write.outcome != Unknown && write.answeredAt < attempt.SentAt && !write.isEmptyLaterPart() {
 		c.violations.addViolation(RuleFalseNotFound, "%s: not found in %s at %v",
 			c.describeWrite(index), c.options.Regions[attempt.Region], attempt.SentAt)
 	}
@@ -368,6 +386,9 @@ func (c *Checker) buildPayees(legs []Leg) (payees []*pb.Payee) {
 
 // BuildOperation returns the API request for a write.
 func (c *Checker) BuildOperation(write Write) *pb.Operation {
+	if write.IsTransaction() {
+		return c.buildTransaction(write)
+	}
 	accountID := c.options.GetAccountID(write.Account)
 	if operation := c.buildCardOperation(write, accountID); operation != nil {
 		return operation

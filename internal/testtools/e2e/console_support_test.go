@@ -87,11 +87,16 @@ func TestConsoleExplainsPayments(t *testing.T) {
 	requireRefused(ledger.Transfer(ctx, payer, euroID, 100, client.WithID("us.euro")))
 	requireRefused(ledger.CaptureHold(ctx, payer, "us.stay", 15001, client.WithID("us.suite")))
 	requireRefused(ledger.Refund(ctx, shop, payer, "us.order", 3000, client.WithID("us.second-return")))
+	sponsor := c.openAccount(t, "us", 300)
+	requireRefused(ledger.CreateTransaction(ctx, []*pb.Leg{{From: payer, To: shop, Amount: 100}, {From: sponsor, To: shop, Amount: 400}}, client.WithID("us.shared")))
+	requireConfirmed(ledger.CreateTransaction(ctx, []*pb.Leg{{From: sponsor, To: courier, Amount: 400, UpTo: true}}, client.WithID("us.sweep")))
 
 	t.Run("refusals and lookups that find nothing", func(t *testing.T) {
 		b := openNodeConsole(t, c, "")
 		for _, test := range [][3]string{
 			{payer, "us.large", "transfer of $800.00 was refused because " + payer + " had only $772.50 available, $27.50 too little"},
+			{payer, "us.shared", "transaction was refused in leg 1 because " + sponsor + " had only $3.00 available"},
+			{sponsor, "us.sweep", "transaction of 1 leg was confirmed"},
 			{payer, "us.typo", "transfer of $1.00 was refused because " + missingID + " does not exist"},
 			{missingID, "us.no-payer", "transfer of $1.00 was refused because " + missingID + " does not exist"},
 			{payer, "us.euro", "transfer of $1.00 was refused because the currencies differ: " + payer + " has USD, " + euroID + " has EUR"},
@@ -102,6 +107,8 @@ func TestConsoleExplainsPayments(t *testing.T) {
 			b.waitForText("#payment-details", "^ID"+test[1])
 			b.waitForSentence("#payment-outcome", "The "+test[2]+".")
 		}
+		b.findPayment(sponsor, "us.sweep")
+		b.waitForText("#payment-details", "leg 0"+sponsor+" to "+courier+`: \$3\.00 \(up to \$4\.00\)`)
 		b.findPayment(shop, "us.order")
 		b.waitForText("#payment-message", "^"+shop+` has no payment us\.order\. A payment is found under the account that paid it`)
 		b.findPayment(missingID, "us.order")

@@ -24,7 +24,7 @@ var loadRate = flag.Float64("rate", 150, "payments per second of each scenario")
 
 // secondsPerPayment is, by workload, the mean time between two payments of an account. In circular, most payments
 // borrow rights.
-var secondsPerPayment = map[string]float64{"circular": 0.4, "peak": 13, "payee": 2}
+var secondsPerPayment = map[string]float64{"circular": 0.4, "peak": 13, "payee": 2, "transactions": 2}
 
 // runScenario checks deadlines too, so a scenario that pauses a node must use the SDK.
 func runScenario(t *testing.T, workloadName string, api bench.Interface, injectFaults func(c *testCluster)) {
@@ -72,6 +72,14 @@ func TestKillAndPauseLeaders(t *testing.T) {
 
 func TestPayeesSeeCreditsWhileLeadersFail(t *testing.T) {
 	runScenario(t, "payee", bench.InterfaceSDK, killAndPauseLeaders)
+}
+
+func TestTransactionsWhileLeadersAndLinksFail(t *testing.T) {
+	runScenario(t, "transactions", bench.InterfaceSDK, func(c *testCluster) {
+		c.applyFaults("isolate us")
+		killAndPauseLeaders(c)
+		c.applyFaults("heal")
+	})
 }
 
 func killAndPauseLeaders(c *testCluster) {

@@ -114,7 +114,7 @@ func TestScenarioCatchesBug(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			output, _ := exec.Command("go", "test", "-overlay", writeOverlay(t, applySubstitutions(t, bug)), "-vet=off", "-failfast",
-				"-run", "^(TestScenarios|TestDurableTransferSurvives.*|TestOverwrittenAttempt.*|TestFirstTokenOfAReleasedHold.*|TestLeadersLeaveASilentHub.*|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestShardCommitsWithin.*|TestDeferralEnds.*|TestWithdrawal(s|Selects).*|TestDebitsOfADryPayer.*|TestMostDebitsOfAnOverdrawn.*|TestPayrollDelays.*|TestOverdueHoldsBehind.*|TestClientsWithoutABacklog.*|TestStallsDoNotShrink.*|TestCatchUp(Is|Outruns).*|TestOlderDebitKeeps.*|TestFailoverRegionServes.*|TestLossOfAZone.*)$",
+				"-run", "^(TestScenarios|TestDecider.*|TestDurableTransferSurvives.*|TestOverwrittenAttempt.*|TestFirstTokenOfAReleasedHold.*|TestLeadersLeaveASilentHub.*|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestShardCommitsWithin.*|TestDeferralEnds.*|TestWithdrawal(s|Selects).*|TestDebitsOfADryPayer.*|TestMostDebitsOfAnOverdrawn.*|TestPayrollDelays.*|TestOverdueHoldsBehind.*|TestClientsWithoutABacklog.*|TestStallsDoNotShrink.*|TestCatchUp(Is|Outruns).*|TestOlderDebitKeeps.*|TestFailoverRegionServes.*|TestLossOfAZone.*)$",
 				"../../core/shard/...", "../../core/hub", "../../core/lateness", "../../core/raftgroup", "../../core/recreation", "../../core/withdrawal", "../sim").CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: ")
 		})

@@ -99,12 +99,13 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 	send = func() {
 		operation := c.buildAttempt(sent)
 		s.sendOperation(region, operation, "", timeout, func(attempt checker.Attempt, result *pb.Result) {
-			outcome := checker.ParseResult(result)
-			s.checker.RecordAnswer(sent.index, attempt, outcome)
+			outcome := s.checker.RecordResult(sent.index, attempt, result)
 			s.checker.RecordAppliedRegions(sent.index, attempt, result.GetWrite().GetRegions())
 			c.recordDurability(sent, operation, attempt, result)
 			s.checker.RecordLiftedFreezes(sent.index, result.GetWrite().GetLiftedFreezeIds())
-			if sent.Terms != nil || outcome == checker.AccountFrozen || outcome == checker.FreezeIDRequired {
+			if sent.IsTransaction() {
+				s.countTransaction(outcome, result.GetWrite().GetTransaction())
+			} else if sent.Terms != nil || outcome == checker.AccountFrozen || outcome == checker.FreezeIDRequired {
 				s.counters["sim_card_"+outcome.String()]++
 			}
 			if outcome == checker.RightsUnavailable {
@@ -231,13 +232,23 @@ type Metrics struct {
 	// These two cover the payments that needed another region, and were confirmed or rightly refused.
 	BorrowP50Millis  float64 `json:"borrow_p50_ms"`
 	RefusalP50Millis float64 `json:"refusal_p50_ms"`
+	// Transactions describes only those, if the load has any.
+	Transactions *Metrics `json:"transactions,omitempty"`
 }
 
 // computeMetrics requires that the checker's Check has run.
 func (c *client) computeMetrics() Metrics {
+	metrics := c.describePayments(c.payments)
+	if transactions := slices.DeleteFunc(slices.Clone(c.payments), func(sent *payment) bool { return !sent.IsTransaction() }); len(transactions) > 0 {
+		metrics.Transactions = new(c.describePayments(transactions))
+	}
+	return metrics
+}
+
+func (c *client) describePayments(payments []*payment) Metrics {
 	var all, local, borrows, refusals []time.Duration
 	var paymentCount, onTimeCount, fundedCount, falseRefusalCount float64
-	for _, sent := range c.payments {
+	for _, sent := range payments {
 		if sent.startTime < c.payments[0].startTime+c.s.options.WarmUp {
 			continue
 		}

@@ -42,9 +42,12 @@ func (c *client) recordDurability(sent *payment, operation *pb.Operation, attemp
 	if c.s.counters["sim_durable_answers"]++; c.isLoading && answer.Status == pb.Status_confirmed && sent.Kind == pb.PaymentKind_transfer {
 		region, _ := c.s.cluster.FindRegion(answer.ReplicatedRegions[1+c.attemptCount%(len(answer.ReplicatedRegions)-1)])
 		transfer := operation.GetTransfer()
-		payee, payeeID := sent.Payee, transfer.To
+		payee, payeeID := sent.Payee, transfer.GetTo()
 		if len(sent.Legs) > 0 {
 			payee, payeeID = sent.Legs[0].Payee, transfer.Payees[0].To
+		} else if sent.IsTransaction() {
+			last := len(sent.Terms.Legs) - 1
+			payee, payeeID = sent.Terms.Legs[last].From, operation.GetCreateTransaction().Legs[last].From
 		}
 		c.readAccount(reader{region: region}, payee, payeeID)
 	}
@@ -118,7 +121,7 @@ func (l *durableLoss) writeUntilLoss(writes []*replayedWrite, answerCount int) {
 				switch {
 				case result.GetWrite() != nil:
 					write.answer, l.answered = result.GetWrite(), append(l.answered, write)
-					if len(l.answered) == min(answerCount, len(writes)) {
+					if write.applyTransactionAnswer(); len(l.answered) == min(answerCount, len(writes)) {
 						l.destroyRegion()
 					}
 				case checker.ParseResult(result) != checker.Unknown:

@@ -70,6 +70,7 @@ func (s *simulation) runRegionLoss(variant lossVariant) {
 	l.waitForEqualAudits()
 	s.waitUntilRecovered()
 	l.checkLostToken()
+	l.checkWholeTransactions()
 	l.replayRecord()
 	s.openRegion(l.region)
 	l.checkHoldTotals()
@@ -219,6 +220,7 @@ func (l *regionLoss) runWrites(writes []*replayedWrite) {
 			failRun("{%v} returned {%v}", write.operation, result)
 		}
 		if write.answerTime = l.s.now; write.answer.Status == pb.Status_confirmed {
+			write.applyTransactionAnswer()
 			l.addEffect(write)
 		}
 	}

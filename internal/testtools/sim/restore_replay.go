@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
@@ -275,7 +276,8 @@ func (l *regionLoss) checkCaptures() {
 func (l *regionLoss) checkRetries() {
 	writes := slices.Concat(l.rounds...)
 	for index, result := range l.executeWrites(l.s.random.IntN(len(l.s.regions)), writes) {
-		if first := writes[index].answer; result.GetWrite().GetStatus() != first.Status || result.GetWrite().GetReason() != first.Reason {
+		if first := writes[index].answer; result.GetWrite().GetStatus() != first.Status || result.GetWrite().GetReason() != first.Reason ||
+			!proto.Equal(result.GetWrite().GetTransaction(), first.Transaction) {
 			failRun("after a restore and a replay, a retry of {%v} returned {%v}, expected {%v}", writes[index].operation, result, first)
 		}
 	}

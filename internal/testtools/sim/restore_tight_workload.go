@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/version"
 )
 
 const (
@@ -93,6 +94,10 @@ func (w *tightWorkload) drawPayee(payerID string) string {
 
 func (w *tightWorkload) runDebit(accountID string, amount int64) {
 	random, write := w.loss.s.random, w.loss.newWrite(accountID)
+	if random.drawChance(0.25) && w.loss.s.cluster.GetClusterVersion() >= version.V6 {
+		w.runOverdraft(write, amount, random.drawChance(0.4))
+		return
+	}
 	switch random.IntN(8) {
 	case 0:
 		write.operation.Request = &pb.Operation_Withdraw{Withdraw: &pb.WithdrawRequest{AccountId: accountID, Id: write.id, Amount: amount}}

@@ -102,6 +102,9 @@ func (w *restoreWorkload) drawPayment(accountID string) *replayedWrite {
 	if random.drawChance(0.05) {
 		return w.newEarlyVoid(accountID, drawElement(random, others...))
 	}
+	if random.drawChance(0.25) {
+		return w.drawTransaction(write)
+	}
 	switch amount := 1 + random.Int64N(300); random.IntN(5) {
 	case 0:
 		write.operation.Request = &pb.Operation_Deposit{Deposit: &pb.DepositRequest{AccountId: accountID, Id: write.id, Amount: 5 * amount}}

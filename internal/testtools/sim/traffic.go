@@ -38,6 +38,8 @@ type randomTraffic struct {
 	closed, quiet, busy, late accountRange
 	// card accounts use holds, refunds and freezes.
 	card accountRange
+	// exchange accounts have only pairs of equal legs; see exchangeAccountCount.
+	exchange accountRange
 	// funders pay payees, which spend each credit as soon as it is confirmed.
 	funders, payees accountRange
 	closedSet       []checker.AccountIndex
@@ -67,13 +69,11 @@ func newRandomTraffic(s *simulation) *randomTraffic {
 	}
 	t.closed, t.quiet = addAccounts("closed", closedAccountCount), addAccounts("quiet", quietAccountCount)
 	t.hasPauses = s.random.drawChance(0.2)
-	t.card = addAccounts("card", cardAccountCount)
+	t.card, t.exchange = addAccounts("card", cardAccountCount), addAccounts("exchange", exchangeAccountCount)
 	t.funders, t.payees = addAccounts("funder", funderAccountCount), addAccounts("payee", payeeAccountCount)
 	t.busy, t.late = addAccounts("busy", busyCount), addAccounts("late", lateAccountCount)
 	t.nextLate, t.paymentCounts, t.estimates = t.late.start, make([]int, len(t.accountIDs)), make([]int64, len(t.accountIDs))
-	for account := t.closed.start; account < t.closed.end; account++ {
-		t.closedSet = append(t.closedSet, account)
-	}
+	t.closedSet = t.closed.listAccounts()
 	rate := min(float64(drawLogUniform(s.random, 2500, 6000)), 200+3*float64(busyCount))
 	t.meanBurstSize = max(1, int(rate*t.burstInterval.Seconds()))
 	s.logger.Info("traffic", "busy_accounts", busyCount, "rate", rate, "burst_interval", t.burstInterval)
@@ -115,6 +115,8 @@ func (t *randomTraffic) listOpenings() (openings []checker.Write) {
 func (t *randomTraffic) startLoad() {
 	t.s.checker.DeclareAccountSet(t.closedSet)
 	t.s.client.drawsDurability = true
+	firstHalf, _ := t.splitExchangeAccounts()
+	t.s.checker.DeclareAccountSet(firstHalf.listAccounts())
 	feed := &feedReader{s: t.s, region: t.drawRegion()}
 	t.s.client.feedReaders = append(t.s.client.feedReaders, feed)
 	feed.followDuringLoad()
@@ -133,6 +135,9 @@ func (t *randomTraffic) sendBurst() {
 		t.sendProbe()
 		if random.drawChance(0.3) {
 			t.sendCardProbe()
+		}
+		if random.drawChance(0.6) {
+			t.sendTransactionProbe()
 		}
 		if random.drawChance(0.08) {
 			t.sendPlacementProbe()
@@ -272,15 +277,12 @@ func (t *randomTraffic) sendAttempts(sent *payment, region int, probeShare float
 
 func (t *randomTraffic) sendFollowUp(sent *payment, region int, outcome checker.Outcome) {
 	random, client := t.s.random, t.s.client
-	account, from := sent.Account, reader{region: region}
-	if sent.Kind == pb.PaymentKind_transfer && random.drawChance(0.6) {
-		account = sent.Payee
-	}
+	account, from := t.drawFollowedAccount(sent), reader{region: region}
 	if outcome == checker.Confirmed && random.drawChance(0.4) {
 		from = reader{region: t.drawRegion(), after: sent}
 	}
 	switch draw := random.IntN(100); {
-	case draw < 10 && sent.Amount > 0:
+	case draw < 10 && (sent.Amount > 0 || sent.IsTransaction()):
 		t.sendChangedBody(sent)
 	case draw < 25 && sent.Kind != pb.PaymentKind_opening:
 		t.sendLookup(sent)
@@ -291,14 +293,17 @@ func (t *randomTraffic) sendFollowUp(sent *payment, region int, outcome checker.
 	case draw < 60 && account < t.closed.end:
 		client.readSnapshot(from, t.closedSet, t.accountIDs[t.closed.start:t.closed.end])
 	default:
-		from.allowPendingCredits = draw >= 92
+		from.allowPendingCredits = draw >= 92 || sent.IsTransaction() && draw%2 == 0
 		client.readAccount(from, account, t.accountIDs[account])
 	}
 }
 
 func (t *randomTraffic) sendChangedBody(sent *payment) {
 	changed := sent.Write
-	changed.Amount, changed.Legs = changed.Amount+1, nil
+	if changed.Amount, changed.Legs = changed.Amount+1, nil; sent.IsTransaction() {
+		changed.Terms = &checker.Terms{Legs: slices.Clone(sent.Terms.Legs)}
+		changed.Terms.Legs[0].Amount++
+	}
 	operation := t.s.checker.BuildOperation(changed)
 	t.s.sendOperation(t.drawRegion(), operation, "", server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
 		t.s.checker.RecordChangedBody(sent.index, attempt, checker.ParseResult(result))
@@ -320,6 +325,7 @@ func (t *randomTraffic) lookUpPayment(sent *payment, region int, answered func(c
 	operation := &pb.Operation{Request: &pb.Operation_GetPayment{GetPayment: request}}
 	t.s.sendOperation(region, operation, "", server.DefaultTimeout, func(attempt checker.Attempt, result *pb.Result) {
 		outcome := checker.ParseResult(result)
+		t.s.checker.RecordLegs(sent.index, outcome, result.GetPayment().GetTransaction())
 		t.s.checker.RecordLookup(sent.index, attempt, outcome)
 		if outcome == checker.Confirmed {
 			sent.token = result.GetPayment().GetConsistencyToken()

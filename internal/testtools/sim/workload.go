@@ -131,9 +131,12 @@ func (t *fileTraffic) recordPayment(operation workload.Operation) *payment {
 		Account: checker.AccountIndex(operation.Account), Payee: checker.AccountIndex(operation.Payee), Amount: operation.Amount,
 		LocalOnly: operation.IsLocalOnly,
 	}
-	if operation.Kind == workload.Hold {
+	switch {
+	case operation.Kind == workload.Hold:
 		write = checker.NewHold(write.ID, write.Account, write.Payee, write.Amount, workload.HoldTimeout)
-	} else if operation.Kind.IsFollowUp() {
+	case operation.Kind == workload.Transaction:
+		write = write.WithSecondPayer(checker.AccountIndex(operation.SecondPayer))
+	case operation.Kind.IsFollowUp():
 		parent := t.followed[operation.Sequence]
 		if delete(t.followed, operation.Sequence); parent == nil || t.s.checker.GetOutcome(parent.index) > checker.Confirmed {
 			return nil

@@ -24,7 +24,7 @@ const (
 
 // IsPayment reports whether the kind is that of a write.
 func (k Kind) IsPayment() bool {
-	return k == Transfer || k == Deposit || k == Withdrawal || k == Hold || k.IsFollowUp()
+	return k == Transfer || k == Deposit || k == Withdrawal || k == Hold || k == Transaction || k.IsFollowUp()
 }
 
 // Operation is one request of a workload.
@@ -39,8 +39,10 @@ type Operation struct {
 	// Account is the index of the account that is debited, deposited to or read.
 	Account int
 	// Payee is the index of the account that a transfer credits.
-	Payee  int
-	Amount int64
+	Payee int
+	// SecondPayer is the index of the other account that a transaction debits.
+	SecondPayer int
+	Amount      int64
 	// Region is the index of the region that receives the request.
 	Region int
 	// Owner is the index of the region that owns the payment's ID. It differs from Region only in a retry.
@@ -105,8 +107,8 @@ type Generator struct {
 }
 
 type classState struct {
-	payer, payee selector
-	regions      []float64
+	payer, payee, secondPayer selector
+	regions                   []float64
 	// spendClass is the Class of the spends, if the class has any.
 	spendClass int
 }
@@ -147,7 +149,7 @@ func (w *Workload) NewGenerator(part Part) (*Generator, error) {
 	for _, class := range w.spec.Classes {
 		g.rates = append(g.rates, w.classRate*(class.Weight/weightSum))
 		g.classes = append(g.classes, classState{
-			payer: w.newSelector(class.Payer), payee: w.newSelector(class.Payee),
+			payer: w.newSelector(class.Payer), payee: w.newSelector(class.Payee), secondPayer: w.newSelector(class.SecondPayer),
 			regions: resolveWeights(class.Regions, w.options.Regions), spendClass: spendClass,
 		})
 		if class.OnConfirmation.Spend != (PayeeSpends{}) {
@@ -207,10 +209,13 @@ func (g *Generator) generateClassPayment(classIndex int, at time.Duration) {
 	} else {
 		payment.Account = state.payer.drawAccount(&g.random)
 	}
-	if class.Kind == Transfer || class.Kind == Hold {
+	if class.Kind == Transfer || class.Kind == Hold || class.Kind == Transaction {
 		for payment.Payee = payment.Account; payment.Payee == payment.Account; {
 			payment.Payee = state.payee.drawAccount(&g.random)
 		}
+	}
+	if class.Kind == Transaction {
+		g.drawSecondPayer(&state.secondPayer, &payment)
 	}
 	switch {
 	case class.AtPayeeHome:

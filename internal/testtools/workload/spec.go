@@ -80,13 +80,15 @@ type Selection struct {
 // Class is one kind of traffic. Its customer is the payer or, for a deposit, the payee.
 type Class struct {
 	Name string `yaml:"name"`
-	// Kind is transfer, deposit, withdrawal or hold. A deposit has no Payer, and a withdrawal no Payee.
+	// Kind is transfer, deposit, withdrawal, hold or transaction. A deposit has no Payer, and a withdrawal no Payee.
 	Kind Kind `yaml:"kind"`
 	// Weight divides the rate that the hot accounts leave.
 	Weight float64      `yaml:"weight"`
 	Payer  Selection    `yaml:"payer"`
 	Payee  Selection    `yaml:"payee"`
 	Amount Distribution `yaml:"amount"`
+	// SecondPayer applies to the kind Transaction. It pays the same amount, and has the first payer's home if possible.
+	SecondPayer Selection `yaml:"second_payer"`
 	// AwayShare of the payments arrive in a random region other than the customer's home.
 	AwayShare float64 `yaml:"away_share"`
 	// Regions, if present, chooses the region of arrival regardless of the customer.

@@ -126,13 +126,14 @@ func (v *validator) checkPopulation(field string, population Population) {
 
 func (v *validator) checkClass(field string, class Class) {
 	v.checkCondition(class.Kind.IsPayment() && !class.Kind.IsFollowUp(),
-		"%s.kind is %q, expected transfer, deposit, withdrawal or hold", field, class.Kind)
+		"%s.kind is %q, expected transfer, deposit, withdrawal, hold or transaction", field, class.Kind)
 	v.checkOnConfirmation(field+".on_confirmation", class)
 	v.checkSettlement(field+".settlement", class)
 	v.checkCondition(class.Weight > 0 && class.Weight <= maxWeight,
 		"%s.weight is %v, expected above 0 and at most %v", field, class.Weight, maxWeight)
 	v.checkSelection(field+".payer", class.Payer, class.Kind != Deposit)
 	v.checkSelection(field+".payee", class.Payee, class.Kind != Withdrawal)
+	v.checkSelection(field+".second_payer", class.SecondPayer, class.Kind == Transaction)
 	v.checkDistribution(field+".amount", class.Amount, 1)
 	v.checkShare(field+".away_share", class.AwayShare)
 	v.checkWeights(field+".regions", class.Regions)

@@ -90,9 +90,11 @@ func New(spec *Spec, options Options) (*Workload, error) {
 		w.appendGroup(max(hot.Count, 1), balance, hot.Homes, Travel{})
 	}
 	for _, class := range spec.Classes {
-		if class.Payer.Population == class.Payee.Population && counts[spec.findPopulation(class.Payer.Population)] < 2 {
-			return nil, fmt.Errorf("accounts is %d, which leaves one account in population %q, but class %q needs two",
-				options.AccountCount, class.Payer.Population, class.Name)
+		for index, population := range spec.Populations {
+			if neededCount := class.countNeededAccounts(population.Name); counts[index] < neededCount {
+				return nil, fmt.Errorf("accounts is %d, which leaves %d in population %q, but class %q needs %d",
+					options.AccountCount, counts[index], population.Name, class.Name, neededCount)
+			}
 		}
 	}
 	return w, nil

@@ -9,11 +9,11 @@ import (
 // maxCreditSearch bounds the postings that MayHaveCreditSince reads.
 const maxCreditSearch = 8
 
-// MayHaveCreditSince returns false if no credit of this region has arrived on an account since the shard had arrivalCount postings.
+// MayHaveCreditSince returns false if no credit or other delivered posting of this region has arrived on an account since the shard had arrivalCount postings.
 func (s *Store) MayHaveCreditSince(key postings.AccountKey, arrivalCount uint64) (bool, error) {
 	var record postings.Record
 	for next, count := s.accounts.GetRow(key).GetNewest(), 0; uint64(next) > arrivalCount; next, count = record.Previous, count+1 {
-		if err := s.ReadRecord(next, &record); err != nil || count == maxCreditSearch || record.Kind == postings.KindCredit && record.Origin == s.region {
+		if err := s.ReadRecord(next, &record); err != nil || count == maxCreditSearch || record.IsDelivered() && record.Origin == s.region {
 			return true, err
 		}
 	}

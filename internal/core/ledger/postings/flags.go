@@ -30,6 +30,7 @@ const (
 	flagAuthor
 	flagOpensFrozen
 	flagCrossRegion
+	flagTransaction
 	flagLimit
 )
 
@@ -43,7 +44,8 @@ func selectFlag(flag postingFlags, isSet bool) postingFlags {
 func (p *Posting) getFlags() postingFlags {
 	return selectFlag(flagLocalOnly, p.LocalOnly) | selectFlag(flagRefusal, p.IsRefused()) | selectFlag(flagAccountID, len(p.AccountID) > 0) |
 		selectFlag(flagAnnotation, len(p.Annotation) > 0) | selectFlag(flagDerived, len(p.Derived) > 0) | selectFlag(flagRole, p.Role != 0) |
-		selectFlag(flagAuthor, len(p.Author) > 0) | selectFlag(flagOpensFrozen, p.OpensFrozen) | selectFlag(flagCrossRegion, p.CrossRegion)
+		selectFlag(flagAuthor, len(p.Author) > 0) | selectFlag(flagOpensFrozen, p.OpensFrozen) | selectFlag(flagCrossRegion, p.CrossRegion) |
+		selectFlag(flagTransaction, len(p.Transaction) > 0)
 }
 
 // getAliasedFlag returns the one flag above the first byte that the short form can express for p.

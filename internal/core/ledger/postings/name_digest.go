@@ -89,7 +89,7 @@ func (d *NameDigest) AddPosting(posting *Posting, sign int64) {
 	case posting.IsPayment():
 		d.PaymentCount += sign
 		d.PaymentChecksum += uint64(sign) * ComputePaymentChecksum(&posting.PaymentName, posting.Account, posting.Amount)
-	case posting.Kind != KindHold && posting.Kind != KindVoid && posting.Kind != KindAdjustment:
+	case posting.Kind != KindHold && posting.Kind != KindVoid && posting.Kind != KindAdjustment && !posting.IsTransactionPart():
 		return
 	case posting.IsRestoreVoid() || posting.IsRestatement() || posting.IsPartial():
 		return

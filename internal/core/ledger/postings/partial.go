@@ -16,7 +16,7 @@ func (p *Posting) CompletesOpening() bool { return p.Role == RoleCompletion && p
 // IsPartOf reports whether write can be the lost write of which p is a part.
 func (p *Posting) IsPartOf(write *Posting) bool {
 	switch {
-	case p.Kind != write.Kind:
+	case p.Kind != write.Kind || write.IsTransactionPart():
 		return false
 	case p.Kind == KindOpening:
 		return p.GetCurrency() == write.GetCurrency()

@@ -92,6 +92,8 @@ type Posting struct {
 	Derived []byte
 	// Author names the API token that made the write (see AppendAuthor). It is not part of the body.
 	Author []byte
+	// Transaction is set in the parts of a transaction, and in some of its credits; see AppendTransaction. Cluster version 6.
+	Transaction []byte
 }
 
 // AppendTo appends the encoded posting to buffer.
@@ -134,6 +136,9 @@ func (p *Posting) AppendFields(buffer []byte, hasTimestamp bool) []byte {
 	if flags&flagAuthor != 0 {
 		buffer = codec.AppendBytes(buffer, p.Author)
 	}
+	if flags&flagTransaction != 0 {
+		buffer = codec.AppendBytes(buffer, p.Transaction)
+	}
 	return buffer
 }
 
@@ -173,6 +178,9 @@ func (p *Posting) ReadFields(reader *codec.Reader, hasTimestamp bool) {
 	}
 	if flags&flagAuthor != 0 {
 		p.Author = reader.ReadBytes()
+	}
+	if flags&flagTransaction != 0 {
+		p.Transaction = reader.ReadBytes()
 	}
 	if p.Kind <= KindMarker || (p.Kind == KindOpening && len(p.Detail) < currencySize) {
 		reader.Fail()
@@ -215,6 +223,9 @@ func (p *Posting) IsRequested() bool {
 
 // HasSameBody reports whether p and other, which have the same ID, stand for the same request.
 func (p *Posting) HasSameBody(other *Posting) bool {
+	if len(p.Transaction) > 0 || len(other.Transaction) > 0 {
+		return hasSameLegs(p.Transaction, other.Transaction) && p.LocalOnly == other.LocalOnly && bytes.Equal(p.Annotation, other.Annotation)
+	}
 	if (p.Kind != other.Kind && (!p.Kind.IsUnfreeze() || !other.Kind.IsUnfreeze())) ||
 		p.Amount != other.Amount || p.LocalOnly != other.LocalOnly || p.OpensFrozen != other.OpensFrozen ||
 		!bytes.Equal(p.Annotation, other.Annotation) {

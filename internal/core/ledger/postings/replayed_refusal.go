@@ -30,7 +30,7 @@ func NewAccountScopedName(accountID []byte, name *Name) Name {
 	return Name{Text: binary.LittleEndian.AppendUint64([]byte{'/'}, MixHash(name.ComputeHash(), xxhash.Sum64(accountID)))}
 }
 
-// NewKeyScopedName is NewAccountScopedName for a confirmed hold, adjustment or void, whose posting has only the key of its account.
+// NewKeyScopedName is NewAccountScopedName for a confirmed hold, adjustment, void or empty part of a transaction, whose posting has only the key of its account.
 func NewKeyScopedName(account AccountKey, name *Name) Name {
 	return Name{Text: binary.LittleEndian.AppendUint64([]byte{'/', '/'}, MixHash(name.ComputeHash(), uint64(account)))}
 }

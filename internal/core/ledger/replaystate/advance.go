@@ -47,6 +47,9 @@ func (s *State) ListDebtors() []postings.AccountKey {
 	return slices.Sorted(maps.Keys(s.advances.debts))
 }
 
+// ObserveRelease treats an account as changed whose reservation has ended without a posting.
+func (s *State) ObserveRelease(key postings.AccountKey) { s.advances.addDebt(key, 0) }
+
 // HasChangedDebtor reports whether an account with a debt has a new posting.
 func (s *State) HasChangedDebtor() bool { return len(s.advances.changed) > 0 }
 

@@ -49,7 +49,8 @@ func (s *State) ObservePosting(record *postings.Record, number version.Number) {
 		}
 	}
 	isCounted := record.Origin == s.region || number >= version.V5 || s.isRebuilding
-	if s.replay != nil && isCounted && record.IsPartial() && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
+	isReconstructed := record.IsPartial() || record.HasTransactionFlag(postings.TransactionRepaired)
+	if s.replay != nil && isCounted && isReconstructed && (record.Kind.NamesPayees() || record.IsDetachedCapture()) {
 		s.addReconstructedDebit(&record.Posting)
 	}
 	if s.replay != nil && isCounted && isReconstructedGrant(record) {
@@ -271,7 +272,7 @@ func (s *State) IsEnabled() bool { return s.replay != nil }
 // IsAffectedBy reports whether the confirmed record needs ObservePosting.
 func (s *State) IsAffectedBy(record *postings.Record) bool {
 	return record.Role != 0 || record.IsSummary() || record.Kind == postings.KindRecorded || len(s.advances.debts) > 0 ||
-		record.Kind == postings.KindGrant && len(record.Derived) > 0
+		record.Kind == postings.KindGrant && len(record.Derived) > 0 || record.HasTransactionFlag(postings.TransactionRepaired)
 }
 
 // EncodeState stores s in state, which then refers to it.

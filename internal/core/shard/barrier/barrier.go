@@ -87,6 +87,12 @@ func (t Ticket) ContinueWait(earlier Ticket) Ticket {
 	return Ticket{nonce: t.nonce, time: earlier.time}
 }
 
+// ExtendWait returns t for a request that has waited since startTime, if that is earlier, on another shard.
+func (t Ticket) ExtendWait(startTime time.Duration) Ticket {
+	t.time = min(t.time, startTime)
+	return t
+}
+
 // SkipWait returns t for a request that does not wait for the peers that are silent already.
 func (t Ticket) SkipWait() Ticket {
 	t.time -= link.UnreachableTimeout

@@ -135,6 +135,8 @@ func (b *Borrower) logActivity(activity *ledger.Activity) {
 	}
 	if position := b.ledger.History.GetArrivalCount(); !account.log.addPosting(activity, position, b.turn.Now) {
 		b.resetLog(account)
+	} else if activity.IsTransactionPart {
+		return // It is no write of this leader, and another debit may have its timestamp.
 	} else if activity.Change < 0 {
 		b.bounds.appliedDebits[activity.Timestamp] = appliedDebit{account, position}
 	} else if queue := b.queuesByKey[activity.Account]; queue != nil {

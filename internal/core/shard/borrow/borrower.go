@@ -274,6 +274,7 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 	} else { // The call may have waited at the last leader.
 		debit.priority -= min(debit.priority-1, cut.Timestamp(operation.WaitedMs)*cut.Timestamp(time.Millisecond))
 	}
+	debit.ticket = debit.ticket.ExtendWait(b.turn.Now - time.Duration(operation.Terms.GetReservation().GetAgeMs())*time.Millisecond)
 	if operation.Replay != nil && b.turn.Cluster.HasFencedRegion() {
 		// That region cannot answer, and the refusal of a replay is not final.
 		debit.ticket = debit.ticket.SkipWait()

@@ -156,6 +156,10 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 	hasOverdueHolds := b.expireOverdueHolds(debit)
 	refusal, isPending := b.decideRefusal(debit, pass.reachable)
 	if refusal != pb.Reason_none && !hasOverdueHolds && b.requireWatch(debit) {
+		if b.lowerAmount(debit, refusal) {
+			b.reviewDebit(debit, pass)
+			return
+		}
 		debit.state = debitRefusing
 		b.proposeWrite(debit.operation, refusal, queue.getReserve(debit.amount))
 		return

@@ -55,7 +55,20 @@ type Operation struct {
 	IsQueued bool
 	// ReleaseWatch is set while the refusal of a local_only debit is proposed.
 	ReleaseWatch func()
+	// Shortfall is set once a reservation has been proved to lack the funds for its whole amount.
+	Shortfall  *ledger.Shortfall
+	BlockState BlockState
 }
+
+// BlockState is the progress of a write whose result was ledger.Blocked.
+type BlockState uint8
+
+// The values of BlockState.
+const (
+	Unblocked BlockState = iota
+	Blocked
+	ProposedAgain
+)
 
 // GetRequest is the same as that of a wire.Call.
 func (o *Operation) GetRequest() *wire.Request { return o.Request }

@@ -115,6 +115,7 @@ func (r *Reader) DescribePayment(record *postings.Record) *pb.Payment {
 	payment.TokenName, payment.ReplayTokenName = describeAuthor(record)
 	payment.RightsRegions = r.describeRegions(record.GetRightsRegions())
 	r.describeFreezeChange(record, payment)
+	payment.Transaction = record.DecodeTransaction()
 	if record.IsRefused() {
 		payment.Status, payment.AccountId, payment.AmountLimit = pb.Status_refused, string(record.AccountID), record.GetAmountLimit()
 		return payment

@@ -5,11 +5,12 @@ import {formatKind, formatMoney, formatTime} from './format.js';
 import {getSelection, updateSelection} from './location.js';
 import {explainRefusal} from './refusal.js';
 import {createAccountLink, createPaymentLink, createRefundRow, listPayees} from './rows.js';
+import {describeConfirmation, listLegDetails} from './transaction.js';
 
 /**
  * @typedef {import('./rows.js').Annotated & {id: string, status: string, reason: string, account_id: string, kind: string, amount: string,
  *   payees: import('./rows.js').Payee[], time: string, related_id: string, currency: string, released: string, excess?: string,
- *   amount_limit?: string, token_name?: string}} Payment
+ *   amount_limit?: string, token_name?: string, transaction?: import('./transaction.js').Transaction}} Payment
  */
 
 const maxRefundCount = 1000;
@@ -97,6 +98,7 @@ async function describeAbsence(payerId, paymentId, apiPrefix) {
 async function describeOutcome(payment, apiPrefix) {
   if (payment.status === 'refused') return explainRefusal(payment, apiPrefix);
   const {currency, amount} = payment;
+  if (payment.transaction) return {sentence: describeConfirmation(payment.transaction), currency};
   let sentence = `The ${formatKind(payment.kind)}${amount === '0' ? '' : ` of ${formatMoney(amount, currency)}`} was confirmed.`;
   if (payment.kind === 'hold') {
     sentence += await callApi(`${getAccountPath(apiPrefix, payment.account_id)}/holds/${payment.id}`).then((hold) => describeHold(hold, amount),
@@ -149,6 +151,7 @@ function renderPayment(payment, {sentence, currency}, {summary, refunds}) {
     ['ID', payment.id], ['time', `${formatTime(payment.time)} UTC`], ['account', createAccountLink(accountId)],
     [payees.length > 1 ? 'payees' : 'payee', payees.length > 0 ? createElement('span', {}, ...listPayees(payees, currency)) : ''],
     [relatedName, relatedId && createPaymentLink(payment.kind === 'refund' ? payees[0].to : accountId, relatedId)],
+    ...listLegDetails(payment.transaction),
     ['released', formatUnlessZero(payment.released)], ['beyond the hold', formatUnlessZero(payment.excess)],
     ['reason', payment.reason], ['token', payment.token_name ?? ''], ['reference', createUserText(payment.reference)],
   ], payment.metadata);

@@ -11,12 +11,16 @@ import {formatKind, formatMoney} from './format.js';
  * @returns {Promise<{sentence: string, currency: string}>} currency is '' if none of the accounts can be read
  */
 export async function explainRefusal(payment, apiPrefix) {
+  const legIndex = payment.transaction?.refused_leg;
+  const leg = legIndex === undefined ? undefined : payment.transaction?.legs[legIndex];
+  if (leg) payment = {...payment, account_id: leg.from, payees: [{to: leg.to, amount: leg.requested_amount}]};
   const needsPayees = ['account_not_found', 'currency_mismatch'].includes(payment.reason);
   const accountIds = [payment.account_id, ...(needsPayees ? payment.payees.map((payee) => payee.to) : [])];
   const accounts = await Promise.all(accountIds.map((id) => callApi(`${getAccountPath(apiPrefix, id)}?allow_pending_credits=true`).then(
     (account) => ({id, currency: /** @type {string} */ (account.currency), isMissing: false}),
     (error) => ({id, currency: '', isMissing: hasStatus(error, 404)}))));
   const currency = accounts.find((account) => account.currency)?.currency ?? '';
+  if (leg) return {sentence: `The transaction was refused in leg ${legIndex} because ${describeCause(payment, accounts, currency)}.`, currency};
   const subject = payment.amount === '0' ? formatKind(payment.kind) : `${formatKind(payment.kind)} of ${formatMoney(payment.amount, currency)}`;
   return {sentence: `The ${subject} was refused because ${describeCause(payment, accounts, currency)}.`, currency};
 }
@@ -29,7 +33,7 @@ function describeCause(payment, accounts, currency) {
   const formatList = (ids, type) => new Intl.ListFormat('en', {type}).format(ids);
   // A refusal from before cluster version 4 has no limit.
   const limitText = limit === undefined ? 'less' : `only ${formatMoney(limit, currency)}`;
-  const shortfall = limit === undefined ? '' : `, ${formatMoney(String(BigInt(payment.amount) - BigInt(limit)), currency)} too little`;
+  const shortfall = limit === undefined || payment.transaction ? '' : `, ${formatMoney(String(BigInt(payment.amount) - BigInt(limit)), currency)} too little`;
   const holdNote = ['capture', 'hold_adjustment'].includes(payment.kind) ? ` together with hold ${relatedId}` : '';
   const missingIds = accounts.filter((account) => account.isMissing).map((account) => account.id);
   switch (payment.reason) {

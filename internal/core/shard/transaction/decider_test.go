@@ -1,0 +1,104 @@
+package transaction_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/legs"
+	"woodhaven.example/escrowdb/internal/core/ledger"
+	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
+	"woodhaven.example/escrowdb/internal/core/shard/transaction"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// deciderFixture has one transaction: us.a pays up to 10, us.b the remainder, and us.c pays 1.
+type deciderFixture struct {
+	*transaction.Decider
+	// calls describes those since the last takeCalls. requests and callbacks have each payer's last reservation.
+	calls     []string
+	requests  map[string]*wire.Request
+	callbacks map[string]func(*wire.Response)
+	decision  *transaction.Decision
+}
+
+func startDecider(t *testing.T) *deciderFixture {
+	f, turn := &deciderFixture{requests: map[string]*wire.Request{}, callbacks: map[string]func(*wire.Response){}}, shardtest.NewFixture(t, 2, 1).Turn
+	f.Decider = transaction.NewDecider(transaction.DeciderOptions{
+		Environment: transaction.Environment{Clock: &turn.Clock, Topology: &turn.Topology, Counters: turn.Counters, CallShard: f.recordCall},
+		ProposeDecision: func(operation *call.Operation, _ pb.Reason) bool {
+			f.decision = f.GetDecision(operation)
+			return true
+		},
+	})
+	list := []*pb.LegOutcome{
+		{From: "us.a", To: "us.x", RequestedAmount: 10, UpTo: true}, {From: "us.b", To: "us.x", RemainderOf: new(uint32(0))}, {From: "us.c", To: "us.x", RequestedAmount: 1},
+	}
+	f.StartAttempt(&call.Operation{
+		Request:        &wire.Request{Account: "us.a", PaymentId: "us.t", Terms: &wire.Terms{Transaction: &pb.Transaction{Legs: list}}},
+		ResolvedPayees: make([]ledger.Payee, len(legs.ListAccounts(list))),
+	}, "")
+	require.Equal(t, []string{"RESERVE us.a 10", "RESERVE us.c 1"}, f.takeCalls())
+	return f
+}
+
+func (f *deciderFixture) recordCall(request *wire.Request, _ time.Duration, done func(*wire.Response)) {
+	if f.calls = append(f.calls, fmt.Sprint(request.Operation, " ", request.Account, " ", request.Amount)); request.Operation == wire.Operation_RESERVE {
+		f.requests[request.Account], f.callbacks[request.Account] = request, done
+	}
+}
+
+func (f *deciderFixture) takeCalls() (calls []string) {
+	calls, f.calls = f.calls, nil
+	return calls
+}
+
+func (f *deciderFixture) grantReservation(payerID string, amount int64, clock uint64) {
+	f.callbacks[payerID](&wire.Response{Reservation: &wire.ReservationOutcome{Amount: amount, Clock: clock}})
+}
+
+func (f *deciderFixture) advanceTime(duration time.Duration) {
+	f.Now += duration
+	f.SweepAttempts()
+}
+
+func TestDeciderDatesTheDecisionAfterEveryReservation(t *testing.T) {
+	f := startDecider(t)
+	f.grantReservation("us.c", 1, 1<<62)
+	require.Nil(t, f.decision)
+	f.grantReservation("us.a", 10, 5)
+	require.NotNil(t, f.decision)
+	require.EqualValues(t, 1<<62, f.ObservedClock)
+}
+
+func TestDeciderRecomputesARemainderAfterAYield(t *testing.T) {
+	f := startDecider(t)
+	f.grantReservation("us.a", 10, 0)
+	firstID := f.requests["us.a"].Terms.Reservation.Id
+	require.True(t, f.IsActive(firstID))
+	f.advanceTime(time.Second)
+	require.Equal(t, []string{"RELEASE_RESERVATION us.a 0"}, f.takeCalls())
+	require.False(t, f.IsActive(firstID))
+
+	f.grantReservation("us.c", 1, 0)
+	f.grantReservation("us.a", 4, 0)
+	require.Equal(t, []string{"RESERVE us.a 10", "RESERVE us.b 6"}, f.takeCalls())
+	f.grantReservation("us.b", 6, 0)
+	_, sum := legs.ListPayees(f.decision.Transaction.Legs, "us.b")
+	require.EqualValues(t, 6, sum)
+}
+
+func TestDeciderKeepsItsReservationsWhileAnswersArrive(t *testing.T) {
+	f := startDecider(t)
+	for _, payerID := range []string{"us.c", "us.a", "us.b"} {
+		f.advanceTime(399 * time.Millisecond)
+		f.grantReservation(payerID, map[string]int64{"us.a": 4, "us.b": 6, "us.c": 1}[payerID], 0)
+	}
+	require.Equal(t, []string{"RESERVE us.b 6"}, f.takeCalls())
+	require.EqualValues(t, 2*399, f.requests["us.b"].Terms.Reservation.AgeMs)
+	require.NotNil(t, f.decision)
+}

@@ -1,0 +1,44 @@
+package plantedbugs
+
+func init() {
+	plantedBugs = append(plantedBugs,
+		plantedBug{"debit_spends_reservation", "partition", []substitution{
+			{"core/ledger/write.go", "if !l.Reservations.IsEmpty() && l.Reservations.SubtractReserved(", "if false && l.Reservations.SubtractReserved("},
+		}},
+		plantedBug{"grant_takes_reservation", "partition", []substitution{
+			{"core/ledger/write.go", "l.getSpendableShare(key).AddAmount(-reserve)", "l.Accounts.GetLocalShare(key, l.Accounts.GetRow(key)).AddAmount(-reserve)"},
+		}},
+		plantedBug{"checkpoint_drops_reservations", "kill,power_loss", []substitution{
+			{"core/ledger/state.go", "l.Reservations.ReplaceAll(state.Reservations)", "l.Reservations.ReplaceAll(nil)"},
+		}},
+		plantedBug{"release_active_reservation", "partition,pause", []substitution{
+			{"core/shard/transaction/participant.go", " && response.Reservation == nil {", " {"},
+		}},
+		plantedBug{"keep_abandoned_reservation", "kill", []substitution{
+			{"core/shard/transaction/participant.go", "p.ProposeRelease(key, stored.PaymentName, stored.Id)", ""},
+		}},
+		plantedBug{"cut_splits_transaction", "partition", []substitution{
+			{"core/ledger/transaction.go", "		owner := write.Payees[", "		if record.PayerID != string(write.AccountID) {\n			record.Timestamp += 30e6\n		}\n		owner := write.Payees["},
+		}},
+		plantedBug{"shortfall_without_proof", "partition", []substitution{
+			{"core/shard/transaction.go", "} else if operation.LocalOnly {", "} else {"},
+		}},
+		plantedBug{"pending_read_lacks_part", "local_delay,pause", []substitution{
+			{"core/shard/transaction.go", "		if hasReservation {\n", "		if false {\n"},
+		}},
+		plantedBug{"token_omits_later_payers", "partition,pause", []substitution{
+			{"node/server/convert_token.go", "legs.ListChangedAccounts(transaction.Legs), true", "legs.ListChangedAccounts(transaction.Legs[:1]), true"},
+		}},
+		plantedBug{"restore_splits_transaction", "restore", []substitution{
+			{"core/ledger/transaction.go", "reachedShards = append(reachedShards, owner.Shard)\n		} else if", "reachedShards = append(reachedShards, owner.Shard)\n		}\n		if"},
+		}},
+	)
+	scenarioBugs = append(scenarioBugs,
+		plantedBug{"decision_precedes_reservation", "", []substitution{
+			{"core/shard/transaction/decider.go", "d.ObservedClock = max(d.ObservedClock, response.Reservation.GetClock())", ""},
+		}},
+		plantedBug{"remainder_keeps_stale_amount", "", []substitution{
+			{"core/shard/transaction/decider.go", "p.state == payerReserved && p.demand != demand {", "p.state == payerReserved && p.demand != demand && false {"},
+		}},
+	)
+}
