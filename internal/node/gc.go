@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/timing"
@@ -29,16 +30,23 @@ func configureGC(ctx context.Context) (ballast []byte) {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
+	if os.Getenv("GOMEMLIMIT") == "" { // A ballast would count against the limit.
+		ballast = reserveHeap()
+	}
 	debug.SetGCPercent(minGCPercent)
 	go adjustGCPercent(ctx)
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return nil // A ballast would count against the limit.
-	}
-	// The ballast comes first, since the runtime would clear it in address space that it reuses.
-	ballast = make([]byte, ballastSize)
-	requestHugePages(readMemorySize(procMountPoint, cgroupMountPoint))
 	return ballast
 }
+
+// reserveHeap returns the ballast. The runtime clears an allocation that reuses any freed page, which makes all of it resident. So
+// this runs once, and without a collection between its allocations.
+var reserveHeap = sync.OnceValue(func() []byte {
+	memorySize := readMemorySize(procMountPoint, cgroupMountPoint)
+	debug.SetGCPercent(-1)
+	ballast := make([]byte, ballastSize)
+	requestHugePages(memorySize)
+	return ballast
+})
 
 func adjustGCPercent(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
