@@ -69,10 +69,11 @@ func encodeMirrorChunk(action wire.MirrorChunk_Action, part archive.MirrorPart) 
 	}
 }
 
-// getReplica returns a replica in another region. The next region has the regionIndex 0.
+// getReplica returns a replica in another region. The next region has the regionIndex 0. The preferred leader has the last index, since
+// the store's requests would delay its payments.
 func (m *mirrorCalls) getReplica(regionIndex, index int) config.NodeID {
 	nodes := m.turn.Placement[(m.turn.Region+1+regionIndex%(m.turn.RegionCount-1))%m.turn.RegionCount][m.ledger.GetShard()]
-	return nodes[index%len(nodes)]
+	return nodes[(index+1)%len(nodes)]
 }
 
 // startCall calls done with the reply, or with nil if there is none in time.
