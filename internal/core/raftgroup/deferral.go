@@ -96,7 +96,7 @@ func (g *Group) deferMessage(message *raftpb.Message) bool {
 	last := timedIndex{message.GetIndex() + uint64(len(message.Entries)), now}
 	if isSlower && len(message.Entries) > 0 {
 		// A deferral saves a packet only if another round follows. A follower that is catching up gets committed entries.
-		isUseful := now-d.roundTime < g.MaxAppendDeferral && message.GetIndex() >= g.log.hardState.GetCommit()
+		isUseful := g.MustSavePackets() && now-d.roundTime < g.MaxAppendDeferral && message.GetIndex() >= g.log.hardState.GetCommit()
 		if d.roundTime = now; isUseful && !g.needsSlowerFollower(now) {
 			d.appends = append(d.appends, deferredAppend{message, last})
 			for _, entry := range message.Entries {

@@ -14,7 +14,7 @@ const testAppendDeferral = 20 * time.Millisecond
 // startDeferringCluster returns a cluster whose leader has had time to find that node 1 is its slower follower.
 func startDeferringCluster(t *testing.T) *testCluster {
 	c := startCluster(t)
-	c.nodes[0].group.MaxAppendDeferral, c.nodes[1].syncTime = testAppendDeferral, testTickInterval
+	c.nodes[0].group.MaxAppendDeferral, c.nodes[0].isBusy, c.nodes[1].syncTime = testAppendDeferral, true, testTickInterval
 	c.runRounds(200)
 	return c
 }
@@ -52,6 +52,12 @@ func TestDeferralEndsWhenACommitIsLate(t *testing.T) {
 		c.runRounds(3)
 		require.Equal(t, 100, c.runRounds(100)[1], "offset %d", offset)
 	}
+}
+
+func TestDeferralNeedsALeaderThatMustSavePackets(t *testing.T) {
+	c := startDeferringCluster(t)
+	c.nodes[0].isBusy = false
+	require.Equal(t, [3]int{0, 100, 100}, c.runRounds(100))
 }
 
 func TestDeferralNeedsAHealthyLeaderAndFollower(t *testing.T) {

@@ -79,8 +79,9 @@ func (n *testNode) restart() {
 	n.group, err = Start(Options{
 		Self: n.id, Placement: testPlacement, JoinVersions: testJoinVersions, CheckpointBytes: 1000, Node: n,
 		RebuildCount: n.rebuildCount, Random: rand.New(rand.NewPCG(1, uint64(n.id))), Logger: slog.New(slog.DiscardHandler),
-		ReadTime:     func() time.Duration { return n.cluster.now },
-		OnLeadership: func(leading bool) { n.isLeading = leading },
+		ReadTime:        func() time.Duration { return n.cluster.now },
+		MustSavePackets: func() bool { return n.isBusy },
+		OnLeadership:    func(leading bool) { n.isLeading = leading },
 	}, stored, n, n.cluster.now)
 	require.NoError(n.cluster.t, err)
 }

@@ -93,9 +93,10 @@ type Options struct {
 	RebuildCount uint64
 	// CheckpointBytes is the volume of applied entries between checkpoints.
 	CheckpointBytes int
-	// MaxAppendDeferral, if set, is how long a busy leader may keep entries from its slower follower. It needs ReadTime, which
-	// returns the monotonic time of the current input.
+	// MaxAppendDeferral, if set, is how long a busy leader may keep entries from its slower follower, while MustSavePackets returns true.
+	// It needs ReadTime, which returns the monotonic time of the current input.
 	MaxAppendDeferral time.Duration
+	MustSavePackets   func() bool
 	ReadTime          func() time.Duration
 	Node              Node
 	Random            *rand.Rand

@@ -138,7 +138,7 @@ func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(lead
 	started, err := raftgroup.Start(raftgroup.Options{
 		Group: h.Cluster.GetGroupNumber(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
 		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes,
-		MaxAppendDeferral: h.Tuning.MaxAppendDeferral, ReadTime: func() time.Duration { return h.Now },
+		MaxAppendDeferral: h.Tuning.MaxAppendDeferral, MustSavePackets: h.MustSavePackets, ReadTime: func() time.Duration { return h.Now },
 		Node: h.groupNode, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
 		OnLeadership: onLeadership, ListMemberNodes: func() []config.NodeID { return h.Placement[h.Region][group] },
 	}, h.startup.stored[group], machine, h.Now)

@@ -24,7 +24,7 @@ type Tuning struct {
 	DirectInterval time.Duration
 	// MaxDirectNodeCount is the number of nodes for replicas up to which a region uses no hub.
 	MaxDirectNodeCount int
-	// MaxAppendDeferral, if set, is how long a busy leader gathers rounds for the follower that its commits do not wait for. That
+	// MaxAppendDeferral, if set, is how long a saturated leader gathers rounds for the follower that its commits do not wait for. That
 	// saves it a third of its Raft packets. It is off by default, since a commit waits a round trip longer whenever the other follower stalls.
 	// Set it where packets saturate a leader (journal/fixed-cost.md).
 	MaxAppendDeferral time.Duration
@@ -119,6 +119,9 @@ type Pacing struct {
 	// BatchInterval is the least time between two batches of calls that the node asks of each gateway, or 0 while none is busy.
 	BatchInterval time.Duration
 }
+
+// MustSavePackets reports whether the node is short of CPU time. One that does not measure that assumes it.
+func (p *Pacing) MustSavePackets() bool { return p.Saturation > 0 || p.Tuning.LoadedRoundInterval == 0 }
 
 // gatewayLoadWeight scales Load while gateways are busy. Their batches have waited already, and unlike one client's they have no
 // common phase that the rounds could take on.
