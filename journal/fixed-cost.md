@@ -24,7 +24,9 @@ Per second, with 4 shards. Packets count both directions, without those of clien
 | Follower at 5,000 payments/s | 1,453 | **807** | 389, 144 | 136, 234 | 651, 831 | 1,263, 1,765 | 83, 64 |
 | Leader | 1,301 | 1,776 | 347, 241 | 138, 238 | 657, 1,365 | 956, 1,872 | 124, 111 |
 
-The last two rows were not saturated afterwards, so they defer no appends, and have rounds of 4 ms instead of 7. The leader also sends what its proxies did.
+Afterwards, the last two rows have rounds of 4 ms instead of 7, and no deferred appends. The leader also sends what its proxies did.
+With 32 shards that load was too much for four cores: a node had about 2,000 packets/s before and 1,100 to 1,800 after. In three of four runs after and one of two before, the
+starved WAN proxy fell into handshakes that timed out, and the regions did not converge. Where the descriptors were counted, it had reached or neared its limit.
 
 The messages, from the simulator. A message that gets no answer within 40 ms adds a bare acknowledgement, which applies to all but those of Raft and the hub.
 
@@ -47,7 +49,7 @@ System calls per second, under `strace`, which raises the number of polls:
 | Idle gateway | 690 | 80 | 40 | 175 | 160 | | 15 |
 | Idle follower | 780 | 290 | 170 | 175 | 150 | 4 | 40 |
 
-A gateway's reads and writes are mostly the pipes of the poll of its configuration file. **Nine tenths of an idle node's wake-ups are its 5 ms tick**, at three each: the runtime
+A gateway's reads and writes are mostly the pipes of the poll of its configuration file. **Most of an idle node's wake-ups are its 5 ms tick**, at about three each: the runtime
 rounds the poll's timeout down to a millisecond and polls again, and its monitor thread wakes for every timer. [A timerfd](driver-wake-ups.md#timers-rejected) gained nothing under load.
 
 ## What was removed
@@ -88,7 +90,7 @@ The model's healthy machines have little jitter, so it underrates the faster of 
 | With | 6.1, 5.5, 5.8 | 16.1, 12.0, 13.8 | 1,371 to 1,385 | 328 to 331 |
 
 In a fourth pair, the p99 was 67 ms without and 2.4 s with deferral, and the leader changed or stalled; the cause was not isolated.
-So deferral buys 3 to 8% of a leader's core for about 0.6 ms. **It applies only from 60% utilization,** where a queue costs more.
+So deferral buys 3 to 8% of a leader's core for about 0.6 ms. **It applies only from 60% utilization,** where a queue costs more. With that rule, the table's last row had 0.897 and 0.904 on a later commit.
 
 | Variant, with one shard and 12 gateways at a slow share of 0.25 | `on_time_share` |
 | --- | --- |

@@ -62,7 +62,9 @@ func (r *reader) unregister() {
 	poller, _ := getSweepPoller()
 	poller.readers.CompareAndDelete(r.descriptor, r)
 	// Both fail only after an earlier call.
-	_ = r.raw.Control(func(descriptor uintptr) { _ = syscall.EpollCtl(poller.epoll, syscall.EPOLL_CTL_DEL, int(descriptor), nil) })
+	_ = r.raw.Control(func(descriptor uintptr) {
+		_ = syscall.EpollCtl(poller.epoll, syscall.EPOLL_CTL_DEL, int(descriptor), nil)
+	})
 }
 
 // read is syscall.RawConn.Read.
