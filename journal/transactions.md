@@ -67,10 +67,11 @@ of half of them is constant unless a snapshot splits a transaction. 24 seeds und
 
 | Planted bug | First seed |
 | --- | --- |
-| `debit_spends_reservation`, `grant_takes_reservation`, `checkpoint_drops_reservations`, `keep_abandoned_reservation`, `cut_splits_transaction`, `shortfall_without_proof` | 1 |
+| `grant_takes_reservation`, `keep_abandoned_reservation`, `cut_splits_transaction`, `shortfall_without_proof` | 1 |
 | `release_active_reservation` | 2 |
-| `token_omits_later_payers` | 3 |
-| `restore_splits_transaction` | 27 |
+| `debit_spends_reservation`, `checkpoint_drops_reservations`, `token_omits_later_payers` | 5 |
+| `restore_splits_transaction` | 7 |
+| `pending_read_lacks_part` | 31 |
 | `decision_precedes_reservation`, `remainder_keeps_stale_amount` | None of 40. Scripted tests of the decider catch them. |
 
 ## Wrong guesses
