@@ -9,6 +9,8 @@ import (
 const (
 	// lagCheckInterval is the time between two checks of a stream, and the lag from which its link may count as narrow.
 	lagCheckInterval = 500 * time.Millisecond
+	// confirmationDelay lets the batches arrive that a status has overtaken after a stall of either leader.
+	confirmationDelay = 200 * time.Millisecond
 	// A narrow link is avoided for minAvoidance. That doubles, up to maxAvoidance, while each trial finds it narrow again.
 	minAvoidance, maxAvoidance = time.Minute, 8 * time.Minute
 )
@@ -22,6 +24,8 @@ type lagMonitor struct {
 	// At checkTime, the origin's stream ended at originEnd, and had arrived up to received. originEnd is 0 before the first check.
 	checkTime           time.Duration
 	originEnd, received uint64
+	// suspicionTime is when the current check first found a lag, or 0.
+	suspicionTime time.Duration
 	// By source, the link is avoided until avoidanceEnds, for a period of avoidances.
 	avoidanceEnds, avoidances [config.MaxRegions]time.Duration
 	// While isDraining, the stream has no subscription. That began at drainTime.
@@ -54,22 +58,23 @@ func (r *Replicator) checkLag(origin int, isNewLink bool) {
 	monitor := &incoming.lag
 	_, isStaged := r.ledger.History.GetStagedNetChange(origin)
 	if isNewLink || isStaged || incoming.netChange != nil || r.isStagingPaused(origin) {
-		monitor.originEnd, monitor.isDraining = 0, false
+		monitor.originEnd, monitor.suspicionTime, monitor.isDraining = 0, 0, false
 		return
 	}
-	if now < monitor.checkTime+lagCheckInterval {
+	if monitor.isDraining {
+		r.continueDrain(incoming)
+		return
+	}
+	if now < max(monitor.checkTime+lagCheckInterval, monitor.suspicionTime+confirmationDelay) {
 		return
 	}
 	previous, originEnd, received := *monitor, r.getPeerEnd(origin, origin).Offset, incoming.proposed.Offset
-	monitor.checkTime, monitor.originEnd, monitor.received = now, originEnd, received
-	isArriving := received > previous.received
-	if monitor.isDraining {
-		if !isArriving && now >= monitor.drainTime+r.turn.Tuning.NetChangeAge {
-			monitor.originEnd, monitor.isDraining = 0, false
-			r.links.RequestStatus(incoming.source)
-		}
+	if received < previous.originEnd && monitor.suspicionTime == 0 {
+		monitor.suspicionTime = now
 		return
 	}
+	monitor.checkTime, monitor.originEnd, monitor.received, monitor.suspicionTime = now, originEnd, received, 0
+	isArriving := received > previous.received
 	isFallingBehind := received < previous.originEnd && originEnd+previous.received > previous.originEnd+received
 	// A sender whose window is full waits for this shard's commits, and an origin that sends nothing has suspended its stream.
 	isLimitedByLink := received < incoming.committed+uint64(replicationLimits.WindowSize)/2 && (isArriving || r.isBypassed(origin))
@@ -92,6 +97,17 @@ func (r *Replicator) checkLag(origin int, isNewLink bool) {
 	if max(uint64(growth), originEnd-min(originEnd, received)) >= r.turn.Tuning.NetChangeThreshold {
 		r.turn.Counters["narrow_link_drains"]++
 		monitor.isDraining, monitor.drainTime = true, now
+	}
+}
+
+// continueDrain subscribes again once nothing has arrived for lagCheckInterval, and the backlog is old enough.
+func (r *Replicator) continueDrain(incoming *incomingStream) {
+	monitor, now := &incoming.lag, r.turn.Now
+	if incoming.proposed.Offset > monitor.received {
+		monitor.checkTime, monitor.received = now, incoming.proposed.Offset
+	} else if now >= max(monitor.checkTime+lagCheckInterval, monitor.drainTime+r.turn.Tuning.NetChangeAge) {
+		monitor.originEnd, monitor.isDraining = 0, false
+		r.links.RequestStatus(incoming.source)
 	}
 }
 

@@ -38,6 +38,9 @@ var linkBugs = map[string][]plantedBug{
 	"TestFoldTakesOnlyItsBudget": {
 		{"fold_at_every_tick", "", []substitution{{"core/shard/copy.go", "s.turn.Backfill.OfferStep(s.runFoldStep)", "s.runFoldStep()"}}},
 	},
+	"TestShortStallIsNoNarrowLink": {
+		{"take_a_stall_for_a_narrow_link", "", []substitution{{"core/replication/narrow_link.go", " && monitor.suspicionTime == 0 {", " && false {"}}},
+	},
 	"TestDebitFromBeforeAPartitionReservesNoLocalRights": {
 		{"reserve_for_a_lost_lender", "", []substitution{{"core/shard/borrow/borrower.go", "maxCutGapFactor = 3", "maxCutGapFactor = 3000"}}},
 	},

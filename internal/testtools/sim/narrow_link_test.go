@@ -74,3 +74,17 @@ func TestNarrowLinkWithoutARelayCarriesNetChanges(t *testing.T) {
 	r.client.isLoading = false
 	r.verifyCluster()
 }
+
+// After a stall of either leader or a lost packet, statuses can overtake the batches that they announce.
+func TestShortStallIsNoNarrowLink(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
+	r := startNarrowLink(t, 3)
+	limited := r.network.links[r.regions[regionUS].nodes[0].index][r.regions[regionSA].nodes[0].index].bottleneck
+	for range 16 {
+		limited.bytesPerSecond = 100 * narrowLinkRate
+		r.runLoad(680 * time.Millisecond)
+		limited.bytesPerSecond = narrowLinkRate / 2
+		r.runLoad(550 * time.Millisecond)
+	}
+	require.Zero(t, r.sumCounter("narrow_link_bypasses")+r.sumCounter("narrow_link_drains"))
+}
