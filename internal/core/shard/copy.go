@@ -30,11 +30,12 @@ func (s *Replica) offerCopyStep() {
 // paced like its transfer, and so is the index that it builds.
 func (s *Replica) runLedgerWork() {
 	fileBudget := &s.turn.Background
-	if s.Files.IsCurrent() && s.Accounts.IsFolding() {
+	switch {
+	case s.Files.IsCurrent() && s.Accounts.IsFolding():
 		s.turn.Backfill.OfferStep(s.runFoldStep)
-	} else if s.Files.IsCurrent() || !s.group.IsCopyPaced() || s.turn.HostedShardCount == 1 {
+	case s.Files.IsCurrent() || !s.group.IsCopyPaced() || s.turn.HostedShardCount == 1:
 		s.turn.RecordFailure(archive.IgnoreMiss(s.Files.RunBackgroundWork()))
-	} else if s.runUnbudgetedReplay() {
+	case s.runUnbudgetedReplay():
 		fileBudget = &s.turn.Backfill
 		s.turn.Backfill.OfferStep(s.runShortReplayStep)
 	}
