@@ -3,6 +3,7 @@ package router
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	slotBits       = 24
 	// The slots are sparse if they exceed minTrimmedSlotCount, and maxSlotsPerCall for each pending call.
 	minTrimmedSlotCount, maxSlotsPerCall = 64, 8
+	// slotsPerBlock slots share one element of Router.checkTimes.
+	slotsPerBlock = 64
 )
 
 // responseHandler receives the response to the request with the given index.
@@ -59,6 +62,8 @@ type Router struct {
 	outbox    *outbox.Outbox
 	slots     []pendingCall
 	freeSlots []int
+	// checkTimes has, for each block of slots, a time before which none of its calls needs a sweep. Most calls end long before that.
+	checkTimes []time.Duration
 	// A call's ID is a sequence number followed by its slot. The sequence starts at random, so that a reply from
 	// before a restart matches no call.
 	sequence  uint64
@@ -94,6 +99,9 @@ func (r *Router) callShard(shard int, request *wire.Request, deadline time.Durat
 // addCall is callShard without the first attempt. The result is valid until the next call.
 func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) *pendingCall {
 	if len(r.freeSlots) == 0 {
+		if len(r.slots) == len(r.checkTimes)*slotsPerBlock {
+			r.checkTimes = append(r.checkTimes, math.MaxInt64)
+		}
 		r.freeSlots, r.slots = append(r.freeSlots, len(r.slots)), append(r.slots, pendingCall{})
 	}
 	slot := r.freeSlots[len(r.freeSlots)-1]
@@ -111,6 +119,7 @@ func (r *Router) addCall(shard int, request *wire.Request, deadline time.Duratio
 		r.slots[slot].restoreCount = r.turn.Cluster.CountRestores()
 	}
 	r.scheduleExpiry(&r.slots[slot])
+	r.scheduleCheck(&r.slots[slot], r.turn.Now+min(blockedCallAge, ResendInterval))
 	return &r.slots[slot]
 }
 
@@ -119,11 +128,20 @@ func (c *pendingCall) getExpiryLead() time.Duration {
 	return min(max((c.deadline-c.startTime)/10, timing.TickInterval), maxExpiryLead)
 }
 
-// scheduleExpiry advances the next sweep if the call's timeout is too short for the regular ones.
+// scheduleExpiry makes a sweep expire call. If its timeout is too short for the regular sweeps, each of them advances the next one.
 func (r *Router) scheduleExpiry(call *pendingCall) {
 	if lead := call.getExpiryLead(); lead < maxExpiryLead {
 		r.sweepTime = min(r.sweepTime, call.deadline-lead)
+		r.scheduleCheck(call, r.turn.Now)
+	} else {
+		r.scheduleCheck(call, call.deadline-lead)
 	}
+}
+
+// scheduleCheck makes the first sweep from checkTime on visit call.
+func (r *Router) scheduleCheck(call *pendingCall, checkTime time.Duration) {
+	blockTime := &r.checkTimes[getCallSlot(call.id)/slotsPerBlock]
+	*blockTime = min(*blockTime, checkTime)
 }
 
 func (r *Router) sendCall(call *pendingCall) {
@@ -172,6 +190,7 @@ func (r *Router) receiveReply(reply *wire.Reply) {
 	case reply.Response.Code == wire.Code_NOT_LEADER:
 		if call := &r.slots[slot]; call.request.Session == nil || !r.tryNextReplica(call) {
 			call.resendTime = r.turn.Now + 5*SweepInterval
+			r.scheduleCheck(call, call.resendTime)
 		}
 	case reply.Response.RestoreCount > r.slots[slot].restoreCount:
 		// The restored region's cuts pass the token's timestamp even if its write is lost.
@@ -208,27 +227,39 @@ func (r *Router) Tick() {
 	}
 	r.sweepTime = now + SweepInterval
 	r.sweepCount++
-	for slot := 0; slot < len(r.slots); slot++ {
-		call := &r.slots[slot]
-		if call.id == 0 {
+	hasSilentReplica := r.hasSilentReplica()
+	for block := 0; block*slotsPerBlock < len(r.slots); block++ {
+		if now < r.checkTimes[block] && !hasSilentReplica {
 			continue
 		}
-		isExpired := call.deadline-call.getExpiryLead() <= now
-		if !isExpired {
-			r.scheduleExpiry(call)
-		}
-		switch {
-		case isExpired:
-			r.turn.Counters["timeouts"]++
-			r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
-		case call.resendTime <= now:
-			r.sendCall(call)
-		case call.request.Session != nil && r.isSilent(call.replica) && r.tryNextReplica(call):
-		case now-call.startTime >= blockedCallAge:
-			r.markCallBlocked(call)
+		r.checkTimes[block] = math.MaxInt64
+		for slot := block * slotsPerBlock; slot < min(len(r.slots), (block+1)*slotsPerBlock); slot++ {
+			if r.slots[slot].id != 0 {
+				r.checkCall(slot)
+			}
 		}
 	}
 	r.trimSlots()
+}
+
+// checkCall expires or repeats the call in slot if that is due, and schedules its next check.
+func (r *Router) checkCall(slot int) {
+	call, now := &r.slots[slot], r.turn.Now
+	switch {
+	case call.deadline-call.getExpiryLead() <= now:
+		r.turn.Counters["timeouts"]++
+		r.finishCall(slot, wire.NewFailure(wire.Code_TIMEOUT, fmt.Sprintf("shard %d did not answer before the deadline", call.shard)))
+		return
+	case call.resendTime <= now:
+		r.sendCall(call)
+	case call.isSessionRead() && r.isSilent(call.replica) && r.tryNextReplica(call):
+	case now-call.startTime >= blockedCallAge:
+		r.markCallBlocked(call)
+	}
+	r.scheduleExpiry(call)
+	if r.scheduleCheck(call, call.resendTime); !call.isBlocked {
+		r.scheduleCheck(call, call.startTime+blockedCallAge)
+	}
 }
 
 // trimSlots shortens a sparse r.slots, so that the sweeps after a burst take time for the pending calls only. It removes the free slots

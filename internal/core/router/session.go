@@ -56,6 +56,18 @@ func (r *Router) isSilent(node config.NodeID) bool {
 	return isAwaited && r.sweepCount-sendSweep >= silentSweepCount
 }
 
+func (r *Router) hasSilentReplica() bool {
+	for node := range r.awaitedReplicas {
+		if r.isSilent(node) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSessionRead is valid once the call has been sent. It does not load the request, which would be a cache miss.
+func (c *pendingCall) isSessionRead() bool { return c.nextReplica > 0 }
+
 // ObserveEnvelope is called for every envelope from a node of the region.
 func (r *Router) ObserveEnvelope(from config.NodeID) { delete(r.awaitedReplicas, from) }
 
