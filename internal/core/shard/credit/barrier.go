@@ -9,6 +9,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/hub"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/waitqueue"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -53,8 +54,11 @@ type Barrier struct {
 	isRepeatDue bool
 	// sources is indexed by shard.
 	sources []source
-	waiters []roundWaiter
-	watches map[postings.AccountKey]*watch
+	// rounds has the waiters of each round, in ascending order of round.
+	rounds []*roundQueue
+	// spareQueue, unless nil, is empty and keeps its capacity for the next round.
+	spareQueue *roundQueue
+	watches    map[postings.AccountKey]*watch
 }
 
 type source struct {
@@ -63,6 +67,11 @@ type source struct {
 	unappliedEnds []*wire.CreditEnd
 	// seenTerm is the source's newest known term, and confirmedTerm the newest after which this leader has passed a quorum round.
 	seenTerm, confirmedTerm uint64
+}
+
+type roundQueue struct {
+	round   uint64
+	waiters waitqueue.Queue[roundWaiter]
 }
 
 type roundWaiter struct {
@@ -114,9 +123,30 @@ func (b *Barrier) addWaiter(waiter roundWaiter) {
 		if b.hasCredits(waiter) || !b.isEnabled() {
 			waiter.resume()
 		} else {
-			b.waiters = append(b.waiters, waiter)
+			b.getRoundQueue(waiter.round).waiters.AddItem(waiter, waiter.deadline)
 		}
 	})
+}
+
+func (b *Barrier) getRoundQueue(round uint64) *roundQueue {
+	index := len(b.rounds)
+	for ; index > 0 && b.rounds[index-1].round >= round; index-- {
+		if b.rounds[index-1].round == round {
+			return b.rounds[index-1]
+		}
+	}
+	queue := b.spareQueue
+	if b.spareQueue = nil; queue == nil {
+		queue = &roundQueue{waiters: waitqueue.Queue[roundWaiter]{OnExpiry: expireWaiter}}
+	}
+	queue.round, b.rounds = round, slices.Insert(b.rounds, index, queue)
+	return queue
+}
+
+func expireWaiter(waiter roundWaiter) {
+	if waiter.expire != nil {
+		waiter.expire()
+	}
 }
 
 // WatchAccount calls resume once the live state of an account is linearizable, which it stays until release is called. It
@@ -280,17 +310,24 @@ func (b *Barrier) ObserveApplied() {
 // PollWaiters drops the waiters that have expired, and resumes those that have their credits.
 // It relies on Log.Read never calling back at once, so that no waiter is added meanwhile.
 func (b *Barrier) PollWaiters() {
-	b.waiters = slices.DeleteFunc(b.waiters, func(waiter roundWaiter) bool {
-		switch {
-		case b.turn.Now >= waiter.deadline:
-			if waiter.expire != nil {
-				waiter.expire()
-			}
-		case b.hasCredits(waiter):
-			waiter.resume()
-		default:
+	b.rounds = slices.DeleteFunc(b.rounds, func(queue *roundQueue) bool {
+		if queue.round <= b.arrivedRound {
+			queue.waiters.Poll(b.turn.Now, b.tryResume)
+		} else {
+			queue.waiters.ExpireItems(b.turn.Now)
+		}
+		if queue.waiters.CountItems() > 0 {
 			return false
 		}
+		b.spareQueue = queue
 		return true
 	})
+}
+
+func (b *Barrier) tryResume(waiter roundWaiter) bool {
+	hasCredits := b.hasCredits(waiter)
+	if hasCredits {
+		waiter.resume()
+	}
+	return hasCredits
 }
