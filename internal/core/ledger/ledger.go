@@ -75,7 +75,7 @@ type Ledger struct {
 	clock   cut.Timestamp
 	credits []creditStream
 	// observer is nil except on the leader.
-	observer Observer
+	observer ShareObserver
 	// writeCount is that of CountAppliedWrites.
 	writeCount uint64
 	// holdWorkingSet is that of LoadHoldStates.

@@ -36,11 +36,19 @@ type Observer interface {
 	ObservePlacementChange(account postings.AccountKey)
 }
 
+// ShareObserver learns of every change of a share, apart from those of a cut with a net change.
+type ShareObserver interface {
+	Observer
+	// ObserveAnyGrant is called for each grant, whichever regions it concerns.
+	ObserveAnyGrant(account postings.AccountKey)
+}
+
 // SetObserver replaces the observer, which may be nil. It has no effect on the replicated state.
-func (l *Ledger) SetObserver(observer Observer) { l.observer = observer }
+func (l *Ledger) SetObserver(observer ShareObserver) { l.observer = observer }
 
 func (l *Ledger) notifyObserver(record *postings.Record) {
 	if record.Kind == postings.KindGrant {
+		l.observer.ObserveAnyGrant(record.Account)
 		record.VisitChanges(record.Origin, func(region int, amount, _ int64) {
 			if region == l.options.Region && amount > 0 {
 				l.observer.ObserveGrant(record.Account, l.Accounts.GetStoredShare(record.Account, l.Accounts.GetRow(record.Account), region).AddAmount(amount).Clamp())

@@ -82,6 +82,9 @@ type Ticket struct {
 // GetTime returns when the request began to wait.
 func (t Ticket) GetTime() time.Duration { return t.time }
 
+// Precedes reports whether the barrier of t is earlier than that of other.
+func (t Ticket) Precedes(other Ticket) bool { return t.nonce < other.nonce }
+
 // ContinueWait returns t for a retry, whose wait for unreachable peers began with the earlier ticket.
 func (t Ticket) ContinueWait(earlier Ticket) Ticket {
 	return Ticket{nonce: t.nonce, time: earlier.time}
@@ -143,7 +146,7 @@ func (b *Barrier) HasStarted(ticket Ticket) bool { return ticket.nonce <= b.last
 
 // RequestBarrier asks for a barrier, unless one that serves ticket started so recently that its messages may be in flight.
 func (b *Barrier) RequestBarrier(ticket Ticket) {
-	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.turn.Now-max(b.sendTime, ticket.time) >= timing.RemoteResendInterval
+	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.turn.Now >= b.GetResendTime(ticket)
 }
 
 // Flush starts a barrier if one is due, and opens the messages for what cannot wait for a batch.
@@ -273,6 +276,22 @@ func (b *Barrier) IsPending(ticket Ticket) bool {
 		}
 	}
 	return false
+}
+
+// GetLastPassedTicket returns a ticket of the last barrier that every peer has passed.
+func (b *Barrier) GetLastPassedTicket() Ticket {
+	passed := Ticket{nonce: math.MaxUint64}
+	for peer := range b.peers {
+		if peer != b.turn.Region {
+			passed.nonce = min(passed.nonce, b.peers[peer].coveredNonce)
+		}
+	}
+	return passed
+}
+
+// GetResendTime returns when RequestBarrier repeats the barrier of ticket.
+func (b *Barrier) GetResendTime(ticket Ticket) time.Duration {
+	return max(b.sendTime, ticket.time) + timing.RemoteResendInterval
 }
 
 // FindStalledPeer returns a peer that answers, but is not expected to pass the barrier of ticket soon.

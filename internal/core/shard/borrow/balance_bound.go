@@ -1,7 +1,6 @@
 package borrow
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -30,7 +29,7 @@ const (
 // At one instant, this region notes the sum of the shares and the applied cut, and asks each peer by how much its postings
 // beyond that cut can have raised the balance. The sum and these rises bound the balance at that instant.
 type balanceBounds struct {
-	accounts map[postings.AccountKey]*loggedAccount
+	accounts accountMap[loggedAccount]
 	// appliedDebits holds the logged debits of this turn whose arrival is not known yet, by timestamp.
 	appliedDebits map[cut.Timestamp]appliedDebit
 	// answers wait for the debits that spend the last credits.
@@ -83,15 +82,15 @@ type pendingAnswer struct {
 
 // useLog returns the log of an account, or starts it and returns nil.
 func (b *Borrower) useLog(key postings.AccountKey) *activityLog {
-	account := b.bounds.accounts[key]
+	account := b.bounds.accounts.getItem(key)
 	if account == nil {
-		if len(b.bounds.accounts) >= maxLoggedAccounts {
+		if len(b.bounds.accounts.items) >= maxLoggedAccounts {
 			return nil
 		}
 		account = &loggedAccount{startTime: b.turn.Now}
-		b.bounds.accounts[key] = account
+		b.bounds.accounts.addItem(key, account)
 		b.watchAccount(key, b.turn.Now+activityLifetime, func(release func()) {
-			if b.bounds.accounts[key] != account {
+			if b.bounds.accounts.getItem(key) != account {
 				release()
 				return
 			}
@@ -112,20 +111,21 @@ func (b *Borrower) resetLog(account *loggedAccount) {
 // expireLogs ends the logs that are unused or got no watch, and shortens the others.
 func (b *Borrower) expireLogs() {
 	cutoff := b.turn.Now - activityLifetime
-	maps.DeleteFunc(b.bounds.accounts, func(_ postings.AccountKey, account *loggedAccount) bool {
+	for key, account := range b.bounds.accounts.items {
 		if account.releaseWatch == nil {
-			return account.startTime < cutoff
-		}
-		if account.log.dropBefore(cutoff); account.useTime < cutoff {
+			if account.startTime < cutoff {
+				b.bounds.accounts.deleteItem(key)
+			}
+		} else if account.log.dropBefore(cutoff); account.useTime < cutoff {
 			account.releaseWatch()
+			b.bounds.accounts.deleteItem(key)
 		}
-		return account.useTime < cutoff
-	})
+	}
 }
 
 // logActivity takes a confirmed posting of this region.
 func (b *Borrower) logActivity(activity *ledger.Activity) {
-	account := b.bounds.accounts[activity.Account]
+	account := b.bounds.accounts.getItem(activity.Account)
 	if account == nil || account.releaseWatch == nil {
 		return
 	}
@@ -139,13 +139,13 @@ func (b *Borrower) logActivity(activity *ledger.Activity) {
 		return // It is no write of this leader, and another debit may have its timestamp.
 	} else if activity.Change < 0 {
 		b.bounds.appliedDebits[activity.Timestamp] = appliedDebit{account, position}
-	} else if queue := b.queuesByKey[activity.Account]; queue != nil {
+	} else if queue := b.queuesByKey.getItem(activity.Account); queue != nil {
 		b.markDue(queue) // The credit is spent in the next entry.
 	}
 }
 
 func (b *Borrower) logIncomingGrant(key postings.AccountKey) {
-	if account := b.bounds.accounts[key]; account != nil && account.releaseWatch != nil {
+	if account := b.bounds.accounts.getItem(key); account != nil && account.releaseWatch != nil {
 		account.log.addIncomingGrant()
 	}
 }
@@ -247,7 +247,7 @@ func (b *Borrower) ReceiveBalanceQueries(peer int, queries []*wire.BalanceQuery)
 		if len(b.bounds.answers) >= maxLoggedAccounts {
 			return
 		}
-		if queue := b.queuesByKey[key]; queue != nil {
+		if queue := b.queuesByKey.getItem(key); queue != nil {
 			b.markDue(queue)
 		}
 		b.bounds.answers = append(b.bounds.answers, pendingAnswer{peer: peer, query: query, endPosition: b.ledger.History.GetArrivalCount()})
@@ -259,7 +259,7 @@ func (b *Borrower) flushAnswers() {
 	clear(b.bounds.appliedDebits)
 	waiting := b.bounds.answers[:0]
 	for _, answer := range b.bounds.answers {
-		if queue := b.queuesByKey[postings.AccountKey(answer.query.Account)]; queue != nil && !answer.isReviewed {
+		if queue := b.queuesByKey.getItem(postings.AccountKey(answer.query.Account)); queue != nil && !answer.isReviewed {
 			for _, debit := range queue.debits {
 				if debit.state == debitExecuting {
 					answer.lastDebit, answer.proposalCount = debit, debit.proposalCount
@@ -289,7 +289,7 @@ func (b *Borrower) sendAnswer(pending *pendingAnswer) {
 
 // ReceiveBalanceAnswer takes a peer's answer. The last one gives the debits of the query their bound.
 func (b *Borrower) ReceiveBalanceAnswer(peer int, answer *wire.BalanceAnswer) {
-	queue := b.queuesByKey[postings.AccountKey(answer.Account)]
+	queue := b.queuesByKey.getItem(postings.AccountKey(answer.Account))
 	if queue == nil {
 		return
 	}

@@ -70,9 +70,10 @@ func New(options Options) (*Borrower, *Lender, *Placer) {
 	borrower := &Borrower{
 		turn: options.Turn, ledger: options.Ledger, links: options.Links, barrier: options.Barrier,
 		reply: options.Reply, proposeWrite: options.ProposeWrite, watchAccount: options.WatchAccount, expireHolds: options.ExpireHolds,
-		queuesByID: map[string]*debitQueue{}, queuesByKey: map[postings.AccountKey]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
-		bounds: balanceBounds{accounts: map[postings.AccountKey]*loggedAccount{}, appliedDebits: map[cut.Timestamp]appliedDebit{}},
+		queuesByID: map[string]*debitQueue{}, debitsByID: map[debitID]*waitingDebit{},
+		bounds: balanceBounds{appliedDebits: map[cut.Timestamp]appliedDebit{}},
 	}
+	borrower.suspension.queues.OnExpiry = borrower.resumeQueue
 	lender := newLender(borrower, options.Proposer)
 	placer := newPlacer(borrower, lender)
 	borrower.policy, borrower.answerRequest = placer.Policy, lender.answerRequest
@@ -94,10 +95,11 @@ type Borrower struct {
 	// answerRequest is that of the Lender.
 	answerRequest func(peer int, request *wire.BorrowRequest, seen cut.Timestamp)
 
-	// queues is in order of creation, and the maps index it.
+	// queues has those that are not suspended. The maps have all.
 	queues      []*debitQueue
+	suspension  suspension
 	queuesByID  map[string]*debitQueue
-	queuesByKey map[postings.AccountKey]*debitQueue
+	queuesByKey accountMap[debitQueue]
 	due         []*debitQueue
 	debitsByID  map[debitID]*waitingDebit
 	// waitingCount includes the repeats.
@@ -116,6 +118,7 @@ type debitQueue struct {
 	// debits is in ascending order of priority, so the oldest is first, apart from the retries since the last complete review.
 	debits []*waitingDebit
 	reviewState
+	suspensionState
 	// reserve is the sum of the debits that wait for rights, and largestBorrow the largest of those that have responsive lenders.
 	reserve, largestBorrow int64
 	// executingAmount is the sum of the debits in debitExecuting. It may wrap around.
@@ -173,6 +176,8 @@ type waitingDebit struct {
 	bound    balanceBound
 	expiries debitExpiries
 	state    debitState
+	// isBarrierPending is the last result of decideRefusal.
+	isBarrierPending bool
 	// proposalCount counts the changes to debitExecuting.
 	proposalCount int
 	// releaseWatch is set once the requested watch on the account is in effect.
@@ -206,6 +211,9 @@ func (b *Borrower) getView(key postings.AccountKey) rights.View {
 
 // JoinEarlierAttempt reports whether operation repeats a debit that still waits, and if so defers it until that ends.
 func (b *Borrower) JoinEarlierAttempt(operation *call.Operation) bool {
+	if b.queuesByID[operation.Account] == nil { // This lookup is cheaper, and GetReserve repeats it anyway.
+		return false
+	}
 	first := b.debitsByID[debitID{operation.Account, operation.PaymentId}]
 	operation.CrossRegion = operation.CrossRegion || first != nil
 	if first == nil || b.waitingCount >= MaxWaitingDebits {
@@ -236,7 +244,7 @@ func (q *debitQueue) getReserve(amount int64) int64 {
 
 // isBorrowing reports whether a debit waits for the account's rights.
 func (b *Borrower) isBorrowing(key postings.AccountKey) bool {
-	queue := b.queuesByKey[key]
+	queue := b.queuesByKey.getItem(key)
 	return queue != nil && queue.reserve > 0
 }
 
@@ -256,11 +264,12 @@ func (b *Borrower) EnqueueDebit(operation *call.Operation, key postings.AccountK
 		b.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d debits waiting for rights", b.ledger.GetShard(), MaxWaitingDebits)
 		return
 	}
-	queue := b.queuesByKey[key]
+	queue := b.queuesByKey.getItem(key)
 	if queue == nil {
 		queue = &debitQueue{accountID: strings.Clone(operation.Account), key: key, requestTime: b.turn.Now - requestInterval}
 		queue.completeReviewTime = b.turn.Now
-		b.queues, b.queuesByID[queue.accountID], b.queuesByKey[key] = append(b.queues, queue), queue, queue
+		b.queues, b.queuesByID[queue.accountID] = append(b.queues, queue), queue
+		b.queuesByKey.addItem(key, queue)
 	}
 	debit := &waitingDebit{
 		operation: operation, amount: amount, queue: queue, priority: b.ledger.GetClock(), ticket: b.barrier.IssueTicket(),
@@ -310,12 +319,13 @@ func (b *Borrower) DequeueDebit(operation *call.Operation) {
 }
 
 func (b *Borrower) markDue(queue *debitQueue) {
+	b.markChanged(queue)
 	if !queue.isDue {
 		queue.isDue, b.due = true, append(b.due, queue)
 	}
 }
 
-// MarkAllDue makes the next Flush review every queue.
+// MarkAllDue makes the next Flush review every queue for which anything may have changed.
 func (b *Borrower) MarkAllDue(isCatchingUp bool) {
 	// Thousands of debits wait for a net change, which needs the CPU more than their review does.
 	if isCatchingUp && b.turn.Now < b.reviewTime+8*reviewInterval {
@@ -323,13 +333,17 @@ func (b *Borrower) MarkAllDue(isCatchingUp bool) {
 	}
 	b.reviewTime = b.turn.Now + reviewInterval
 	b.expireLogs()
+	b.resumeQueues(isCatchingUp)
 	b.queues = slices.DeleteFunc(b.queues, func(queue *debitQueue) bool {
 		queue.expired.dropBefore(b.turn.Now - priorityLifetime)
 		if len(queue.debits) > 0 {
+			if b.trySuspend(queue) {
+				return true
+			}
 			b.markDue(queue)
 		} else if len(queue.expired.byID) == 0 && b.turn.Now-queue.requestTime >= requestInterval {
 			delete(b.queuesByID, queue.accountID)
-			delete(b.queuesByKey, queue.key)
+			b.queuesByKey.deleteItem(queue.key)
 			return true
 		}
 		return false
@@ -363,11 +377,15 @@ func (b *Borrower) canLend(peer int) bool {
 	return !b.links.IsStalled(peer, 0) && (!b.turn.Cluster.IsClosed(peer) || b.turn.Cluster.IsClosed(b.turn.Region))
 }
 
+func (b *Borrower) hasRecentCut(peer int) bool {
+	return b.links.GetCutAge(peer) <= maxCutGapFactor*b.turn.Tuning.CutInterval
+}
+
 // sumUnresponsiveShares sums the shares in view of the peers whose cuts may have stopped: none has arrived since debit, or neither a
 // cut nor a grant has recently. A debit that needs them must not delay those within the local share.
 func (b *Borrower) sumUnresponsiveShares(debit *waitingDebit, view *rights.View) (sum int64) {
 	for region, share := range view.Shares[:b.turn.RegionCount] {
-		isActive := b.turn.Now < debit.queue.grantDeadline || b.links.GetCutAge(region) <= maxCutGapFactor*b.turn.Tuning.CutInterval
+		isActive := b.turn.Now < debit.queue.grantDeadline || b.hasRecentCut(region)
 		if region != b.turn.Region && (!isActive || b.ledger.History.GetCut().Vector[region] <= debit.arrivalCut[region]) {
 			sum = money.AddSaturating(sum, share)
 		}
@@ -488,7 +506,7 @@ func (b *Borrower) sendRequest(key postings.AccountKey, donor int, amount int64,
 // getReserveAgainst returns the rights that this region keeps from a peer's debit with the given priority: those of
 // its own older debits, and at first of those that expect a credit. The oldest debit of all therefore collects the rights.
 func (b *Borrower) getReserveAgainst(key postings.AccountKey, peer int, priority cut.Timestamp) (reserve int64) {
-	queue := b.queuesByKey[key]
+	queue := b.queuesByKey.getItem(key)
 	if queue == nil {
 		return 0
 	}

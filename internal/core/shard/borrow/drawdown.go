@@ -42,7 +42,8 @@ func (o drawdownObserver) ObserveActivity(activity ledger.Activity) {
 	if activity.Origin == o.borrower.turn.Region && !activity.IsRefused {
 		o.borrower.logActivity(&activity)
 	}
-	if queue := o.borrower.queuesByKey[activity.Account]; queue != nil && !activity.IsRefused {
+	if queue := o.borrower.queuesByKey.getItem(activity.Account); queue != nil && !activity.IsRefused {
+		o.borrower.markChanged(queue)
 		if activity.Origin != o.borrower.turn.Region && activity.Change < 0 {
 			queue.peerDebits -= activity.Change
 		}
@@ -58,8 +59,15 @@ func (o drawdownObserver) ObserveActivity(activity ledger.Activity) {
 func (o drawdownObserver) ObserveGrant(account postings.AccountKey, share int64) {
 	o.Observer.ObserveGrant(account, share)
 	o.borrower.logIncomingGrant(account)
-	if queue := o.borrower.queuesByKey[account]; queue != nil {
+	if queue := o.borrower.queuesByKey.getItem(account); queue != nil {
 		queue.hasNewGrant, queue.grantDeadline = true, o.borrower.turn.Now+grantTimeout
+	}
+}
+
+// ObserveAnyGrant implements ledger.ShareObserver.
+func (o drawdownObserver) ObserveAnyGrant(account postings.AccountKey) {
+	if queue := o.borrower.queuesByKey.getItem(account); queue != nil {
+		o.borrower.markChanged(queue)
 	}
 }
 

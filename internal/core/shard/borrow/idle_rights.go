@@ -10,7 +10,7 @@ import (
 // listRecentActivity returns the entries of the last creditHorizon, after the one that precedes them. It returns none unless a
 // balanceQuery has recently named the account, which is then overdrawn in several regions.
 func (b *Borrower) listRecentActivity(key postings.AccountKey) []activityEntry {
-	account := b.bounds.accounts[key]
+	account := b.bounds.accounts.getItem(key)
 	if account == nil || account.releaseWatch == nil {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (b *Borrower) needsOnlyIdleRights(debit *waitingDebit) bool {
 // getIdleRights bounds the part of the local share that this region's waiting debits have recently left unspent, or cannot spend.
 func (b *Borrower) getIdleRights(key postings.AccountKey) int64 {
 	idle, entries := int64(math.MaxInt64), b.listRecentActivity(key)
-	if queue := b.queuesByKey[key]; queue != nil && len(queue.debits) > 0 {
+	if queue := b.queuesByKey.getItem(key); queue != nil && len(queue.debits) > 0 {
 		for index := 1; index < len(entries); index++ {
 			idle = min(idle, entries[index].share)
 		}

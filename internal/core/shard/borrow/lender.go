@@ -131,7 +131,7 @@ func (l *Lender) finishGrant(applied *grant, result ledger.GrantResult) {
 	if result.Amount > 0 {
 		l.turn.Counters["grants"]++
 	}
-	if queue := l.borrower.queuesByKey[applied.account]; queue != nil {
+	if queue := l.borrower.queuesByKey.getItem(applied.account); queue != nil {
 		l.borrower.markDue(queue)
 	}
 }

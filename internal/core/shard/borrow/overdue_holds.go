@@ -84,7 +84,7 @@ func (b *Borrower) sendExpiryQuery(debit *waitingDebit, peer int) {
 
 // ReceiveExpiryAnswer takes a query for which peer has no hold left.
 func (b *Borrower) ReceiveExpiryAnswer(peer int, answer *wire.ExpiryQuery) {
-	queue := b.queuesByKey[postings.AccountKey(answer.Account)]
+	queue := b.queuesByKey.getItem(postings.AccountKey(answer.Account))
 	if queue == nil {
 		return
 	}

@@ -26,10 +26,11 @@ type peerRequest struct {
 }
 
 func (b *Borrower) recordPeerRequest(peer int, request *wire.BorrowRequest, seen cut.Timestamp) {
-	queue := b.queuesByKey[postings.AccountKey(request.Account)]
+	queue := b.queuesByKey.getItem(postings.AccountKey(request.Account))
 	if queue == nil || request.Priority == barrier.PrefetchPriority {
 		return
 	}
+	b.markChanged(queue)
 	queue.peerRequests = slices.DeleteFunc(queue.peerRequests, func(earlier peerRequest) bool { return earlier.peer == peer })
 	queue.peerRequests = append(queue.peerRequests, peerRequest{peer, proto.CloneOf(request), seen, b.turn.Now})
 	slices.SortFunc(queue.peerRequests, func(first, second peerRequest) int {

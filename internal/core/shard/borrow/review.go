@@ -56,10 +56,12 @@ func (q *debitQueue) appendDebit(debit *waitingDebit) {
 // covers, refuses those that nothing covers, and asks for the rights that the rest need.
 func (b *Borrower) reviewQueue(queue *debitQueue) {
 	pass := b.startReview(queue)
+	queue.isUnchanged = !slices.Contains(pass.view.Reachable[:b.turn.RegionCount], false)
 	pass.local -= b.payRecentDebits(queue, pass.local)
 	if len(queue.debits) <= shortQueueLength+visitsPerArrival*queue.arrivalCount+int((b.turn.Now-queue.completeReviewTime)/visitInterval) {
 		b.reviewAllDebits(queue, &pass)
 	} else {
+		queue.isUnchanged = false
 		b.reviewHeadAndNewDebits(queue, &pass)
 	}
 	if pass.needsQuery {
@@ -155,6 +157,7 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 	debit.operation.ArrivalPosition = b.ledger.History.GetArrivalCount() // It is held back, so it cannot take effect yet.
 	hasOverdueHolds := b.expireOverdueHolds(debit)
 	refusal, isPending := b.decideRefusal(debit, pass.reachable)
+	debit.isBarrierPending = isPending
 	if refusal != pb.Reason_none && !hasOverdueHolds && b.requireWatch(debit) {
 		if b.lowerAmount(debit, refusal) {
 			b.reviewDebit(debit, pass)
@@ -169,6 +172,8 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 		debit.state, queue.reserve = debitBorrowing, queue.reserve+debit.amount
 		if pass.oldestBorrower = cmp.Or(pass.oldestBorrower, debit); queue.reserve <= pass.obtainable-b.sumUnresponsiveShares(debit, &pass.view) {
 			queue.largestBorrow = max(queue.largestBorrow, debit.amount)
+		} else {
+			queue.isUnchanged = false // Any cut may make the lenders responsive.
 		}
 	} else if peer, isStalled := b.barrier.FindStalledPeer(debit.ticket); isStalled {
 		b.DequeueDebit(debit.operation)
