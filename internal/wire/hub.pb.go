@@ -79,7 +79,7 @@ type PulsePart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The config.NodeID of the destination.
 	Node uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	// An encoded Envelope with only credit messages, reports and cuts.
+	// An encoded Envelope with only credit messages, reports, cuts and relayed_lateness.
 	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The destination will answer the pulse that has payload.
 	RequestsAnswer bool `protobuf:"varint,3,opt,name=requests_answer,json=requestsAnswer,proto3" json:"requests_answer,omitempty"`
@@ -193,11 +193,134 @@ func (x *Pulse) GetPayload() []byte {
 	return nil
 }
 
+// RelayedLateness replaces the field lateness of an Envelope in a part.
+type RelayedLateness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Lateness      *Lateness              `protobuf:"bytes,2,opt,name=lateness,proto3" json:"lateness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedLateness) Reset() {
+	*x = RelayedLateness{}
+	mi := &file_internal_wire_hub_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedLateness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedLateness) ProtoMessage() {}
+
+func (x *RelayedLateness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_hub_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedLateness.ProtoReflect.Descriptor instead.
+func (*RelayedLateness) Descriptor() ([]byte, []int) {
+	return file_internal_wire_hub_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RelayedLateness) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *RelayedLateness) GetLateness() *Lateness {
+	if x != nil {
+		return x.Lateness
+	}
+	return nil
+}
+
+// RelayedNotice repeats the newest LeaderNotice of a shard that the sender, which leads the coordinator, knows of.
+type RelayedNotice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Node  uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	// The time since a node received it from the leader.
+	AgeMs         uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedNotice) Reset() {
+	*x = RelayedNotice{}
+	mi := &file_internal_wire_hub_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedNotice) ProtoMessage() {}
+
+func (x *RelayedNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_hub_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedNotice.ProtoReflect.Descriptor instead.
+func (*RelayedNotice) Descriptor() ([]byte, []int) {
+	return file_internal_wire_hub_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RelayedNotice) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RelayedNotice) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RelayedNotice) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *RelayedNotice) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 var File_internal_wire_hub_proto protoreflect.FileDescriptor
 
 const file_internal_wire_hub_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/hub.proto\x12\rescrowdb.wire\"Z\n" +
+	"\x17internal/wire/hub.proto\x12\rescrowdb.wire\x1a\x1einternal/wire/recreation.proto\"Z\n" +
 	"\vPulseAnswer\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12.\n" +
 	"\x05parts\x18\x02 \x03(\v2\x18.escrowdb.wire.PulsePartR\x05parts\"b\n" +
@@ -207,7 +330,15 @@ const file_internal_wire_hub_proto_rawDesc = "" +
 	"\x0frequests_answer\x18\x03 \x01(\bR\x0erequestsAnswer\"D\n" +
 	"\x05Pulse\x12!\n" +
 	"\fanswer_times\x18\x01 \x03(\x03R\vanswerTimes\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayloadB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\apayload\x18\x02 \x01(\fR\apayload\"Z\n" +
+	"\x0fRelayedLateness\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x123\n" +
+	"\blateness\x18\x02 \x01(\v2\x17.escrowdb.wire.LatenessR\blateness\"d\n" +
+	"\rRelayedNotice\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x01(\rR\x05ageMsB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_hub_proto_rawDescOnce sync.Once
@@ -221,19 +352,23 @@ func file_internal_wire_hub_proto_rawDescGZIP() []byte {
 	return file_internal_wire_hub_proto_rawDescData
 }
 
-var file_internal_wire_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_hub_proto_goTypes = []any{
-	(*PulseAnswer)(nil), // 0: escrowdb.wire.PulseAnswer
-	(*PulsePart)(nil),   // 1: escrowdb.wire.PulsePart
-	(*Pulse)(nil),       // 2: escrowdb.wire.Pulse
+	(*PulseAnswer)(nil),     // 0: escrowdb.wire.PulseAnswer
+	(*PulsePart)(nil),       // 1: escrowdb.wire.PulsePart
+	(*Pulse)(nil),           // 2: escrowdb.wire.Pulse
+	(*RelayedLateness)(nil), // 3: escrowdb.wire.RelayedLateness
+	(*RelayedNotice)(nil),   // 4: escrowdb.wire.RelayedNotice
+	(*Lateness)(nil),        // 5: escrowdb.wire.Lateness
 }
 var file_internal_wire_hub_proto_depIdxs = []int32{
 	1, // 0: escrowdb.wire.PulseAnswer.parts:type_name -> escrowdb.wire.PulsePart
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: escrowdb.wire.RelayedLateness.lateness:type_name -> escrowdb.wire.Lateness
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_hub_proto_init() }
@@ -241,13 +376,14 @@ func file_internal_wire_hub_proto_init() {
 	if File_internal_wire_hub_proto != nil {
 		return
 	}
+	file_internal_wire_recreation_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_hub_proto_rawDesc), len(file_internal_wire_hub_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

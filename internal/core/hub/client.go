@@ -31,6 +31,14 @@ type Participant interface {
 	RepeatMessages()
 }
 
+// LatenessTable holds the reports of the region's nodes.
+type LatenessTable interface {
+	// GetLateness returns the last report of node, or nil.
+	GetLateness(node config.NodeID) *wire.Lateness
+	// TakeReport returns this node's report unless the node to has been sent it.
+	TakeReport(to config.NodeID) *wire.Lateness
+}
+
 // Client sends the answers of a node's leaders, one for each pulse. It sends their parts directly before cluster version 6, and
 // in a region with so few nodes that all exchange Raft messages anyway.
 type Client struct {
@@ -51,11 +59,11 @@ type Client struct {
 	destinations []config.NodeID
 }
 
-// NewClient returns a Client that has sent nothing. getLateness returns the last report of a node of the region, or nil.
-func NewClient(environment Environment, messages *outbox.Outbox, getLateness func(node config.NodeID) *wire.Lateness) *Client {
+// NewClient returns a Client that has sent nothing.
+func NewClient(environment Environment, messages *outbox.Outbox, lateness LatenessTable) *Client {
 	return &Client{
 		turn: environment, outbox: messages, hub: environment.Node, envelopes: map[config.NodeID]*wire.Envelope{},
-		selector: selector{turn: environment, getLateness: getLateness}, getDirectEnvelope: messages.GetLeaderEnvelope,
+		selector: selector{turn: environment, lateness: lateness}, getDirectEnvelope: messages.GetLeaderEnvelope,
 	}
 }
 
@@ -183,6 +191,10 @@ func (c *Client) takeParts() []*wire.PulsePart {
 	parts := make([]*wire.PulsePart, len(c.destinations))
 	for index, node := range c.destinations {
 		envelope := c.envelopes[node]
+		// A leader compares its lateness with the others' before it hands over.
+		if report := c.selector.lateness.TakeReport(node); report != nil && node != c.turn.Node {
+			envelope.RelayedLateness = []*wire.RelayedLateness{{Node: uint32(c.turn.Node), Lateness: report}}
+		}
 		parts[index] = &wire.PulsePart{
 			Node: uint32(node), Payload: wire.Marshal(envelope),
 			RequestsAnswer: len(envelope.CreditRounds)+len(envelope.CreditBatches)+len(envelope.CutBatches) > 0,

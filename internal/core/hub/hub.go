@@ -9,7 +9,6 @@
 package hub
 
 import (
-	"math"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -80,7 +79,7 @@ func (h *Hub) ReceiveAnswer(from config.NodeID, answer *wire.PulseAnswer) {
 		pulse.AnswerTimes = append(pulse.AnswerTimes, answer.SendTime)
 	}
 	for _, part := range answer.Parts {
-		if node := config.NodeID(part.Node); part.Node <= math.MaxUint16 && node.Region() == h.turn.Region && h.turn.Cluster.GetNode(node) != nil {
+		if node, found := h.turn.FindRegionNode(part.Node); found {
 			target := h.getMember(node)
 			pulse := h.openPulse(target)
 			pulse.Payload, target.requestsAnswer = append(pulse.Payload, part.Payload...), target.requestsAnswer || part.RequestsAnswer

@@ -61,7 +61,7 @@ func startTestRegion(t *testing.T, shardCount int) *testRegion {
 		}
 		node.ClusterVersion, node.outbox = version.V6, outbox.New(outbox.NewEnvironment(node.Context), node)
 		node.hub = New(NewEnvironment(node.Context), node.outbox)
-		node.client = NewClient(NewEnvironment(node.Context), node.outbox, func(id config.NodeID) *wire.Lateness { return r.lateness[id] })
+		node.client = NewClient(NewEnvironment(node.Context), node.outbox, r)
 		r.nodes = append(r.nodes, node)
 	}
 	for _, leader := range r.nodes[0].Leaders[:shardCount] {
@@ -70,6 +70,9 @@ func startTestRegion(t *testing.T, shardCount int) *testRegion {
 	r.runFor(100 * time.Millisecond)
 	return r
 }
+
+func (r *testRegion) GetLateness(node config.NodeID) *wire.Lateness { return r.lateness[node] }
+func (r *testRegion) TakeReport(config.NodeID) *wire.Lateness       { return nil }
 
 func (r *testRegion) getCoordinator() *testNode {
 	return r.nodes[r.nodes[0].Leaders[len(r.leaders)].Node.Index()]

@@ -8,7 +8,6 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/turn"
-	"woodhaven.example/escrowdb/internal/wire"
 )
 
 const (
@@ -20,8 +19,8 @@ const (
 
 // selector chooses a node's hub. All nodes rank the candidates alike, so they choose the same one unless their views differ.
 type selector struct {
-	turn        Environment
-	getLateness func(node config.NodeID) *wire.Lateness
+	turn     Environment
+	lateness LatenessTable
 	// suspects lists the hubs that have acknowledged nothing since they timed out, in the order in which they are probed.
 	suspects   []config.NodeID
 	probeTimer timing.Timer
@@ -91,7 +90,7 @@ func (s *selector) computePenalty(node config.NodeID) (penalty int) {
 	if slices.ContainsFunc(s.turn.Leaders[:s.turn.ShardCount], func(leader turn.Leader) bool { return leader.Term != 0 && leader.Node == node }) {
 		penalty += leaderPenalty
 	}
-	if s.getLateness(node).GetIsSlow() {
+	if s.lateness.GetLateness(node).GetIsSlow() {
 		penalty += slowPenalty
 	}
 	if slices.Contains(s.suspects, node) {

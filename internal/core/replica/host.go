@@ -381,7 +381,7 @@ func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) 
 	}
 	if !bulk {
 		h.WallTime.FillEnvelope(to, envelope, h.Now)
-		envelope.Lateness = h.groupNode.takeReport(to)
+		envelope.Lateness = h.groupNode.TakeReport(to)
 	}
 	envelope.CanLead = h.header.canLead
 	if !h.verifier.check.IsAwaitingAnswer(to) {

@@ -59,8 +59,8 @@ func (t *latenessTable) updateReport() {
 	}
 }
 
-// takeReport returns the report for a live envelope to a node, or nil.
-func (t *latenessTable) takeReport(to config.NodeID) *wire.Lateness {
+// TakeReport returns the report for a live envelope to a node, or nil.
+func (t *latenessTable) TakeReport(to config.NodeID) *wire.Lateness {
 	if to.Region() != t.topology.Region || t.topology.ClusterVersion < version.V6 || t.sent[to] == t.own {
 		return nil
 	}

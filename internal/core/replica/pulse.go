@@ -18,7 +18,7 @@ type pulses struct {
 
 func (h *Host) newPulses() pulses {
 	environment := hub.NewEnvironment(h.Context)
-	return pulses{hub: hub.New(environment, h.outbox), client: hub.NewClient(environment, h.outbox, h.groupNode.GetLateness)}
+	return pulses{hub: hub.New(environment, h.outbox), client: hub.NewClient(environment, h.outbox, h.groupNode)}
 }
 
 // receivePulses takes the answers and the pulses in an envelope from a node of this region.
@@ -34,6 +34,11 @@ func (h *Host) receivePulses(from config.NodeID, envelope *wire.Envelope) {
 		}
 		h.pulses.client.ObservePulse(from, pulse)
 		h.dispatchLeaderMessages(&parts)
+		for _, relayed := range parts.RelayedLateness {
+			if node, found := h.FindRegionNode(relayed.Node); found {
+				h.groupNode.received[node] = relayed.Lateness
+			}
+		}
 		for shard := range h.shards {
 			if leader := h.findShardLeader(uint32(shard)); leader != nil {
 				leader.ObservePulse()

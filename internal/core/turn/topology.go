@@ -46,6 +46,12 @@ func (t *Topology) IsShardGroup(group int) bool { return t.Cluster.IsShardGroup(
 // IsGateway reports whether a node is a gateway in the current configuration.
 func (t *Topology) IsGateway(node config.NodeID) bool { return t.Cluster.IsGateway(node) }
 
+// FindRegionNode converts a node's ID in a message, and reports whether that is a known node of this region.
+func (t *Topology) FindRegionNode(encoded uint32) (node config.NodeID, found bool) {
+	node = config.NodeID(encoded)
+	return node, uint32(node) == encoded && node.Region() == t.Region && t.Cluster.GetNode(node) != nil
+}
+
 // GetShard returns the shard of an account.
 func (t *Topology) GetShard(accountID string) int { return ids.GetShard(accountID, t.ShardCount) }
 
@@ -60,3 +66,6 @@ func (t *Topology) GetOwner(id string) int {
 func (t *Topology) GetNoticeInterval() time.Duration {
 	return 500 * time.Millisecond * time.Duration(t.Cluster.Regions[t.Region].GetIdleScale())
 }
+
+// GetNoticeLifetime returns how long after its last notice a group counts as having a leader.
+func (t *Topology) GetNoticeLifetime() time.Duration { return 3 * t.GetNoticeInterval() }
