@@ -246,76 +246,6 @@ func (x *RelayedLateness) GetLateness() *Lateness {
 	return nil
 }
 
-// RelayedNotice repeats the newest LeaderNotice of a shard that the sender, which leads the coordinator, knows of.
-type RelayedNotice struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Node  uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
-	// The time since a node received it from the leader.
-	AgeMs         uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayedNotice) Reset() {
-	*x = RelayedNotice{}
-	mi := &file_internal_wire_hub_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayedNotice) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayedNotice) ProtoMessage() {}
-
-func (x *RelayedNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_hub_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayedNotice.ProtoReflect.Descriptor instead.
-func (*RelayedNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_hub_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *RelayedNotice) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *RelayedNotice) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *RelayedNotice) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *RelayedNotice) GetAgeMs() uint32 {
-	if x != nil {
-		return x.AgeMs
-	}
-	return 0
-}
-
 var File_internal_wire_hub_proto protoreflect.FileDescriptor
 
 const file_internal_wire_hub_proto_rawDesc = "" +
@@ -333,12 +263,7 @@ const file_internal_wire_hub_proto_rawDesc = "" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"Z\n" +
 	"\x0fRelayedLateness\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x123\n" +
-	"\blateness\x18\x02 \x01(\v2\x17.escrowdb.wire.LatenessR\blateness\"d\n" +
-	"\rRelayedNotice\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\rR\x05ageMsB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\blateness\x18\x02 \x01(\v2\x17.escrowdb.wire.LatenessR\blatenessB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_hub_proto_rawDescOnce sync.Once
@@ -352,18 +277,17 @@ func file_internal_wire_hub_proto_rawDescGZIP() []byte {
 	return file_internal_wire_hub_proto_rawDescData
 }
 
-var file_internal_wire_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_hub_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_hub_proto_goTypes = []any{
 	(*PulseAnswer)(nil),     // 0: escrowdb.wire.PulseAnswer
 	(*PulsePart)(nil),       // 1: escrowdb.wire.PulsePart
 	(*Pulse)(nil),           // 2: escrowdb.wire.Pulse
 	(*RelayedLateness)(nil), // 3: escrowdb.wire.RelayedLateness
-	(*RelayedNotice)(nil),   // 4: escrowdb.wire.RelayedNotice
-	(*Lateness)(nil),        // 5: escrowdb.wire.Lateness
+	(*Lateness)(nil),        // 4: escrowdb.wire.Lateness
 }
 var file_internal_wire_hub_proto_depIdxs = []int32{
 	1, // 0: escrowdb.wire.PulseAnswer.parts:type_name -> escrowdb.wire.PulsePart
-	5, // 1: escrowdb.wire.RelayedLateness.lateness:type_name -> escrowdb.wire.Lateness
+	4, // 1: escrowdb.wire.RelayedLateness.lateness:type_name -> escrowdb.wire.Lateness
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -383,7 +307,7 @@ func file_internal_wire_hub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_hub_proto_rawDesc), len(file_internal_wire_hub_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,7 +103,6 @@ type Envelope struct {
 	PulseAnswers    []*PulseAnswer     `protobuf:"bytes,180,rep,name=pulse_answers,json=pulseAnswers,proto3" json:"pulse_answers,omitempty"`
 	Pulses          []*Pulse           `protobuf:"bytes,181,rep,name=pulses,proto3" json:"pulses,omitempty"`
 	RelayedLateness []*RelayedLateness `protobuf:"bytes,183,rep,name=relayed_lateness,json=relayedLateness,proto3" json:"relayed_lateness,omitempty"`
-	RelayedNotices  []*RelayedNotice   `protobuf:"bytes,184,rep,name=relayed_notices,json=relayedNotices,proto3" json:"relayed_notices,omitempty"`
 	// The sender's turn.Pacing.Saturation, by which the receiver delays the reads that it sends it. Cluster version 6.
 	SaturationPercent uint32           `protobuf:"varint,182,opt,name=saturation_percent,json=saturationPercent,proto3" json:"saturation_percent,omitempty"`
 	RegionMessages    []*RegionMessage `protobuf:"bytes,12,rep,name=region_messages,json=regionMessages,proto3" json:"region_messages,omitempty"`
@@ -325,13 +324,6 @@ func (x *Envelope) GetPulses() []*Pulse {
 func (x *Envelope) GetRelayedLateness() []*RelayedLateness {
 	if x != nil {
 		return x.RelayedLateness
-	}
-	return nil
-}
-
-func (x *Envelope) GetRelayedNotices() []*RelayedNotice {
-	if x != nil {
-		return x.RelayedNotices
 	}
 	return nil
 }
@@ -4164,7 +4156,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xc0\x18\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xf8\x17\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -4190,8 +4182,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"cutBatches\x12@\n" +
 	"\rpulse_answers\x18\xb4\x01 \x03(\v2\x1a.escrowdb.wire.PulseAnswerR\fpulseAnswers\x12-\n" +
 	"\x06pulses\x18\xb5\x01 \x03(\v2\x14.escrowdb.wire.PulseR\x06pulses\x12J\n" +
-	"\x10relayed_lateness\x18\xb7\x01 \x03(\v2\x1e.escrowdb.wire.RelayedLatenessR\x0frelayedLateness\x12F\n" +
-	"\x0frelayed_notices\x18\xb8\x01 \x03(\v2\x1c.escrowdb.wire.RelayedNoticeR\x0erelayedNotices\x12.\n" +
+	"\x10relayed_lateness\x18\xb7\x01 \x03(\v2\x1e.escrowdb.wire.RelayedLatenessR\x0frelayedLateness\x12.\n" +
 	"\x12saturation_percent\x18\xb6\x01 \x01(\rR\x11saturationPercent\x12E\n" +
 	"\x0fregion_messages\x18\f \x03(\v2\x1c.escrowdb.wire.RegionMessageR\x0eregionMessages\x12:\n" +
 	"\flog_requests\x18\r \x03(\v2\x17.escrowdb.wire.LogChunkR\vlogRequests\x126\n" +
@@ -4620,20 +4611,19 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*PulseAnswer)(nil),           // 46: escrowdb.wire.PulseAnswer
 	(*Pulse)(nil),                 // 47: escrowdb.wire.Pulse
 	(*RelayedLateness)(nil),       // 48: escrowdb.wire.RelayedLateness
-	(*RelayedNotice)(nil),         // 49: escrowdb.wire.RelayedNotice
-	(*PlacementSummary)(nil),      // 50: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 51: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 52: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 53: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 54: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 55: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 56: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 57: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 58: escrowdb.wire.Request
-	(*Response)(nil),              // 59: escrowdb.wire.Response
-	(*Cursor)(nil),                // 60: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 61: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 62: escrowdb.wire.WitnessRecord
+	(*PlacementSummary)(nil),      // 49: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 50: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 51: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 52: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 53: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 54: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 55: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 56: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 57: escrowdb.wire.Request
+	(*Response)(nil),              // 58: escrowdb.wire.Response
+	(*Cursor)(nil),                // 59: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 60: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 61: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	44, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -4654,76 +4644,75 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	46, // 15: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
 	47, // 16: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
 	48, // 17: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
-	49, // 18: escrowdb.wire.Envelope.relayed_notices:type_name -> escrowdb.wire.RelayedNotice
-	30, // 19: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
-	13, // 20: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
-	13, // 21: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	40, // 22: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	41, // 23: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	42, // 24: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
-	9,  // 25: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	50, // 26: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	50, // 27: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	51, // 28: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	52, // 29: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
-	8,  // 30: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
-	18, // 31: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
-	18, // 32: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
-	14, // 33: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	36, // 34: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	53, // 35: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	54, // 36: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	6,  // 37: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	5,  // 38: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	4,  // 39: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	55, // 40: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	56, // 41: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	12, // 42: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
-	11, // 43: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	57, // 44: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	17, // 45: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	57, // 46: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	16, // 47: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	15, // 48: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
-	0,  // 49: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	58, // 50: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	20, // 51: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	59, // 52: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	20, // 53: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	60, // 54: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	60, // 55: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	61, // 56: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	28, // 57: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	61, // 58: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	61, // 59: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	34, // 60: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	37, // 61: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	38, // 62: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	39, // 63: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	19, // 64: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	21, // 65: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	32, // 66: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	33, // 67: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	31, // 68: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
-	31, // 69: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
-	37, // 70: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	60, // 71: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	35, // 72: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	43, // 73: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
-	60, // 74: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	60, // 75: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	60, // 76: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	60, // 77: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	35, // 78: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	60, // 79: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	44, // 80: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	62, // 81: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	62, // 82: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	30, // 18: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
+	13, // 19: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
+	13, // 20: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
+	40, // 21: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	41, // 22: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	42, // 23: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	9,  // 24: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
+	49, // 25: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	49, // 26: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	50, // 27: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	51, // 28: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	8,  // 29: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
+	18, // 30: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
+	18, // 31: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
+	14, // 32: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
+	36, // 33: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	52, // 34: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	53, // 35: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	6,  // 36: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	5,  // 37: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	4,  // 38: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	54, // 39: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	55, // 40: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	12, // 41: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
+	11, // 42: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	56, // 43: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	17, // 44: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	56, // 45: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	16, // 46: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	15, // 47: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 48: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	57, // 49: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	20, // 50: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	58, // 51: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	20, // 52: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	59, // 53: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	59, // 54: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	60, // 55: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	28, // 56: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	60, // 57: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	60, // 58: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	34, // 59: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	37, // 60: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	38, // 61: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	39, // 62: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	19, // 63: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	21, // 64: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	32, // 65: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	33, // 66: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	31, // 67: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
+	31, // 68: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
+	37, // 69: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	59, // 70: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	35, // 71: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	43, // 72: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	59, // 73: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	59, // 74: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	59, // 75: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	59, // 76: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	35, // 77: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	59, // 78: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	44, // 79: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	61, // 80: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	61, // 81: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

@@ -51,20 +51,6 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RelayedNotices) > 0 {
-		for iNdEx := len(m.RelayedNotices) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.RelayedNotices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xb
-			i--
-			dAtA[i] = 0xc2
-		}
-	}
 	if len(m.RelayedLateness) > 0 {
 		for iNdEx := len(m.RelayedLateness) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RelayedLateness[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4069,12 +4055,6 @@ func (m *Envelope) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.RelayedNotices) > 0 {
-		for _, e := range m.RelayedNotices {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6991,40 +6971,6 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RelayedLateness = append(m.RelayedLateness, &RelayedLateness{})
 			if err := m.RelayedLateness[len(m.RelayedLateness)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 184:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayedNotices", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RelayedNotices = append(m.RelayedNotices, &RelayedNotice{})
-			if err := m.RelayedNotices[len(m.RelayedNotices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -16318,40 +16264,6 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RelayedLateness = append(m.RelayedLateness, &RelayedLateness{})
 			if err := m.RelayedLateness[len(m.RelayedLateness)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 184:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayedNotices", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RelayedNotices = append(m.RelayedNotices, &RelayedNotice{})
-			if err := m.RelayedNotices[len(m.RelayedNotices)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -46,7 +46,7 @@ type leaderState struct {
 	reported    bool
 	proposing   bool
 	proposeTime time.Duration
-	announcer   outbox.Announcer
+	noticeTime  time.Duration
 	pacingEnd   time.Duration
 	// shards is indexed by shard. reviewTimer limits the search for those that lack a cut or owe a report.
 	shards      []shardState
@@ -172,7 +172,7 @@ func (c *Replica) Flush() {
 	if leader == nil {
 		return
 	}
-	c.outbox.AnnounceLeadership(c.turn.GetCoordinatorGroup(), leader.group.GetTerm(), &leader.announcer)
+	c.outbox.AnnounceLeadership(c.turn.GetCoordinatorGroup(), leader.group.GetTerm(), &leader.noticeTime)
 	elapsed := c.turn.Now - leader.proposeTime
 	if leader.reviewTimer.TryFire(c.turn.Now, cutResendInterval/2) {
 		leader.reported = leader.reported || elapsed >= idleCutInterval

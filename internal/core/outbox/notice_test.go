@@ -15,7 +15,7 @@ import (
 func TestNoticesReachAllNodesAtOnceAndThenInTurn(t *testing.T) {
 	const nodeCount = 195
 	context := turn.NewContext(configtest.NewCluster(65, nodeCount, 3, "us"), 0, turn.Tuning{}, nil, slog.New(slog.DiscardHandler))
-	messages, announcer := New(NewEnvironment(context), nil), new(Announcer)
+	messages, noticeTime := New(NewEnvironment(context), nil), new(time.Duration)
 	countNotices := func() (counts []int, total int) {
 		for index := range nodeCount {
 			count := len(messages.GetEnvelope(config.NewNodeID(0, index), false).LeaderNotices)
@@ -23,12 +23,12 @@ func TestNoticesReachAllNodesAtOnceAndThenInTurn(t *testing.T) {
 		}
 		return counts, total
 	}
-	messages.AnnounceLeadership(0, 1, announcer)
+	messages.AnnounceLeadership(0, 1, noticeTime)
 	counts, previousTotal := countNotices()
 	require.NotContains(t, counts, 0)
 	for context.Now < context.GetNoticeInterval() {
 		context.Now += 5 * time.Millisecond
-		messages.AnnounceLeadership(0, 1, announcer)
+		messages.AnnounceLeadership(0, 1, noticeTime)
 		var total int
 		counts, total = countNotices()
 		require.LessOrEqual(t, total-previousTotal, 1)

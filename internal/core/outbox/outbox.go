@@ -300,5 +300,23 @@ func (o *Outbox) updateSpacing() {
 	o.spacing, o.used = min(o.spacing, maxSpacing), o.used[:0]
 }
 
+// AnnounceLeadership tells the region's nodes who leads a group: all at once if *noticeTime is 0, and then one after another,
+// each once per notice interval. Repeating them all at once would stall the leader of a large region.
+func (o *Outbox) AnnounceLeadership(group int, term uint64, noticeTime *time.Duration) {
+	nodes := o.turn.Cluster.Regions[o.turn.Region].Nodes
+	step := o.turn.GetNoticeInterval() / time.Duration(len(nodes))
+	endSlot, count := int(o.turn.Now/step)+1, len(nodes)
+	if *noticeTime != 0 {
+		count = min(count, endSlot-int(*noticeTime/step))
+	}
+	*noticeTime = time.Duration(endSlot) * step
+	for offset := range count {
+		if index := (endSlot + len(nodes) - offset) % len(nodes); nodes[index].IsServing() {
+			envelope := o.GetEnvelope(config.NewNodeID(o.turn.Region, index), false)
+			envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: o.turn.Cluster.GetGroupNumber(group), Term: term})
+		}
+	}
+}
+
 // GetSpacing returns the least time between two messages to a node of the region.
 func (o *Outbox) GetSpacing() time.Duration { return o.spacing }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/shard"
@@ -29,12 +27,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 	h.exchangeNodeReports(from, envelope)
 	h.receiveFingerprints(from, envelope.Fingerprints)
 	for _, notice := range envelope.LeaderNotices {
-		h.observeLeader(from, notice, h.Now)
-	}
-	for _, relayed := range envelope.RelayedNotices {
-		if node, found := h.FindRegionNode(relayed.Node); found && node != h.Node && relayed.Term != 0 {
-			h.observeLeader(node, &wire.LeaderNotice{Group: relayed.Group, Term: relayed.Term}, h.Now-time.Duration(relayed.AgeMs)*time.Millisecond)
-		}
+		h.observeLeader(from, notice)
 	}
 	h.router.ObserveEnvelope(from)
 	h.router.ReceiveReplies(envelope.Replies)
@@ -110,7 +103,7 @@ func (h *Host) dispatchRaft(from config.NodeID, envelope *wire.Envelope) {
 	}
 }
 
-func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice, noticeTime time.Duration) {
+func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 	if notice.Term == 0 {
 		h.answerNoticeRequest(node, notice)
 		return
@@ -121,10 +114,7 @@ func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice, noti
 	}
 	h.verifier.observeLeaderNotice(group, notice)
 	previous := h.Leaders[group]
-	if notice.Term == previous.Term {
-		noticeTime = max(noticeTime, previous.NoticeTime)
-	}
-	if h.Leaders[group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: noticeTime}); notice.Term > previous.Term {
+	if h.Leaders[group] = (turn.Leader{Node: node, Term: notice.Term, NoticeTime: h.Now}); notice.Term > previous.Term {
 		if h.IsShardGroup(group) {
 			h.LeaderVersion++
 		}

@@ -82,7 +82,7 @@ type Leader struct {
 	durableCalls map[callKey]bool
 	// proposed lists the writes that are not applied yet.
 	proposed   []*call.Operation
-	announcer  outbox.Announcer
+	noticeTime time.Duration
 	sweepTimer timing.Timer
 	hasEnded   bool
 	// isCommittingPulse is set by ObservePulse.
@@ -227,7 +227,7 @@ func (l *Leader) sweepWaiters() {
 }
 
 func (l *Leader) flush() {
-	l.outbox.AnnounceLeadership(l.shard, l.group.GetTerm(), &l.announcer)
+	l.outbox.AnnounceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
 	l.creditBarrier.Flush()
 	l.borrower.Flush()
 	l.serveQueuedWrites()

@@ -66,6 +66,3 @@ func (t *Topology) GetOwner(id string) int {
 func (t *Topology) GetNoticeInterval() time.Duration {
 	return 500 * time.Millisecond * time.Duration(t.Cluster.Regions[t.Region].GetIdleScale())
 }
-
-// GetNoticeLifetime returns how long after its last notice a group counts as having a leader.
-func (t *Topology) GetNoticeLifetime() time.Duration { return 3 * t.GetNoticeInterval() }

@@ -61,5 +61,5 @@ func (c *Context) SetTickWait(wait time.Duration) { c.TickWait = wait }
 
 // HasLeader reports whether the leader of a group has sent a notice recently.
 func (c *Context) HasLeader(group int) bool {
-	return c.Leaders[group].Term != 0 && c.Now-c.Leaders[group].NoticeTime < c.GetNoticeLifetime()
+	return c.Leaders[group].Term != 0 && c.Now-c.Leaders[group].NoticeTime < 3*c.GetNoticeInterval()
 }
