@@ -89,9 +89,10 @@ func (h *Hub) ReceiveAnswer(from config.NodeID, answer *wire.PulseAnswer) {
 
 // Flush sends the pulse if that is due.
 func (h *Hub) Flush() {
-	delay := h.turn.Tuning.PulseInterval
+	// A saturated hub would stall, and lose its leaders to the next node, which they would saturate too.
+	delay := time.Duration((1 + h.turn.Saturation/2) * float64(h.turn.Tuning.PulseInterval))
 	if h.awaitedCount > 0 {
-		delay = h.turn.getPulseTimeout()
+		delay = max(delay, h.turn.getPulseTimeout())
 	}
 	if len(h.pending) == 0 || !h.turn.IsDue(h.pulseTime+delay) {
 		return

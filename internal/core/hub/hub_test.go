@@ -177,6 +177,15 @@ func TestLeaderHasOnePacketEachWayPerInterval(t *testing.T) {
 	}
 }
 
+func TestSaturatedHubOrLeaderSlowsThePulses(t *testing.T) {
+	r := startTestRegion(t, 4)
+	r.getCoordinator().Saturation = 1
+	require.Equal(t, 12*time.Millisecond, r.runFor(time.Second)+testStep)
+	r.getCoordinator().Saturation, r.leaders[0].Saturation = 0, 1
+	require.Equal(t, 16*time.Millisecond, r.runFor(time.Second)+testStep)
+	require.Len(t, r.listHubs(), 1)
+}
+
 func TestIdleRegionSendsNothing(t *testing.T) {
 	r := startTestRegion(t, 4)
 	r.isLoaded = false
