@@ -14,6 +14,9 @@ import (
 // That halves their packets, and is still within the pulse's timeout.
 const saturatedRoundCount = 5
 
+// longDirectInterval is the Tuning.DirectInterval above which a small region shortens it.
+const longDirectInterval = 50 * time.Millisecond
+
 // EnvelopeGetter returns the envelope to the leader of a group of this region, or nil if none is known.
 type EnvelopeGetter = func(group int) *wire.Envelope
 
@@ -95,8 +98,11 @@ func (c *Client) Flush(participants []Participant) {
 	}
 	switch {
 	case !slices.ContainsFunc(participants, Participant.NeedsAnswer):
-	case c.turn.ClusterVersion < version.V6 || c.isRegionSmall():
-		c.sendDirectly(participants)
+	case c.isRegionSmall():
+		// The shards of a node share its packets, so a long interval would only save Raft rounds.
+		c.sendDirectly(participants, min(c.turn.Tuning.DirectInterval, max(longDirectInterval, c.turn.Tuning.DirectInterval*3/5)))
+	case c.turn.ClusterVersion < version.V6:
+		c.sendDirectly(participants, c.turn.Tuning.DirectInterval)
 	case c.isAnswerDue(participants):
 		c.sendAnswer(participants)
 	}
@@ -113,9 +119,9 @@ func (c *Client) isRegionSmall() bool {
 }
 
 // sendDirectly sends replies at once, since no pulse aligns the leaders' intervals.
-func (c *Client) sendDirectly(participants []Participant) {
+func (c *Client) sendDirectly(participants []Participant, interval time.Duration) {
 	fillMessages := Participant.FillReplies
-	if c.turn.IsDue(c.answerTime + c.turn.Tuning.DirectInterval) {
+	if c.turn.IsDue(c.answerTime + interval) {
 		fillMessages, c.answerTime, c.pulseTime = Participant.FillAnswer, c.turn.Now, 0
 	}
 	for _, participant := range participants {
