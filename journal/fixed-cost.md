@@ -90,7 +90,7 @@ The model's healthy machines have little jitter, so it underrates the faster of 
 | With | 6.1, 5.5, 5.8 | 16.1, 12.0, 13.8 | 1,371 to 1,385 | 328 to 331 |
 
 In a fourth pair, the p99 was 67 ms without and 2.4 s with deferral, and the leader changed or stalled; the cause was not isolated.
-So deferral buys 3 to 8% of a leader's core for about 0.6 ms. **It applies only from 60% utilization,** where a queue costs more. With that rule, the table's last row had 0.897 and 0.904 on a later commit.
+So deferral buys 3 to 8% of a leader's core for about 0.6 ms. **It applies only on a saturated leader,** where a queue costs more. With that rule, the table's last row had 0.897 and 0.904 on a later commit.
 
 | Variant, with one shard and 12 gateways at a slow share of 0.25 | `on_time_share` |
 | --- | --- |

@@ -87,20 +87,20 @@ escrowsim --workload peak --faults= --single-core --charge-cpu --accounts 300000
 ```
 
 A temporary patch gave both builds the same slow and fast machines, and counted the messages by kind. Cells list two or three seeds. "Before" is the parent of the hub's commit, or `e14079b0` where marked with a dagger.
-"After" also has the other changes of that day, one of which took about 150 Raft messages/s from a leader. Times are in ms, and messages per second, without clients.
+"After" also has the other changes of that day, one of which [defers appends](fixed-cost.md#rounds-for-the-slower-follower). In the rows with 6 gateways and with 2 regions it did so at any load, and otherwise only on a saturated leader. Times are in ms, and messages per second, without clients.
 
 | Load | | `on_time_share` | Read p50 / p99 | Leader's messages | Follower's | Hub's |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 SDK client per region | Before† | 0.987, 0.988, 0.988 | 64 / 82 | 880 to 980 | 1,140 | |
-| | After | 0.987, 0.988 | 37 / 55 | 910; 1,090 before that other change | 440 | 1,170 |
+| | After | 0.987, 0.988 | 37 / 55 | 1,050 | 440 | 1,180 |
 | 12 gateways | Before | 0.936, 0.955 | 63 / 97 | 2,650 | 1,260 | |
-| | After | 0.943, 0.965 | 63 / 110 | 2,490 | 420 | 1,170 |
+| | After | 0.948, 0.968 | 63 / 109 | 2,520 | 400 | 1,150 |
 | 6 gateways, 40,000/s | Before† | 0.984, 0.980 | 58 / 77 | 2,510 | 1,380 | |
 | | After | 0.981, 0.968 | 49 / 90 | 2,510 | 450 | 1,260 |
 | 16 SDK clients | Before | 0.759, 0.799 | 86 / 177 | 940 | 1,120 | |
-| | After | **0.646, 0.734** | 83 / 260 | 860 | 410 | 1,050 |
+| | After | **0.662, 0.740** | 82 / 240, 481 | 890 | 410 | 1,100 |
 | The same, 40,000/s | Before | 0.939, 0.929 | 72 / 104 | 1,030 | 1,200 | |
-| | After | **0.897, 0.902** | 56 / 97 | 910 | 420 | 1,180 |
+| | After | **0.898, 0.903** | 56 / 98 | 960 | 430 | 1,160 |
 | 2 regions, 30,000/s | Before | 0.993 | 53 / 70 | 970 | 960 | |
 | | After | 0.993 | 31 / 42 | 790 | 460 | 1,250 |
 | 32 shards on 96 nodes, one region, 120,000/s | Before† | 1.000 | 143 / 163 | 670 | 1,360 | |
@@ -146,7 +146,7 @@ One run each, of seed 1, unless a cell says otherwise.
 
 ## What stands in the way
 
-- **Sixteen SDK clients are 3 to 11 points worse.** The leader has no more messages than before. Neither shorter rounds, nor sending at every cut, nor splitting other regions' batches over several entries changed it, and the cause is not known.
+- **Sixteen SDK clients are 3 to 10 points worse.** The leader has no more messages than before. Neither shorter rounds, nor sending at every cut, nor splitting other regions' batches over several entries changed it, and the cause is not known.
   The splitting did raise the gateways' 0.943 to 0.961 in one run.
 - **Reads through gateways take 49 to 63 ms,** because the model's leaders are then 70 to 80% busy, and slow their rounds and pulses to keep payments on time.
 - **A borrow takes its round trip plus 180 ms.** It needs a cut in each region, which are 50 ms apart, about six pulses, and up to 30 ms of spacing for its request. Cuts every 20 ms with a spacing of 10 ms gained 24 ms in five regions, for 90 more messages per leader.

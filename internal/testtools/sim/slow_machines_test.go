@@ -78,9 +78,17 @@ func TestSlowLeaderHandsOverWithinTwoSeconds(t *testing.T) {
 			require.NotContains(t, run.listLeaders(), slowed)
 			movedCount := run.sumCounter("leadership_handovers") - handoverCount
 			require.LessOrEqual(t, movedCount, uint64(3))
-			run.runLoad(6 * time.Second)
+			// The stalls are random, so their share of these 6 s can be far from 0.3.
+			const sampleCount = 3000
+			stalledCount := 0
+			for range sampleCount {
+				if run.runLoad(6 * time.Second / sampleCount); slowed.pausedUntil > run.now {
+					stalledCount++
+				}
+			}
+			t.Logf("stalled: %d of %d samples, reported: %.3f", stalledCount, sampleCount, slowed.getStatus().GetLateShare())
 			require.True(t, slowed.getStatus().GetSlow())
-			require.InDelta(t, 0.3, slowed.getStatus().GetLateShare(), 0.1)
+			require.InDelta(t, float64(stalledCount)/sampleCount, slowed.getStatus().GetLateShare(), 0.1)
 			require.Equal(t, handoverCount+movedCount, run.sumCounter("leadership_handovers"), "leadership must not return")
 			run.finishRun()
 			require.Greater(t, run.getLocalShare(run.loadStart, startTime), 0.99, "the region must not be overloaded before the slowdown")
