@@ -47,11 +47,11 @@ func (s *Replica) runLedgerWork() {
 	}
 }
 
-// runFoldStep is a background.Step. No balance waits for it, since an account is folded when it is read.
+// runFoldStep is a background.Step. No balance waits for it, since an account is folded when it is read. One step per tick is enough:
+// more would raise a lightly loaded leader to the budget's utilization while its payments are still behind.
 func (s *Replica) runFoldStep() (hasMore bool) {
 	if s.Files.IsCurrent() && s.Accounts.IsFolding() && s.turn.Err == nil {
 		s.turn.RecordFailure(s.Files.RunBackgroundWork())
-		return s.Accounts.IsFolding()
 	}
 	return false
 }
