@@ -68,9 +68,41 @@ On 60 one-core machines with 40 million accounts at 60,000/s, after 600 s. The s
 Only 17 batches were overdue. The five shards whose leaders' machines averaged at most 50% busy had 0.92 to 0.94 in those 5 s, and the others 0.39 to 0.92.
 So I was wrong to prefer the column of 6 ns: the leaders lack the CPU for the bytes.
 
+## What a heal costs besides its bytes
+
+In the run on 60 machines, the first second had the highest p99, before most bytes had arrived, and the 4th was as bad as the 3rd, after the last. So the transfer cannot be the only cause.
+The padded net change of the reproduction, 23 MB each way between two regions with 5 million accounts, gave this profile of a leader on a core of its own. It took about 0.25 s of CPU per second before the heal.
+
+| Milliseconds of CPU that the first 5 s added, in two runs on a loaded machine | Small pages | Huge pages |
+| --- | --- | --- |
+| All | About 1,000 | About 540 |
+| Folding in the background, at one step per tick | 287 | 229 |
+| Folding the accounts that are read | 83 | 76 |
+| The archive's mirror, which had a backlog only in the first run | 189 | 7 |
+| Sending, to the peer and both followers | About 65 | About 75 |
+| Encoding, receiving and staging the net change | 103 | 35 |
+
+Three changes followed. **None was measured by `on_time_share`**: on three cores of a loaded machine, that varied more between two runs of one build than between the builds.
+
+| Change | Gain by itself |
+| --- | --- |
+| The fold is a step of the backfill's budget | A leader that is 60% busy gives it 5% of its time. One step per tick took up to 11% here, and more on a slower core. |
+| The mirror and the next seal wait while net changes are absorbed, for up to 6 s | The archive's 189 ms fell to 15 ms. |
+| While a region echoes no [UDP probe](refusal-after-heal.md#half-a-second-by-probes), it gets statuses only at the shard's replicas, and no probe through a relay | A leader reconnects to 6 of 24 remote nodes in the simulator, not to all 24. |
+
+- Every node to which a leader has had a message within 5 s is being dialed, so all those handshakes fall into the heal's first second. With nine nodes per region and one peer, that second cost an idle leader
+  about 25 ms more than the others before, and about 15 ms after, in one run each. That partition was too short to end the connections of the start, and three regions showed no gain within the noise.
+- Suppressing the relays' probes alone left 9 to 16 links, opened between the first echo and the first direct message. The probes now wait 0.7 s for that.
+- Without a limit of one step per tick, the fold filled a leader that was 25% busy up to 52%, and took twice as much of the first 5 s as before. So the limit stayed.
+- The placement of ordinary accounts' rights and the backfill wait for the fold, which can now take over 10 s on a busy machine.
+
 ## Not done
 
 A leader still sends its net change to each peer, and each received byte to both followers: about 85 MB in `ap`. Followers could send the net changes, and receive
-them for each other so that Raft entries only name the bytes. That would leave the leader 23 MB. Neither was built, nor were the copies of each byte reduced.
+them for each other so that Raft entries only name the bytes. That would leave the leader 23 MB. It was designed, and not built:
 
-Each heal also causes TLS handshakes, 80 ms of the leader's CPU in the reproduction.
+- It saves sending, marshalling and their garbage. That is about 150 of the 540 ms above, and more where the network is tunnelled on the node's core.
+- Followers of two regions have no standby connection, so the first byte would arrive two round trips later, up to 0.5 s of the 5. Keeping those connections warm costs a follower about 50 packets/s.
+- Forwarding from one follower to the other needs no new connection. But it saves only 23 MB, and makes every commit depend on the follower that forwards.
+
+The tail is still staged in one burst, of about 4 MB in `ap`. And the debits that must borrow are late until the net changes are applied, which alone keeps the first 3 s at the partition's 0.97.
