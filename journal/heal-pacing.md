@@ -86,8 +86,8 @@ Three changes followed. **None was measured by `on_time_share`**: on three cores
 
 | Change | Gain by itself |
 | --- | --- |
-| The fold is a step of the backfill's budget | A leader that is 60% busy gives it 5% of its time. One step per tick took up to 11% here, and more on a slower core. |
-| The mirror and the next seal wait while net changes are absorbed, for up to 6 s | The archive's 189 ms fell to 15 ms. |
+| The fold is a step of the backfill's budget | By the budget's rule, a leader that is 60% busy gives it 5% of its time. One step per tick took up to 11% here, and more on a slower core. |
+| The mirror and the next seal wait while net changes are absorbed, for up to 6 s | The archive took 15 ms in one run without the mirror, against 189 ms. |
 | While a region echoes no [UDP probe](refusal-after-heal.md#half-a-second-by-probes), it gets statuses only at the shard's replicas, and no probe through a relay | A leader reconnects to 6 of 24 remote nodes in the simulator, not to all 24. |
 
 - Every node to which a leader has had a message within 5 s is being dialed, so all those handshakes fall into the heal's first second. With nine nodes per region and one peer, that second cost an idle leader
@@ -101,8 +101,8 @@ Three changes followed. **None was measured by `on_time_share`**: on three cores
 A leader still sends its net change to each peer, and each received byte to both followers: about 85 MB in `ap`. Followers could send the net changes, and receive
 them for each other so that Raft entries only name the bytes. That would leave the leader 23 MB. It was designed, and not built:
 
-- It saves sending, marshalling and their garbage. That is about 150 of the 540 ms above, and more where the network is tunnelled on the node's core.
+- It saves sending, marshalling and their garbage. That is roughly 130 of the 540 ms above, and more where the network is tunnelled on the node's core.
 - Followers of two regions have no standby connection, so the first byte would arrive two round trips later, up to 0.5 s of the 5. Keeping those connections warm costs a follower about 50 packets/s.
 - Forwarding from one follower to the other needs no new connection. But it saves only 23 MB, and makes every commit depend on the follower that forwards.
 
-The tail is still staged in one burst, of about 4 MB in `ap`. And the debits that must borrow are late until the net changes are applied, which alone keeps the first 3 s at the partition's 0.97.
+The tail is still staged in one burst, of about 4 MB in `ap`. And the debits that must borrow are late until the net changes are applied, so the first 3 s can hardly exceed the partition's 0.97.

@@ -22,7 +22,7 @@ Not built: a limit on the sender's window by delay. It would bound the queue, bu
 
 - **A slowdown of 0.55 s counted as a narrow link** in the simulator, which costs a minute on a relay, or 3 s of lag. A lag now has to persist for another 0.2 s. The real runs below precede that.
 - **A trial after 15 s** put the p99 of a 20 s run at 1.7 s. Each detection costs about 2 s of slow borrows.
-- **Draining only from a lag of 512 KiB** gave a worst lag of 6.2 s in the simulator, against 4.1 s. It now starts as soon as 3 s of the stream would make a net change.
+- **Draining only from a lag of 512 KiB** gave a worst lag of 6.2 s in the simulator, against 4.1 s, or 4.6 s with the confirmation. It now starts as soon as 3 s of the stream would make a net change.
 - **A return from a relay that was narrow too** resent the lag into the origin's full link, and the lag reached 10 s. Such a stream now drains at once.
 
 ## Results
