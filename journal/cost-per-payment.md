@@ -78,9 +78,9 @@ The rate also depends on the shared disk, which the first pair shows. The simula
 - **A commit is three requests to this disk:** the data, the inode and a flush. The file system is ext4 without a journal, and the profile shows it writing the inode during each synchronous write, probably for the
   modification time. That is 3.5 of the 12.4 points of the log's writes. A file system with a journal was not measured.
 
-## The write-ahead log's second write: not changed
+## The write-ahead log's second write: the designs
 
-A frame overwrites only [filler](bugs/k16-damaged-last-frame.md), so that an unwritten sector proves that the frame was never durable. These designs were reasoned about, and none was built.
+A frame overwrites only [filler](bugs/k16-damaged-last-frame.md), so that an unwritten sector proves that the frame was never durable. The third design was [built later](write-once-log.md).
 
 | Design | Assessment |
 | --- | --- |
@@ -90,3 +90,87 @@ A frame overwrites only [filler](bugs/k16-damaged-last-frame.md), so that an unw
 | Write the filler without `O_DSYNC`, and sync once | As safe, but it keeps the bytes. With `dd`, 16 MiB took 20 to 41 ms (median 25) instead of 25 to 58 ms (median 35). |
 
 That the filler causes the [lower rate of `bulk`](cost-of-the-fixes.md) is still unconfirmed, since the disk was shared with other work.
+
+## The second pass: page walks, cache misses and stalls
+
+The method is the same, on four cores of a machine with a load average of 50 to 300. Figures in pairs are from simultaneous clusters, which here also ran `bulk`: its rates then mean little, but its
+CPU time per payment is comparable. Pairs of one variant still differed by up to 5%, so a smaller gain is known only from a profile.
+
+A leader of 3,000,000 accounts at 14,000 writes/s and as many reads spent 5% of its time on finding the accounts of reads. That is 1.8 µs for three dependent loads, or **600 ns per cache miss**: in a virtual
+machine, each also misses the TLB, and walks two page tables.
+
+| Change | Measured with | Before | After |
+| --- | --- | --- | --- |
+| The heap on transparent huge pages | `bulk`, three shards, µs per payment | 10.3, 10.4 | 8.9, 9.0 |
+| | A prototype in `peak` at 14,000/s: the leader's share of a core | 37.3, 36.9% | 35.0, 33.8% |
+| Reads are prefetched, a write reuses the keys of its prefetch, and a bitmap precedes the set of deferred writes | `peak` at 14,000/s, µs per payment | 33.7, 36.4 | 30.2, 35.0 |
+| Of that, reusing the keys and copying postings less | Instructions per applied transfer, by callgrind | 5,890 | 5,370 |
+| A leader prefetches its lookups of random IDs; calls and responses share allocations | `bulk --random-id-share 1`, 64 MiB of local history, µs per payment | 14.6, 15.0 | 14.1, 14.3 |
+| Of that, decoding an envelope into slots | `BenchmarkDecodeEnvelope`, 32 calls and 32 replies: µs, allocations | 50, 206 | 28 to 31, 39 |
+| | `peak` at 4,000/s through two gateways, µs per payment, one pair | 172 | 176: no gain at that rate |
+| The filter of archived IDs is searched for 32 keys at once | `BenchmarkCompactIndexMiss`, two runs, µs per absent ID | 1.07 to 1.36 | 0.70 to 0.90 |
+| A fingerprint prefetches its key slots | `BenchmarkComputeFingerprint`, ms | 0.80 to 1.07 | 0.55 to 0.58 |
+| [The write-ahead log writes each byte once](write-once-log.md) | `bulk`, disk bytes per payment on three replicas | 947, 974 | 662, 671 |
+
+The runtime has no option for huge pages, so the node allocates a large object, advises it, and frees it. **The cost:** on this virtual machine, whose host backs memory on demand, the first touch of a huge page
+stalls for 5 to 7 ms. That happened 0 to 4 times in 25 s of steady load, and up to 5 times a second while the heap grew. The earlier [rejection of huge pages](single-machine-performance.md#throughput) feared that
+stall, and a later trial covered only 25 MB of the heap. A machine that is short of free memory may also compact it in the fault, which was not measured.
+
+### Against `74d0812`
+
+This includes unrelated changes of the same day. One region has three one-core nodes, and the generator has the fourth core.
+
+| | `74d0812` | Now |
+| --- | --- | --- |
+| `peak` at 14,000/s, simultaneous: µs per payment | 60.5, 59.9 | 34.3, 34.6 |
+| `bulk` with random IDs, simultaneous: µs per payment | 18.5, 18.7 | 13.9, 14.7 |
+| `bulk`, three shards, alternating: thousand payments/s | 251, 239, 263 | 317, 184\*, 312 |
+| µs per payment; p99 in ms | 9.1, 9.5, 8.9; 476, 544, 612 | 7.0, 8.5\*, 7.3; 207, 2,047\*, 192 |
+| `bulk`, one shard, alternating: thousand payments/s | 260, 99\*, 186 | 267, 21\*, 156 |
+| µs per payment | 7.5, 11.3\*, 8.6 | 6.1, 89.5\*, 8.1 |
+
+In the starred runs, other programs had exhausted the machine's memory, and the disk stalled for seconds. With three shards the generator's core is now about 90% busy and the nodes' 77%. So 312,000 to 317,000/s, which is 2.7 times the
+115,000/s that TigerBeetle had on another day, is not the nodes' limit. With one shard, the leader's core is.
+
+### Stalls
+
+A stall is a run of over 2 ms of consecutive samples of one cause, in `perf record` at 4 kHz. It is CPU time, so other programs add nothing. The node had two regions, 3,000,000 accounts and an archive in a directory. One run each.
+
+| A leader's stalls: number, longest in ms | Before: 25,000/s for 20 s | After: 20,000/s for 25 s |
+| --- | --- | --- |
+| Storing another region's mirror | 123, 8.0 | 0 |
+| Garbage collection: marking | 25, 5.3 | 25, 5.8 |
+| Sweeping | 14, 4.0 | 10, 4.5 |
+| Applying entries and serving calls | 14, 2.8 | 1, 2.3 |
+| Reading the archive | 2, 2.8 | 1, 3.8 |
+| Share of the time | 2.3% | 0.5% |
+
+The mirror went to a shard's first replica, which is its preferred leader. It now goes to a follower, which has those stalls instead, and which the quorum hides. Half of their time is the creation of files on ext4 without a journal.
+A gateway at 6,000 requests/s had one collection and three sweeps above 2 ms in 15 s. No table growth or index build of a leader reached 2 ms. In a saturated `bulk`, applying a cut takes up to 6 ms.
+
+### Limits, and what stands in the way
+
+A replica in `bulk` needs 2.3 µs per payment. By estimate, the limit is 0.5 µs: five overlapped cache misses of 35 ns, 220 bytes that are copied, checksummed and encrypted about five times, and 1,000 instructions.
+
+| Share of such a node, % | | What remains |
+| --- | --- | --- |
+| Applying writes and credits | 37 | 5,000 instructions per transfer, in functions of which none has 10% of them. Only a second apply path for plain transfers would halve that. |
+| Of it, prefetching | 9 | An account's slot, row and ID are three dependent misses |
+| The kernel | 18 | Mostly the disk |
+| The leader's calls and replies | 13 | |
+| The client API | 7 | |
+| The archive, audits and the index | 9 | |
+| Garbage collection | 4 | A request and its response are 1 KB, since their messages have about 30 and 40 fields. Reusing them needs a rule of ownership from the API to the leader. |
+
+With random IDs, a leader still decodes about 60 entries in each run of the filter. A block format with a skip offset would halve that.
+
+**The tail of `bulk`** is in the client: in a run with five regions, 2.54 of the 2.61 s of the p99. A node rejects writes once its queue passes 200 ms, or a leader's 500 ms. The SDK then shrinks its window, and sends the newest
+calls first, so in a closed loop the rejected ones wait until the window has reopened. `74d0812` rejects too. The rules were not changed.
+
+### What failed
+
+| Attempt | Result |
+| --- | --- |
+| Profile-guided optimization, from the profiles of `bulk`, `peak`, gRPC and JSON | 8.5 and 8.6 µs without it in `bulk`, and 8.8 and 9.5 with it; 40.0 and 40.1 in `peak`. It also recompiles every dependency. |
+| `PREFETCHT0` in assembly instead of loads | `BenchmarkApplyTransfers` on small pages: 820 to 1,040 ns before, and 980 to 1,190 after. `bulk` differed by +2, -16 and -3%, and remote postings by nothing clear. |
+| Wrong guess: garbage collection is what makes payments late | It takes 2 to 3% of a leader's CPU time, in stalls that cover 0.5% of the time |

@@ -24,7 +24,7 @@ The report of a member that is uncertain too, or has lost its disk, does not cou
 | Part 1 alone, and a quarantine | A device that leaves garbage in a power loss would cost an intact disk, or several at once. |
 | Acknowledge only after a second write | It doubles the time of every commit. |
 
-**Cost.** Every byte of the log is written twice, the first time in the background. A segment that grows needs one more sync per 256 KiB. Together with the other fixes, `bulk` [lost 12%](../cost-of-the-fixes.md). Earlier releases read filler as unwritten blocks.
+**Cost.** [Until cluster version 6](../write-once-log.md), every byte of the log is written twice, the first time in the background. A segment that grows needs one more sync per 256 KiB. Together with the other fixes, `bulk` [lost 12%](../cost-of-the-fixes.md). Earlier releases read filler as unwritten blocks.
 A write that the device loses whole leaves filler. That is a rollback, which only a witness exposes.
 
 `salvage` reports such a frame too. At first it also did so for the zeros that a return to `d572b19` leaves (`salvage-reports-false-loss-after-downgrade`, found by a model that did not write the code), so that needs version 5 too.
