@@ -107,7 +107,7 @@ func newClusterCommand() *cobra.Command {
 			return s.forEachRegion(func(region int) error { return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit)) })
 		}),
 		newAddCommand(), newReplaceCommand(), newDrainCommand(), newRemoveCommand(), newRestartCommand(), newUpgradeCommand(),
-		newArchiveCommand(), newClusterHistoryCommand(),
+		newArchiveCommand(), newClusterHistoryCommand(), newSplitShardsCommand(),
 	)
 	return command
 }

@@ -80,6 +80,9 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 			state += ", withdrawn"
 			problems.addRow(result.Name, "the gateway fails its health checks, so that clients prefer the others: "+cause)
 		}
+		if splitState := result.status.GetSplitState(); splitState != "" {
+			state += ", split " + splitState
+		}
 		if result.status.GetClosed() {
 			state += ", closed"
 			problems.addRow(result.Name, fmt.Sprintf("region %s is closed after a restore: run `escrowdb replay`, then `escrowdb open %[1]s`", result.Region))

@@ -147,8 +147,10 @@ type Envelope struct {
 	RelayFrame *RelayFrame `protobuf:"bytes,120,opt,name=relay_frame,json=relayFrame,proto3" json:"relay_frame,omitempty"`
 	// The least time between two envelopes with calls from the receiver, which is a gateway. Cluster version 6.
 	BatchIntervalUs uint32 `protobuf:"varint,29,opt,name=batch_interval_us,json=batchIntervalUs,proto3" json:"batch_interval_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Within a region: the shard count to which the envelope's shard numbers refer, or 0 for the initial one. Cluster version 6.
+	ShardCount    uint32 `protobuf:"varint,200,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -541,6 +543,13 @@ func (x *Envelope) GetRelayFrame() *RelayFrame {
 func (x *Envelope) GetBatchIntervalUs() uint32 {
 	if x != nil {
 		return x.BatchIntervalUs
+	}
+	return 0
+}
+
+func (x *Envelope) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
 	}
 	return 0
 }
@@ -1693,8 +1702,10 @@ type MirrorChunk struct {
 	IsStored bool `protobuf:"varint,9,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
 	// Set in a reply: how long the request waited for the store.
 	StoreMilliseconds uint32 `protobuf:"varint,10,opt,name=store_milliseconds,json=storeMilliseconds,proto3" json:"store_milliseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The ancestor that has uploaded the segment, if the shard has not. Cluster version 6.
+	UploaderShard *uint32 `protobuf:"varint,20,opt,name=uploader_shard,json=uploaderShard,proto3,oneof" json:"uploader_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirrorChunk) Reset() {
@@ -1793,6 +1804,13 @@ func (x *MirrorChunk) GetIsStored() bool {
 func (x *MirrorChunk) GetStoreMilliseconds() uint32 {
 	if x != nil {
 		return x.StoreMilliseconds
+	}
+	return 0
+}
+
+func (x *MirrorChunk) GetUploaderShard() uint32 {
+	if x != nil && x.UploaderShard != nil {
+		return *x.UploaderShard
 	}
 	return 0
 }
@@ -2675,9 +2693,11 @@ type ShardReport struct {
 	SummaryTimestamps []uint64 `protobuf:"varint,14,rep,packed,name=summary_timestamps,json=summaryTimestamps,proto3" json:"summary_timestamps,omitempty"`
 	// By origin: the highest timestamp that the next cut should cover, if the shard has staged more than one cut should apply, or 0.
 	// Cluster version 5.
-	ApplyLimits   []uint64 `protobuf:"varint,15,rep,packed,name=apply_limits,json=applyLimits,proto3" json:"apply_limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ApplyLimits []uint64 `protobuf:"varint,15,rep,packed,name=apply_limits,json=applyLimits,proto3" json:"apply_limits,omitempty"`
+	// Set while the shard is ready for the next step of a split. Cluster version 6.
+	SplitReadiness *SplitReadiness `protobuf:"bytes,200,opt,name=split_readiness,json=splitReadiness,proto3" json:"split_readiness,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2783,6 +2803,13 @@ func (x *ShardReport) GetSummaryTimestamps() []uint64 {
 func (x *ShardReport) GetApplyLimits() []uint64 {
 	if x != nil {
 		return x.ApplyLimits
+	}
+	return nil
+}
+
+func (x *ShardReport) GetSplitReadiness() *SplitReadiness {
+	if x != nil {
+		return x.SplitReadiness
 	}
 	return nil
 }
@@ -2927,6 +2954,8 @@ type RegionMessage struct {
 	// Cluster version 6. An answer is its query, and says that no such hold is left.
 	ExpiryQueries []*ExpiryQuery `protobuf:"bytes,30,rep,name=expiry_queries,json=expiryQueries,proto3" json:"expiry_queries,omitempty"`
 	ExpiryAnswers []*ExpiryQuery `protobuf:"bytes,31,rep,name=expiry_answers,json=expiryAnswers,proto3" json:"expiry_answers,omitempty"`
+	// That of from_region, or 0 for the initial one. Cluster version 6.
+	ShardCount    uint32 `protobuf:"varint,200,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3078,6 +3107,13 @@ func (x *RegionMessage) GetExpiryAnswers() []*ExpiryQuery {
 		return x.ExpiryAnswers
 	}
 	return nil
+}
+
+func (x *RegionMessage) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 // ExpiryQuery asks the receiver to expire an account's overdue holds with a deadline up to cutoff, ahead of its paced expiry.
@@ -4152,11 +4188,66 @@ func (x *Coverage) GetMissingUntil() uint64 {
 	return 0
 }
 
+// SplitReadiness says that a majority of the child's replicas have caught up.
+type SplitReadiness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the leader's configuration.
+	MembershipVersion uint64 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	// The shard is paused at its applied cut, and all its credits are committed.
+	IsDrained     bool `protobuf:"varint,2,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitReadiness) Reset() {
+	*x = SplitReadiness{}
+	mi := &file_internal_wire_peer_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitReadiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitReadiness) ProtoMessage() {}
+
+func (x *SplitReadiness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitReadiness.ProtoReflect.Descriptor instead.
+func (*SplitReadiness) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *SplitReadiness) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
+func (x *SplitReadiness) GetIsDrained() bool {
+	if x != nil {
+		return x.IsDrained
+	}
+	return false
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\xf8\x17\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x9a\x18\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -4217,7 +4308,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x11proxied_envelopes\x18\x1b \x03(\v2\x1e.escrowdb.wire.ProxiedEnvelopeR\x10proxiedEnvelopes\x12:\n" +
 	"\vrelay_frame\x18x \x01(\v2\x19.escrowdb.wire.RelayFrameR\n" +
 	"relayFrame\x12*\n" +
-	"\x11batch_interval_us\x18\x1d \x01(\rR\x0fbatchIntervalUs\"\x80\x01\n" +
+	"\x11batch_interval_us\x18\x1d \x01(\rR\x0fbatchIntervalUs\x12 \n" +
+	"\vshard_count\x18\xc8\x01 \x01(\rR\n" +
+	"shardCount\"\x80\x01\n" +
 	"\rGatewayReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x1d\n" +
@@ -4319,7 +4412,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05chunk\x18\x06 \x01(\v2\x1a.escrowdb.wire.StreamChunkR\x05chunk\x127\n" +
 	"\achecked\x18\a \x01(\v2\x1d.escrowdb.wire.SegmentObjectsR\achecked\x12=\n" +
 	"\ffilter_chunk\x18\b \x01(\v2\x1a.escrowdb.wire.FilterChunkR\vfilterChunk\x12=\n" +
-	"\fmirror_chunk\x18\t \x01(\v2\x1a.escrowdb.wire.MirrorChunkR\vmirrorChunkJ\x04\b\x05\x10\x06\"\xf3\x02\n" +
+	"\fmirror_chunk\x18\t \x01(\v2\x1a.escrowdb.wire.MirrorChunkR\vmirrorChunkJ\x04\b\x05\x10\x06\"\xb2\x03\n" +
 	"\vMirrorChunk\x129\n" +
 	"\x06action\x18\x01 \x01(\x0e2!.escrowdb.wire.MirrorChunk.ActionR\x06action\x12\x19\n" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x16\n" +
@@ -4331,11 +4424,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04data\x18\b \x01(\fR\x04data\x12\x1b\n" +
 	"\tis_stored\x18\t \x01(\bR\bisStored\x12-\n" +
 	"\x12store_milliseconds\x18\n" +
-	" \x01(\rR\x11storeMilliseconds\"(\n" +
+	" \x01(\rR\x11storeMilliseconds\x12*\n" +
+	"\x0euploader_shard\x18\x14 \x01(\rH\x00R\ruploaderShard\x88\x01\x01\"(\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
-	"\x05WRITE\x10\x02\"\xa6\x01\n" +
+	"\x05WRITE\x10\x02B\x11\n" +
+	"\x0f_uploader_shard\"\xa6\x01\n" +
 	"\vFilterChunk\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x12\n" +
@@ -4411,7 +4506,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bto_shard\x18\x02 \x01(\rR\atoShard\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\xc0\x03\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\"\x89\x04\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x06R\x06closed\x12\x14\n" +
@@ -4423,14 +4518,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x12staged_net_changes\x18\b \x03(\v2$.escrowdb.wire.StagedNetChangeReportR\x10stagedNetChanges\x12)\n" +
 	"\x10requests_discard\x18\t \x01(\bR\x0frequestsDiscard\x12-\n" +
 	"\x12summary_timestamps\x18\x0e \x03(\x04R\x11summaryTimestamps\x12!\n" +
-	"\fapply_limits\x18\x0f \x03(\x04R\vapplyLimits\"q\n" +
+	"\fapply_limits\x18\x0f \x03(\x04R\vapplyLimits\x12G\n" +
+	"\x0fsplit_readiness\x18\xc8\x01 \x01(\v2\x1d.escrowdb.wire.SplitReadinessR\x0esplitReadiness\"q\n" +
 	"\x15StagedNetChangeReport\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12*\n" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\xe9\x06\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\x8b\a\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -4450,7 +4546,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0fbalance_queries\x18\x15 \x03(\v2\x1b.escrowdb.wire.BalanceQueryR\x0ebalanceQueries\x12E\n" +
 	"\x0fbalance_answers\x18\x16 \x03(\v2\x1c.escrowdb.wire.BalanceAnswerR\x0ebalanceAnswers\x12A\n" +
 	"\x0eexpiry_queries\x18\x1e \x03(\v2\x1a.escrowdb.wire.ExpiryQueryR\rexpiryQueries\x12A\n" +
-	"\x0eexpiry_answers\x18\x1f \x03(\v2\x1a.escrowdb.wire.ExpiryQueryR\rexpiryAnswersJ\x04\b\x0f\x10\x10\"W\n" +
+	"\x0eexpiry_answers\x18\x1f \x03(\v2\x1a.escrowdb.wire.ExpiryQueryR\rexpiryAnswers\x12 \n" +
+	"\vshard_count\x18\xc8\x01 \x01(\rR\n" +
+	"shardCountJ\x04\b\x0f\x10\x10\"W\n" +
 	"\vExpiryQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x16\n" +
@@ -4545,7 +4643,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bCoverage\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x06R\x03cut\x12#\n" +
 	"\rmissing_after\x18\x02 \x01(\x06R\fmissingAfter\x12#\n" +
-	"\rmissing_until\x18\x03 \x01(\x06R\fmissingUntilB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\rmissing_until\x18\x03 \x01(\x06R\fmissingUntil\"^\n" +
+	"\x0eSplitReadiness\x12-\n" +
+	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x1d\n" +
+	"\n" +
+	"is_drained\x18\x02 \x01(\bR\tisDrainedB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -4560,7 +4662,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
@@ -4606,29 +4708,30 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*WitnessAnswer)(nil),         // 41: escrowdb.wire.WitnessAnswer
 	(*RollbackNotice)(nil),        // 42: escrowdb.wire.RollbackNotice
 	(*Coverage)(nil),              // 43: escrowdb.wire.Coverage
-	(*DiskPosition)(nil),          // 44: escrowdb.wire.DiskPosition
-	(*Lateness)(nil),              // 45: escrowdb.wire.Lateness
-	(*PulseAnswer)(nil),           // 46: escrowdb.wire.PulseAnswer
-	(*Pulse)(nil),                 // 47: escrowdb.wire.Pulse
-	(*RelayedLateness)(nil),       // 48: escrowdb.wire.RelayedLateness
-	(*PlacementSummary)(nil),      // 49: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 50: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 51: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 52: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 53: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 54: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 55: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 56: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 57: escrowdb.wire.Request
-	(*Response)(nil),              // 58: escrowdb.wire.Response
-	(*Cursor)(nil),                // 59: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 60: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 61: escrowdb.wire.WitnessRecord
+	(*SplitReadiness)(nil),        // 44: escrowdb.wire.SplitReadiness
+	(*DiskPosition)(nil),          // 45: escrowdb.wire.DiskPosition
+	(*Lateness)(nil),              // 46: escrowdb.wire.Lateness
+	(*PulseAnswer)(nil),           // 47: escrowdb.wire.PulseAnswer
+	(*Pulse)(nil),                 // 48: escrowdb.wire.Pulse
+	(*RelayedLateness)(nil),       // 49: escrowdb.wire.RelayedLateness
+	(*PlacementSummary)(nil),      // 50: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 51: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 52: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 53: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 54: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 55: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 56: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 57: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 58: escrowdb.wire.Request
+	(*Response)(nil),              // 59: escrowdb.wire.Response
+	(*Cursor)(nil),                // 60: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 61: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 62: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	44, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	45, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	7,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	45, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	46, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
 	2,  // 3: escrowdb.wire.Envelope.gateway_report:type_name -> escrowdb.wire.GatewayReport
 	3,  // 4: escrowdb.wire.Envelope.withdrawal_lease:type_name -> escrowdb.wire.WithdrawalLease
 	10, // 5: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
@@ -4641,9 +4744,9 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	26, // 12: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
 	27, // 13: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
 	29, // 14: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	46, // 15: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
-	47, // 16: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
-	48, // 17: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
+	47, // 15: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
+	48, // 16: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
+	49, // 17: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
 	30, // 18: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	13, // 19: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	13, // 20: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
@@ -4651,68 +4754,69 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	41, // 22: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
 	42, // 23: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
 	9,  // 24: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	49, // 25: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	49, // 26: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	50, // 27: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	51, // 28: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	50, // 25: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	50, // 26: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	51, // 27: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	52, // 28: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
 	8,  // 29: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
 	18, // 30: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
 	18, // 31: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	14, // 32: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
 	36, // 33: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	52, // 34: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	53, // 35: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	53, // 34: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	54, // 35: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
 	6,  // 36: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
 	5,  // 37: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
 	4,  // 38: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	54, // 39: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	55, // 40: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	55, // 39: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	56, // 40: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
 	12, // 41: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
 	11, // 42: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	56, // 43: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	57, // 43: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
 	17, // 44: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	56, // 45: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	57, // 45: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
 	16, // 46: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
 	15, // 47: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
 	0,  // 48: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	57, // 49: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	58, // 49: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
 	20, // 50: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	58, // 51: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	59, // 51: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
 	20, // 52: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	59, // 53: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	59, // 54: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	60, // 55: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	60, // 53: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	60, // 54: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	61, // 55: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
 	28, // 56: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	60, // 57: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	60, // 58: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	34, // 59: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	37, // 60: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	38, // 61: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	39, // 62: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	19, // 63: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	21, // 64: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	32, // 65: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	33, // 66: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	31, // 67: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
-	31, // 68: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
-	37, // 69: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	59, // 70: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	35, // 71: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	43, // 72: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
-	59, // 73: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	59, // 74: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	59, // 75: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	59, // 76: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	35, // 77: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	59, // 78: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	44, // 79: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	61, // 80: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	61, // 81: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	44, // 57: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
+	61, // 58: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	61, // 59: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	34, // 60: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	37, // 61: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	38, // 62: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	39, // 63: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	19, // 64: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	21, // 65: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	32, // 66: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	33, // 67: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	31, // 68: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
+	31, // 69: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
+	37, // 70: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	60, // 71: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	35, // 72: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	43, // 73: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	60, // 74: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	60, // 75: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	60, // 76: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	60, // 77: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	35, // 78: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	60, // 79: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	45, // 80: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	62, // 81: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	62, // 82: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4725,6 +4829,7 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_recreation_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
+	file_internal_wire_peer_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_peer_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4732,7 +4837,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,7 +84,11 @@ type Cut struct {
 	// A cut that raises it discards the staged net changes that it does not cover.
 	NetChangeEpoch uint64 `protobuf:"varint,4,opt,name=net_change_epoch,json=netChangeEpoch,proto3" json:"net_change_epoch,omitempty"`
 	// Set only in a Raft entry of the coordinator that is no cut, and has no other field.
-	Membership    *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
+	// If not 0, the region's shard count. Each shard then takes no write until the next cut or a split. Cluster version 6.
+	PausedShardCount uint32 `protobuf:"varint,20,opt,name=paused_shard_count,json=pausedShardCount,proto3" json:"paused_shard_count,omitempty"`
+	// Set only in a Raft entry of the coordinator that is no cut, and has no other field. Cluster version 6.
+	Split         *SplitDecision `protobuf:"bytes,21,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +154,20 @@ func (x *Cut) GetNetChangeEpoch() uint64 {
 func (x *Cut) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *Cut) GetPausedShardCount() uint32 {
+	if x != nil {
+		return x.PausedShardCount
+	}
+	return 0
+}
+
+func (x *Cut) GetSplit() *SplitDecision {
+	if x != nil {
+		return x.Split
 	}
 	return nil
 }
@@ -388,8 +406,10 @@ func (x *GroupRecord) GetFiles() []byte {
 type CoordinatorState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest cuts, oldest first.
-	Cuts          []*Cut      `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	Membership    *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
+	Cuts       []*Cut      `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Membership *Membership `protobuf:"bytes,15,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The number of shards after the last split that this state has seen, or 0.
+	ShardCount    uint32 `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +458,13 @@ func (x *CoordinatorState) GetMembership() *Membership {
 	return nil
 }
 
+func (x *CoordinatorState) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 // Membership is one version of a region's nodes and placement.
 type Membership struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -445,9 +472,11 @@ type Membership struct {
 	// The version of the cluster file that made the change.
 	ConfigurationVersion uint64 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// The region's entry in that file.
-	Region        []byte `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Region []byte `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	// The number of shard groups in region, or 0 if that is the initial one. Cluster version 6.
+	ShardGroupCount uint32 `protobuf:"varint,20,opt,name=shard_group_count,json=shardGroupCount,proto3" json:"shard_group_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -501,6 +530,13 @@ func (x *Membership) GetRegion() []byte {
 	return nil
 }
 
+func (x *Membership) GetShardGroupCount() uint32 {
+	if x != nil {
+		return x.ShardGroupCount
+	}
+	return 0
+}
+
 // LedgerState is the replicated state of a shard, less what is derived from its history logs.
 type LedgerState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -529,7 +565,11 @@ type LedgerState struct {
 	// The number of arrivals, at the end of their log, that have the wide format.
 	WideArrivalCount uint64 `protobuf:"varint,61,opt,name=wide_arrival_count,json=wideArrivalCount,proto3" json:"wide_arrival_count,omitempty"`
 	// Cluster version 6.
-	Reservations  []*StoredReservation `protobuf:"bytes,90,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	Reservations []*StoredReservation `protobuf:"bytes,90,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// Set while the shard is paused for a split.
+	PendingSplit *PendingSplit `protobuf:"bytes,200,opt,name=pending_split,json=pendingSplit,proto3" json:"pending_split,omitempty"`
+	// The applied cut at the shard's last split. It is absent if the totals count exactly the shard's own accounts.
+	SplitCut      *Cut `protobuf:"bytes,201,opt,name=split_cut,json=splitCut,proto3" json:"split_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +726,20 @@ func (x *LedgerState) GetWideArrivalCount() uint64 {
 func (x *LedgerState) GetReservations() []*StoredReservation {
 	if x != nil {
 		return x.Reservations
+	}
+	return nil
+}
+
+func (x *LedgerState) GetPendingSplit() *PendingSplit {
+	if x != nil {
+		return x.PendingSplit
+	}
+	return nil
+}
+
+func (x *LedgerState) GetSplitCut() *Cut {
+	if x != nil {
+		return x.SplitCut
 	}
 	return nil
 }
@@ -2950,8 +3004,10 @@ type HostedReplica struct {
 	RebuildCount uint64 `protobuf:"varint,3,opt,name=rebuild_count,json=rebuildCount,proto3" json:"rebuild_count,omitempty"`
 	// The replica has installed a snapshot, and has not matched both other replicas since. Cluster version 5.
 	IsUnverifiedCopy bool `protobuf:"varint,4,opt,name=is_unverified_copy,json=isUnverifiedCopy,proto3" json:"is_unverified_copy,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The replica is of a child, and still a learner of its parent's group. Cluster version 6.
+	IsAttached    bool `protobuf:"varint,20,opt,name=is_attached,json=isAttached,proto3" json:"is_attached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostedReplica) Reset() {
@@ -3008,6 +3064,13 @@ func (x *HostedReplica) GetRebuildCount() uint64 {
 func (x *HostedReplica) GetIsUnverifiedCopy() bool {
 	if x != nil {
 		return x.IsUnverifiedCopy
+	}
+	return false
+}
+
+func (x *HostedReplica) GetIsAttached() bool {
+	if x != nil {
+		return x.IsAttached
 	}
 	return false
 }
@@ -3109,6 +3172,114 @@ func (x *WitnessRecord) GetPosition() *DiskPosition {
 	return nil
 }
 
+// SplitDecision doubles the shards of a region, unless the coordinator has committed a later cut or membership.
+type SplitDecision struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	CutNumber         uint64                 `protobuf:"varint,1,opt,name=cut_number,json=cutNumber,proto3" json:"cut_number,omitempty"`
+	MembershipVersion uint64                 `protobuf:"varint,2,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SplitDecision) Reset() {
+	*x = SplitDecision{}
+	mi := &file_internal_wire_state_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitDecision) ProtoMessage() {}
+
+func (x *SplitDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitDecision.ProtoReflect.Descriptor instead.
+func (*SplitDecision) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *SplitDecision) GetCutNumber() uint64 {
+	if x != nil {
+		return x.CutNumber
+	}
+	return 0
+}
+
+func (x *SplitDecision) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
+// PendingSplit is the state of a shard from its pause to its split.
+type PendingSplit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Raft IDs with which the child's group starts.
+	ChildVoters []uint64 `protobuf:"varint,1,rep,packed,name=child_voters,json=childVoters,proto3" json:"child_voters,omitempty"`
+	// The state is final for the parent's group, and is the first of the child's.
+	IsDetached    bool `protobuf:"varint,2,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingSplit) Reset() {
+	*x = PendingSplit{}
+	mi := &file_internal_wire_state_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingSplit) ProtoMessage() {}
+
+func (x *PendingSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
+func (*PendingSplit) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *PendingSplit) GetChildVoters() []uint64 {
+	if x != nil {
+		return x.ChildVoters
+	}
+	return nil
+}
+
+func (x *PendingSplit) GetIsDetached() bool {
+	if x != nil {
+		return x.IsDetached
+	}
+	return false
+}
+
 var File_internal_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_wire_state_proto_rawDesc = "" +
@@ -3116,7 +3287,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x19internal/wire/state.proto\x12\rescrowdb.wire\"4\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\aR\x04hash\"\xb8\x01\n" +
+	"\x04hash\x18\x02 \x01(\aR\x04hash\"\x9a\x02\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1e\n" +
 	"\n" +
@@ -3126,7 +3297,9 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x10net_change_epoch\x18\x04 \x01(\x04R\x0enetChangeEpoch\x129\n" +
 	"\n" +
 	"membership\x18\x0f \x01(\v2\x19.escrowdb.wire.MembershipR\n" +
-	"membership\"]\n" +
+	"membership\x12,\n" +
+	"\x12paused_shard_count\x18\x14 \x01(\rR\x10pausedShardCount\x122\n" +
+	"\x05split\x18\x15 \x01(\v2\x1c.escrowdb.wire.SplitDecisionR\x05split\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -3146,17 +3319,20 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x1b.escrowdb.wire.RaftSnapshotR\n" +
 	"checkpoint\x12\x14\n" +
-	"\x05files\x18\x06 \x01(\fR\x05files\"u\n" +
+	"\x05files\x18\x06 \x01(\fR\x05files\"\x96\x01\n" +
 	"\x10CoordinatorState\x12&\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\x129\n" +
 	"\n" +
 	"membership\x18\x0f \x01(\v2\x19.escrowdb.wire.MembershipR\n" +
-	"membership\"s\n" +
+	"membership\x12\x1f\n" +
+	"\vshard_count\x18\x14 \x01(\rR\n" +
+	"shardCount\"\x9f\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\fR\x06region\"\xc9\x06\n" +
+	"\x06region\x18\x03 \x01(\fR\x06region\x12*\n" +
+	"\x11shard_group_count\x18\x14 \x01(\rR\x0fshardGroupCount\"\xbe\a\n" +
 	"\vLedgerState\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12$\n" +
 	"\x03cut\x18\x02 \x01(\v2\x12.escrowdb.wire.CutR\x03cut\x12#\n" +
@@ -3176,7 +3352,9 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"time_marks\x182 \x03(\x04R\ttimeMarks\x12-\n" +
 	"\x06layout\x18< \x01(\v2\x15.escrowdb.wire.LayoutR\x06layout\x12,\n" +
 	"\x12wide_arrival_count\x18= \x01(\x04R\x10wideArrivalCount\x12D\n" +
-	"\freservations\x18Z \x03(\v2 .escrowdb.wire.StoredReservationR\freservations\"\xe4\x01\n" +
+	"\freservations\x18Z \x03(\v2 .escrowdb.wire.StoredReservationR\freservations\x12A\n" +
+	"\rpending_split\x18\xc8\x01 \x01(\v2\x1b.escrowdb.wire.PendingSplitR\fpendingSplit\x120\n" +
+	"\tsplit_cut\x18\xc9\x01 \x01(\v2\x12.escrowdb.wire.CutR\bsplitCut\"\xe4\x01\n" +
 	"\x11StoredReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12!\n" +
@@ -3363,17 +3541,27 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"Quarantine\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x9b\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xbc\x01\n" +
 	"\rHostedReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fjoin_version\x18\x02 \x01(\x04R\vjoinVersion\x12#\n" +
 	"\rrebuild_count\x18\x03 \x01(\x04R\frebuildCount\x12,\n" +
-	"\x12is_unverified_copy\x18\x04 \x01(\bR\x10isUnverifiedCopy\"F\n" +
+	"\x12is_unverified_copy\x18\x04 \x01(\bR\x10isUnverifiedCopy\x12\x1f\n" +
+	"\vis_attached\x18\x14 \x01(\bR\n" +
+	"isAttached\"F\n" +
 	"\fWitnessTable\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.escrowdb.wire.WitnessRecordR\arecords\"\\\n" +
 	"\rWitnessRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x127\n" +
-	"\bposition\x18\x02 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\bpositionB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\bposition\x18\x02 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\bposition\"]\n" +
+	"\rSplitDecision\x12\x1d\n" +
+	"\n" +
+	"cut_number\x18\x01 \x01(\x04R\tcutNumber\x12-\n" +
+	"\x12membership_version\x18\x02 \x01(\x04R\x11membershipVersion\"R\n" +
+	"\fPendingSplit\x12!\n" +
+	"\fchild_voters\x18\x01 \x03(\x04R\vchildVoters\x12\x1f\n" +
+	"\vis_detached\x18\x02 \x01(\bR\n" +
+	"isDetachedB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_state_proto_rawDescOnce sync.Once
@@ -3387,7 +3575,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),               // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                  // 1: escrowdb.wire.Cut
@@ -3429,66 +3617,71 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*HostedReplica)(nil),        // 37: escrowdb.wire.HostedReplica
 	(*WitnessTable)(nil),         // 38: escrowdb.wire.WitnessTable
 	(*WitnessRecord)(nil),        // 39: escrowdb.wire.WitnessRecord
+	(*SplitDecision)(nil),        // 40: escrowdb.wire.SplitDecision
+	(*PendingSplit)(nil),         // 41: escrowdb.wire.PendingSplit
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
-	2,  // 1: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
-	3,  // 2: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
-	1,  // 3: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
-	6,  // 4: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
-	1,  // 5: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	21, // 6: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	25, // 7: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	27, // 8: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	19, // 9: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	18, // 10: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	15, // 11: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
-	10, // 12: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
-	14, // 13: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
-	9,  // 14: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
-	8,  // 15: escrowdb.wire.LedgerState.reservations:type_name -> escrowdb.wire.StoredReservation
-	11, // 16: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
-	13, // 17: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
-	12, // 18: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
-	30, // 19: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
-	17, // 20: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
-	16, // 21: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
-	20, // 22: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	20, // 23: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 24: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 25: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	23, // 26: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	24, // 27: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
-	22, // 28: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	17, // 29: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
-	0,  // 30: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 31: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 32: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 33: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
-	0,  // 34: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 35: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	26, // 36: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
-	29, // 37: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	30, // 38: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	14, // 39: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
-	29, // 40: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
-	29, // 41: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	31, // 42: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	37, // 43: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	36, // 44: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	34, // 45: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
-	33, // 46: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
-	31, // 47: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
-	31, // 48: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
-	31, // 49: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
-	39, // 50: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
-	39, // 51: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	31, // 52: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	40, // 1: escrowdb.wire.Cut.split:type_name -> escrowdb.wire.SplitDecision
+	2,  // 2: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
+	3,  // 3: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
+	1,  // 4: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
+	6,  // 5: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
+	1,  // 6: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
+	21, // 7: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	25, // 8: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	27, // 9: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	19, // 10: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	18, // 11: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	15, // 12: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
+	10, // 13: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
+	14, // 14: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
+	9,  // 15: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
+	8,  // 16: escrowdb.wire.LedgerState.reservations:type_name -> escrowdb.wire.StoredReservation
+	41, // 17: escrowdb.wire.LedgerState.pending_split:type_name -> escrowdb.wire.PendingSplit
+	1,  // 18: escrowdb.wire.LedgerState.split_cut:type_name -> escrowdb.wire.Cut
+	11, // 19: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
+	13, // 20: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	12, // 21: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
+	30, // 22: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
+	17, // 23: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	16, // 24: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
+	20, // 25: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	20, // 26: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 27: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 28: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	23, // 29: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	24, // 30: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
+	22, // 31: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	17, // 32: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
+	0,  // 33: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 34: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 35: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 36: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
+	0,  // 37: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 38: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	26, // 39: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
+	29, // 40: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	30, // 41: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	14, // 42: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	29, // 43: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	29, // 44: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	31, // 45: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	37, // 46: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	36, // 47: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	34, // 48: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
+	33, // 49: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
+	31, // 50: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
+	31, // 51: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
+	31, // 52: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
+	39, // 53: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
+	39, // 54: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	31, // 55: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -3504,7 +3697,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

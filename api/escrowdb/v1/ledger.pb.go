@@ -4607,8 +4607,12 @@ type ReplicaStatus struct {
 	UnpaidAdvanceCount uint64 `protobuf:"varint,25,opt,name=unpaid_advance_count,json=unpaidAdvanceCount,proto3" json:"unpaid_advance_count,omitempty"`
 	// A region that is being opened may still have a share of such an account. Only a leader can rule that out.
 	IsCollectingAdvances bool `protobuf:"varint,26,opt,name=is_collecting_advances,json=isCollectingAdvances,proto3" json:"is_collecting_advances,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For the leader of a shard during a split: how many of the 3 replicas of its child have caught up.
+	CurrentChildReplicaCount uint32 `protobuf:"varint,200,opt,name=current_child_replica_count,json=currentChildReplicaCount,proto3" json:"current_child_replica_count,omitempty"`
+	// The replica lacks history of another region, which it fetches after a partition.
+	LacksHistory  bool `protobuf:"varint,201,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -4728,6 +4732,20 @@ func (x *ReplicaStatus) GetUnpaidAdvanceCount() uint64 {
 func (x *ReplicaStatus) GetIsCollectingAdvances() bool {
 	if x != nil {
 		return x.IsCollectingAdvances
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetCurrentChildReplicaCount() uint32 {
+	if x != nil {
+		return x.CurrentChildReplicaCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLacksHistory() bool {
+	if x != nil {
+		return x.LacksHistory
 	}
 	return false
 }
@@ -5972,8 +5990,10 @@ type ReadStreamRequest struct {
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// If set, the data is that of the net change that stands for the missing history at offset, from this position.
 	NetChangePosition *uint64 `protobuf:"varint,4,opt,name=net_change_position,json=netChangePosition,proto3,oneof" json:"net_change_position,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The shard count to which shard refers. 0 stands for that with which the cluster was created.
+	ShardCount    uint32 `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadStreamRequest) Reset() {
@@ -6030,6 +6050,13 @@ func (x *ReadStreamRequest) GetOffset() uint64 {
 func (x *ReadStreamRequest) GetNetChangePosition() uint64 {
 	if x != nil && x.NetChangePosition != nil {
 		return *x.NetChangePosition
+	}
+	return 0
+}
+
+func (x *ReadStreamRequest) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
 	}
 	return 0
 }
@@ -6295,8 +6322,10 @@ type NodeStatus struct {
 	// If the node is a gateway that is withdrawn because it is slower than the region's others, the cause. It is then ready and
 	// answers every request, but is not serving.
 	WithdrawalCause string `protobuf:"bytes,170,opt,name=withdrawal_cause,json=withdrawalCause,proto3" json:"withdrawal_cause,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The state of a split of the shards in this region: preparing, committed, or empty if none is pending.
+	SplitState    string `protobuf:"bytes,200,opt,name=split_state,json=splitState,proto3" json:"split_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -6479,6 +6508,13 @@ func (x *NodeStatus) GetSlow() bool {
 func (x *NodeStatus) GetWithdrawalCause() string {
 	if x != nil {
 		return x.WithdrawalCause
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSplitState() string {
+	if x != nil {
+		return x.SplitState
 	}
 	return ""
 }
@@ -7851,7 +7887,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"HotAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xdd\x03\n" +
+	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xc3\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -7867,7 +7903,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x18unreplayed_payment_count\x18\x10 \x01(\x04R\x16unreplayedPaymentCount\x122\n" +
 	"\x15has_unreplayed_writes\x18\x11 \x01(\bR\x13hasUnreplayedWrites\x120\n" +
 	"\x14unpaid_advance_count\x18\x19 \x01(\x04R\x12unpaidAdvanceCount\x124\n" +
-	"\x16is_collecting_advances\x18\x1a \x01(\bR\x14isCollectingAdvances\"\xa7\x02\n" +
+	"\x16is_collecting_advances\x18\x1a \x01(\bR\x14isCollectingAdvances\x12>\n" +
+	"\x1bcurrent_child_replica_count\x18\xc8\x01 \x01(\rR\x18currentChildReplicaCount\x12$\n" +
+	"\rlacks_history\x18\xc9\x01 \x01(\bR\flacksHistory\"\xa7\x02\n" +
 	"\x10PeerRegionStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x1f\n" +
@@ -7971,12 +8009,14 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x05names\x18\x03 \x01(\fR\x05names\x128\n" +
 	"\x18unreplayed_payment_count\x18\x04 \x01(\x04R\x16unreplayedPaymentCount\"K\n" +
 	"\x14ReplayWritesResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.escrowdb.v1.ReplayResultR\aresults\"\xa6\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.escrowdb.v1.ReplayResultR\aresults\"\xc7\x01\n" +
 	"\x11ReadStreamRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x123\n" +
-	"\x13net_change_position\x18\x04 \x01(\x04H\x00R\x11netChangePosition\x88\x01\x01B\x16\n" +
+	"\x13net_change_position\x18\x04 \x01(\x04H\x00R\x11netChangePosition\x88\x01\x01\x12\x1f\n" +
+	"\vshard_count\x18\x14 \x01(\rR\n" +
+	"shardCountB\x16\n" +
 	"\x14_net_change_position\"\xcc\x01\n" +
 	"\x12ReadStreamResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
@@ -7999,7 +8039,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x97\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb9\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -8026,7 +8066,9 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"late_share\x18\xa0\x01 \x01(\x01R\tlateShare\x12\x13\n" +
 	"\x04slow\x18\xa1\x01 \x01(\bR\x04slow\x12*\n" +
-	"\x10withdrawal_cause\x18\xaa\x01 \x01(\tR\x0fwithdrawalCause\x1a;\n" +
+	"\x10withdrawal_cause\x18\xaa\x01 \x01(\tR\x0fwithdrawalCause\x12 \n" +
+	"\vsplit_state\x18\xc8\x01 \x01(\tR\n" +
+	"splitState\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd5\b\n" +

@@ -57,13 +57,13 @@ func (c *Cluster) CheckSameCluster(other *Cluster) error {
 	switch {
 	case other.ID != c.ID:
 		return fmt.Errorf("id is %q, expected %q", other.ID, c.ID)
-	case other.ShardCount != c.ShardCount:
-		return fmt.Errorf("shard_count is %d, expected %d: it cannot change", other.ShardCount, c.ShardCount)
+	case other.GetInitialShardCount() != c.GetInitialShardCount():
+		return fmt.Errorf("shard_count is %d and initial_shard_count %d, expected %d and %d: only `escrowdb cluster split-shards` changes them",
+			other.ShardCount, other.InitialShardCount, c.ShardCount, c.InitialShardCount)
 	case len(other.Regions) != len(c.Regions):
 		return fmt.Errorf("regions has %d entries, expected %d: it cannot change", len(other.Regions), len(c.Regions))
-	case other.InitialShardCount != c.InitialShardCount || other.InitialRegionCount != c.InitialRegionCount:
-		return fmt.Errorf("initial_shard_count is %d and initial_region_count %d, expected %d and %d: they cannot change",
-			other.InitialShardCount, other.InitialRegionCount, c.InitialShardCount, c.InitialRegionCount)
+	case other.InitialRegionCount != c.InitialRegionCount:
+		return fmt.Errorf("initial_region_count is %d, expected %d: it cannot change", other.InitialRegionCount, c.InitialRegionCount)
 	}
 	for index, region := range c.Regions {
 		if name := other.Regions[index].Name; name != region.Name {
@@ -148,7 +148,7 @@ func (c *Cluster) CheckRequest(next *Cluster, home int) (needsCommit bool, err e
 		return false, fmt.Errorf("version is %d, expected %d: %w", next.Version, c.Version+1, ErrConcurrentChange)
 	}
 	if needsCommit {
-		err = c.checkAddedNames(next, home)
+		err = cmp.Or(c.checkAddedNames(next, home), c.checkSplitRequest(next, home))
 	} else {
 		err = c.checkOmittedCredentials(next)
 	}

@@ -19,7 +19,7 @@ const (
 )
 
 // Cluster is the configuration file. Stored data refers to regions by their index in Regions, to nodes by their
-// index in Region.Nodes, and to accounts by shard, so neither the order of those lists nor ShardCount may change.
+// index in Region.Nodes, and to accounts by shard, so the order of those lists may not change, and ShardCount only by a split.
 type Cluster struct {
 	// ID is random. It keeps nodes and disks of different clusters apart.
 	ID string `json:"id"`
@@ -65,7 +65,10 @@ type Region struct {
 	// Version rises by 1 with each change of the membership. It is at most Cluster.Version.
 	Version uint64 `json:"membership_version"`
 	Nodes   []Node `json:"nodes"`
-	// Groups is the placement of the shards and then the coordinator. It is empty until the first membership change.
+	// ShardCount is the number of shards after the region's last finished split, or 0 before the first. It needs version.V6.
+	ShardCount int `json:"shard_count,omitempty"`
+	// Groups is the placement of the shards, of their children while a split is pending, and then of the coordinator. It is empty until
+	// the first membership change.
 	Groups  []Group `json:"groups,omitempty"`
 	Restore Restore `json:"restore,omitzero"`
 }

@@ -20,6 +20,8 @@ func (c *Cluster) CheckEdit(next *Cluster) error {
 	switch {
 	case next.Version <= c.Version:
 		return fmt.Errorf("version is %d, expected more than the running version %d", next.Version, c.Version)
+	case next.ShardCount != c.ShardCount:
+		return fmt.Errorf("shard_count is %d, expected %d: only `escrowdb cluster split-shards` changes it", next.ShardCount, c.ShardCount)
 	case next.GetClusterVersion() < c.GetClusterVersion():
 		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
 	}

@@ -112,6 +112,7 @@ func (c *Cluster) ReplaceRegion(index int, encoded []byte, minimumVersion uint64
 	if err := DecodeJSON(encoded, &next.Regions[index]); err != nil {
 		return nil, err
 	}
+	next.CommitSplit(next.Regions[index].ShardCount)
 	return next, next.Validate()
 }
 

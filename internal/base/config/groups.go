@@ -83,7 +83,7 @@ func (c *Cluster) GetGroups(region int) []Group {
 	if stored := c.Regions[region].Groups; len(stored) > 0 {
 		return stored
 	}
-	groups := make([]Group, c.CountGroups())
+	groups := make([]Group, c.GetGroupTable(region).CountGroups())
 	for index, nodes := range c.placeInitialGroups(region) {
 		for _, id := range nodes {
 			groups[index].Replicas = append(groups[index].Replicas, Replica{Node: c.GetNode(id).Name})
@@ -96,21 +96,13 @@ func (c *Cluster) GetGroups(region int) []Group {
 // preferred leader first, and then the departing ones.
 func (c *Cluster) PlaceGroups(region int) [][]NodeID {
 	indexes := c.Regions[region].IndexNodesByName()
-	placement := make([][]NodeID, c.CountGroups())
+	placement := make([][]NodeID, c.GetGroupTable(region).CountGroups())
 	for index, group := range c.GetGroups(region) {
 		for _, replica := range group.ListMembers() {
 			placement[index] = append(placement[index], NewNodeID(region, indexes[replica.Node]))
 		}
 	}
 	return placement
-}
-
-// GetGroupName returns the name of a group in statuses and logs.
-func (c *Cluster) GetGroupName(group int) string {
-	if !c.IsShardGroup(group) {
-		return "coordinator"
-	}
-	return fmt.Sprintf("shard-%d", group)
 }
 
 // IndexNodesByName maps the name of each node to its index.
@@ -128,8 +120,8 @@ func (c *Cluster) validateGroups(region *Region) error {
 			return fmt.Errorf("node %q: state is %q, expected none, %s or %s", node.Name, node.State, NodeDraining, NodeRemoved)
 		}
 	}
-	if count := len(region.Groups); count != 0 && count != c.CountGroups() {
-		return fmt.Errorf("groups has %d entries, expected none or shard_count + 1 = %d", count, c.CountGroups())
+	if err := c.validateShardGroups(region); err != nil {
+		return err
 	}
 	indexes := region.IndexNodesByName()
 	for groupIndex, group := range region.Groups {
@@ -158,16 +150,24 @@ func (c *Cluster) validateGroups(region *Region) error {
 // checkGroupSuccessors rejects a placement that revives a deleted replica, or deletes one that was not departing.
 func (c *Cluster) checkGroupSuccessors(next *Cluster, region int) error {
 	version, nextGroups := c.Regions[region].Version, next.GetGroups(region)
+	table, nextTable := c.GetGroupTable(region), next.GetGroupTable(region)
+	if count, nextCount := c.CountRegionShards(region), next.CountRegionShards(region); nextCount < count {
+		return fmt.Errorf("shard_count is %d, expected at least %d", nextCount, count)
+	}
 	for index, group := range c.GetGroups(region) {
-		members, nextMembers := group.ListMembers(), nextGroups[index].ListMembers()
+		nextIndex := nextTable.GetGroupIndex(table.GetGroupNumber(index))
+		if nextIndex == nextTable.CountGroups() {
+			continue // An aborted split has removed the child.
+		}
+		members, nextMembers := group.ListMembers(), nextGroups[nextIndex].ListMembers()
 		for _, replica := range nextMembers {
 			if replica.JoinVersion <= version && !slices.Contains(members, replica) {
-				return fmt.Errorf("%s would move to %s; change nodes only with `escrowdb cluster`", c.GetGroupName(index), replica.Node)
+				return fmt.Errorf("%s would move to %s; change nodes only with `escrowdb cluster`", table.GetGroupName(index), replica.Node)
 			}
 		}
 		for _, replica := range group.Replicas {
 			if next.Regions[region].Version == version+1 && !slices.Contains(nextMembers, replica) {
-				return fmt.Errorf("%s would lose its replica on %s; change nodes only with `escrowdb cluster`", c.GetGroupName(index),
+				return fmt.Errorf("%s would lose its replica on %s; change nodes only with `escrowdb cluster`", table.GetGroupName(index),
 					replica.Node)
 			}
 		}

@@ -12,19 +12,19 @@ import (
 
 func TestGroupNumbersSurviveMoreShards(t *testing.T) {
 	for _, test := range []struct {
-		cluster  config.Cluster
+		table    config.GroupTable
 		expected []uint32
 	}{
-		{config.Cluster{ShardCount: 2}, []uint32{0, 1, 2}},
-		{config.Cluster{ShardCount: 4, InitialShardCount: 2}, []uint32{0, 1, 3, 4, 2}},
+		{config.GroupTable{ShardGroupCount: 2, InitialShardCount: 2}, []uint32{0, 1, 2}},
+		{config.GroupTable{ShardGroupCount: 4, InitialShardCount: 2}, []uint32{0, 1, 3, 4, 2}},
 	} {
-		require.Len(t, test.expected, test.cluster.CountGroups())
+		require.Len(t, test.expected, test.table.CountGroups())
 		for group, number := range test.expected {
-			require.Equal(t, number, test.cluster.GetGroupNumber(group))
-			require.Equal(t, group, test.cluster.GetGroupIndex(number))
-			require.Equal(t, number != 2, test.cluster.IsShardGroup(group))
+			require.Equal(t, number, test.table.GetGroupNumber(group))
+			require.Equal(t, group, test.table.GetGroupIndex(number))
+			require.Equal(t, number != 2, test.table.IsShardGroup(group))
 		}
-		require.Equal(t, len(test.expected), test.cluster.GetGroupIndex(1<<32-1))
+		require.Equal(t, len(test.expected), test.table.GetGroupIndex(1<<32-1))
 	}
 }
 
@@ -37,7 +37,7 @@ func TestInitialCountsAreChecked(t *testing.T) {
 	require.ErrorContains(t, edited.Validate(), "initial_region_count is 3")
 	edited.InitialRegionCount = 1
 	require.NoError(t, edited.Validate())
-	require.ErrorContains(t, cluster.CheckSameCluster(edited), "cannot change")
+	require.ErrorContains(t, cluster.CheckSameCluster(edited), "initial_shard_count 1")
 	edited.ClusterVersion = version.V5
 	require.ErrorContains(t, edited.Validate(), "needs 6")
 }

@@ -17,7 +17,7 @@ func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clon
 //   - A region's membership is that with the later restore, and then the higher Region.Version. The region's
 //     coordinator commits one membership per version, so the later one descends from the earlier.
 //   - A restored region is open if either side has opened it after that restore.
-//   - A token stays unless either side has revoked it. Revoked certificates and the history are unions. Versions take the maximum.
+//   - A token stays unless either side has revoked it. Revoked certificates and the history are unions. Versions and ShardCount take the maximum.
 //   - A node's addresses, a token's settings, the rights policy and each setting of the archive are those with the later Stamp.
 //     A restore also replaces its region's addresses.
 func (c *Cluster) Merge(other *Cluster) *Cluster {
@@ -31,6 +31,7 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 		merged.RightsPolicy, merged.FailoverRegions, merged.RightsPolicyStamp = other.RightsPolicy, other.FailoverRegions, other.RightsPolicyStamp
 	}
 	merged.mergeArchive(other)
+	merged.CommitSplit(other.ShardCount)
 	for index := range merged.Regions {
 		kept, discarded := &merged.Regions[index], &other.Regions[index]
 		if compareMemberships(kept, discarded) < 0 && isAccepted(index) {
@@ -98,6 +99,9 @@ func (r *Region) hashMembership() uint64 {
 	restore := r.Restore
 	restore.State, restore.ReplayRound = "", 0
 	values := []any{restore}
+	if r.ShardCount > 0 {
+		values = append(values, r.ShardCount)
+	}
 	for _, group := range r.Groups {
 		values = append(values, group)
 	}

@@ -15,7 +15,7 @@ func (c *Cluster) placeInitialGroups(region int) [][]NodeID {
 	zones := c.Regions[region].groupByZone()
 	replicaCounts := make([]int, len(c.Regions[region].Nodes))
 	// Shards carry the load, so they are balanced by themselves before the coordinator is added.
-	groups := placeReplicas(region, zones, replicaCounts, c.ShardCount)
+	groups := placeReplicas(region, zones, replicaCounts, c.GetInitialShardCount())
 	groups = append(groups, placeReplicas(region, zones, replicaCounts, 1)...)
 	chooseLeaders(groups, len(replicaCounts))
 	if last := len(groups) - 1; c.ClusterVersion >= version.V6 {

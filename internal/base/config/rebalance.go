@@ -12,11 +12,11 @@ type Move struct {
 // It first empties draining nodes, and then evens out the shard replicas. A replica moves only for one of these
 // reasons, and the coordinator only for the first. A group that is still moving gets a move only to leave a draining
 // node, which redirects a move whose target has failed. With silentNodes, it only empties draining nodes, and neither
-// changes a group with a target replica on a silent node nor moves a replica to one.
+// changes a group with a target replica on a silent node nor moves a replica to one. Nothing moves while a split is pending.
 func (c *Cluster) PlanMoves(regionIndex, limit int, silentNodes ...string) (moves []Move) {
 	region := &c.Regions[regionIndex]
-	for len(moves) < limit {
-		move, found := region.findBestMove(c.ShardCount, moves, silentNodes)
+	for len(moves) < limit && !c.HasChildGroups(regionIndex) {
+		move, found := region.findBestMove(len(region.Groups)-1, moves, silentNodes)
 		if !found {
 			break
 		}
@@ -114,9 +114,9 @@ func (c *Cluster) BalanceLeaders(regionIndex int) bool {
 // separateCoordinatorLeader prefers a replica of the coordinator whose node leads no shard, if there is one.
 func (c *Cluster) separateCoordinatorLeader(regionIndex int) (isChanged bool) {
 	groups := c.Regions[regionIndex].Groups
-	replicas := groups[c.GetCoordinatorGroup()].Replicas
+	replicas := groups[len(groups)-1].Replicas
 	index := slices.IndexFunc(replicas, func(replica Replica) bool {
-		return !slices.ContainsFunc(groups[:c.ShardCount], func(shard Group) bool { return shard.Replicas[0].Node == replica.Node })
+		return !slices.ContainsFunc(groups[:len(groups)-1], func(shard Group) bool { return shard.Replicas[0].Node == replica.Node })
 	})
 	if index > 0 {
 		replicas[0], replicas[index] = replicas[index], replicas[0]
@@ -125,7 +125,7 @@ func (c *Cluster) separateCoordinatorLeader(regionIndex int) (isChanged bool) {
 }
 
 func (c *Cluster) balanceShardLeaders(regionIndex int) (isChanged bool) {
-	region, placement := &c.Regions[regionIndex], c.PlaceGroups(regionIndex)[:c.ShardCount]
+	region, placement := &c.Regions[regionIndex], c.PlaceGroups(regionIndex)[:c.GetGroupTable(regionIndex).ShardGroupCount]
 	for index := range placement {
 		placement[index] = placement[index][:ReplicaCount]
 	}

@@ -118,6 +118,7 @@ func (r *Region) mergeRestoreState(other *Region) {
 func (c *Cluster) MarkRestored(region int) {
 	restored := &c.Regions[region]
 	restored.Groups, restored.Version, restored.Restore.Version = c.GetGroups(region), c.Version, c.Version
+	c.resolvePendingSplit(region)
 	restored.Restore.Count++
 	restored.Restore.State, restored.Restore.ReplayRound = RestoreClosed, 0
 }

@@ -4,7 +4,6 @@ package ids
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"strings"
 	"unicode/utf8"
 
@@ -37,8 +36,8 @@ func ValidateName(name string) error {
 	return nil
 }
 
-// GetShard returns the shard of accountID, which is the same in every region.
+// GetShard returns the index of the range of hashes that contains accountID, among shardCount equal ranges. That is how clients and tokens
+// name a shard. After a split it differs from the shard's number; see ShardMap.
 func GetShard(accountID string, shardCount int) int {
-	shard, _ := bits.Mul64(xxhash.Sum64String(accountID), uint64(shardCount))
-	return int(shard)
+	return getRange(xxhash.Sum64String(accountID), shardCount)
 }

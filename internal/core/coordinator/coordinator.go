@@ -51,6 +51,7 @@ type leaderState struct {
 	// shards is indexed by shard. reviewTimer limits the search for those that lack a cut or owe a report.
 	shards      []shardState
 	reviewTimer timing.Timer
+	split       splitAttempt
 }
 
 type shardState struct {
@@ -84,6 +85,7 @@ func (c *Replica) startTerm(group leaderGroup) {
 	c.leader = &leaderState{
 		group: group, planner: cut.NewPlanner(c.turn.Region, c.turn.RegionCount, c.turn.ShardCount, c.turn.Tuning.CutInterval),
 		shards: slices.Repeat([]shardState{{reportTime: c.turn.Now}}, c.turn.ShardCount),
+		split:  newSplitAttempt(c.turn.ShardCount, c.turn.Now),
 	}
 }
 
@@ -93,6 +95,7 @@ func (c *Replica) ReceiveReport(report *wire.ShardReport) {
 		return
 	}
 	c.leader.planner.Observe(report)
+	c.leader.split.observeReport(report, c.turn.Now)
 	c.leader.reported, c.leader.shards[report.Shard].reportTime = true, c.turn.Now
 	if c.turn.Now-c.leader.shards[report.Shard].sendTime >= cutResendInterval+c.turn.Tuning.CutInterval {
 		c.sendCuts(int(report.Shard))
@@ -173,6 +176,9 @@ func (c *Replica) Flush() {
 		return
 	}
 	c.outbox.AnnounceLeadership(c.turn.GetCoordinatorGroup(), leader.group.GetTerm(), &leader.noticeTime)
+	if c.continueSplit() {
+		return
+	}
 	elapsed := c.turn.Now - leader.proposeTime
 	if leader.reviewTimer.TryFire(c.turn.Now, cutResendInterval/2) {
 		leader.reported = leader.reported || elapsed >= idleCutInterval

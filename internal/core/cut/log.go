@@ -38,9 +38,12 @@ func (l *Log) Apply(entry []byte) error {
 	if err := proposed.UnmarshalVT(entry); err != nil {
 		return fmt.Errorf("decode cut: %w", err)
 	}
-	if proposed.Membership != nil {
+	switch {
+	case proposed.Membership != nil:
 		l.applyMembership(proposed.Membership)
-	} else if proposed.Number == l.GetLatest().Number+1 {
+	case proposed.Split != nil:
+		l.applySplit(proposed.Split)
+	case proposed.Number == l.GetLatest().Number+1:
 		l.state.Cuts = append(l.state.Cuts[max(0, len(l.state.Cuts)-RetainedCuts+1):], proposed)
 	}
 	return nil

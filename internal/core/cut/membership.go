@@ -18,9 +18,9 @@ func IsMembershipEntry(entry []byte) bool {
 // GetMembership returns the region's newest committed membership, or nil. The caller must not modify it.
 func (l *Log) GetMembership() *wire.Membership { return l.state.Membership }
 
-// applyMembership commits only the first proposal for each version.
+// applyMembership commits only the first proposal for each version, and none that lacks the children of a decided split.
 func (l *Log) applyMembership(proposal *wire.Membership) {
-	if proposal.GetVersion() > l.state.Membership.GetVersion() {
+	if proposal.GetVersion() > l.state.Membership.GetVersion() && proposal.ShardGroupCount >= l.state.ShardCount {
 		l.state.Membership = proposal
 	}
 }

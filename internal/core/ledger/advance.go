@@ -79,6 +79,9 @@ func (l *Ledger) ListUnpaidAdvances(regionMask uint32, accountIDs []string) *pb.
 func (l *Ledger) RepayAdvances() error {
 	for l.Restores.HasChangedDebtor() {
 		key := l.Restores.TakeChangedDebtor()
+		if l.Accounts.IsForeign(key) {
+			l.Restores.RemoveDebt(key)
+		}
 		amount := min(l.Restores.GetDebt(key), l.getSpendableShare(key).Clamp())
 		if amount <= 0 {
 			continue

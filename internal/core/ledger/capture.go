@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -19,7 +18,7 @@ func (l *Ledger) prepareCapture(write *Write, hold *lookup.Hold, last *postings.
 		}
 	} else {
 		next.PayeeID = hold.GetPayeeID()
-		write.Payees = append(write.Payees[:0], Payee{Shard: ids.GetShard(string(next.PayeeID), l.countShards()), Key: next.PayeeKey})
+		write.Payees = append(write.Payees[:0], Payee{Shard: l.GetShardMap().GetShard(string(next.PayeeID)), Key: next.PayeeKey})
 	}
 	result := l.checkDrawnAmount(write, next.Drawn)
 	if result.IsConfirmed() {

@@ -47,6 +47,9 @@ const (
 	commandExpireHolds = 46
 	commandLayout      = 60
 	commandSizedCut    = 61
+	commandPause       = 80
+	commandDetach      = 81
+	commandSplit       = 82
 	commandRelease     = 90
 )
 
@@ -220,7 +223,7 @@ func (l *Ledger) readWrite(reader *codec.Reader, write *Write) {
 	write.Reserve, write.Payees = int64(reader.ReadShortUvarint(math.MaxInt64)), write.Payees[:0]
 	for range reader.ReadShortUvarint(math.MaxUint8) {
 		write.Payees = append(write.Payees, Payee{
-			Shard:    int(reader.ReadShortUvarint(uint64(l.countShards() - 1))),
+			Shard:    int(reader.ReadShortUvarint(uint64(l.CountShards() - 1))),
 			Key:      postings.AccountKey(reader.ReadUvarint(math.MaxUint32)),
 			Currency: money.Currency(reader.ReadUvarint(math.MaxUint16)),
 		})
@@ -251,7 +254,7 @@ func (l *Ledger) applyWrites(reader *codec.Reader) error {
 }
 
 func (l *Ledger) applyCommand(reader *codec.Reader) error {
-	lastShard, regionCount := uint64(l.countShards()-1), l.History.CountRegions()
+	lastShard, regionCount := uint64(l.CountShards()-1), l.History.CountRegions()
 	switch command := reader.ReadUint8(); command {
 	case commandClock:
 		l.clock = max(l.clock, reader.ReadUint64())
@@ -286,7 +289,7 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 			return l.applyGrant(account, list, reserve)
 		}
 	case commandCredits:
-		if shard, batch := l.unpacker.ReadBatch(reader, l.countShards()); reader.Err() == nil {
+		if shard, batch := l.unpacker.ReadBatch(reader, l.CountShards()); reader.Err() == nil {
 			return l.receiveCredits(shard, batch)
 		}
 	case commandRelease:
@@ -328,6 +331,12 @@ func (l *Ledger) applyCommand(reader *codec.Reader) error {
 		return l.applyCutFields(reader, int(reader.ReadUvarint(uint64(regionCount))))
 	case commandLayout:
 		return l.applyLayout(reader)
+	case commandPause:
+		l.applyPause(reader)
+	case commandDetach:
+		return l.applyDetach(reader)
+	case commandSplit:
+		return l.applySplit(reader)
 	default:
 		return fmt.Errorf("command type %d is %w", command, version.ErrUnsupported)
 	}
@@ -356,6 +365,8 @@ const (
 	NotReplayed
 	// Blocked means that nothing was recorded, because a reservation has the write's ID, or money that it needs.
 	Blocked
+	// Paused means that nothing was recorded, because the shard is paused for a split, or has lost the account in one.
+	Paused
 )
 
 // IsDeferred reports whether the write must wait for another region.

@@ -82,8 +82,12 @@ func (l *Ledger) applyExpireHolds(reader *codec.Reader) error {
 		if !isOpen || !l.isHoldDue(hold) {
 			continue
 		}
-		l.clock++
 		expiry, progress := state.DecodeExpiry(hold) // Posting it frees the state, but reuses no slot.
+		if l.Accounts.IsForeign(expiry.Account) {
+			l.Holds.OpenHolds.Delete(hold) // It returns with an older image, and is then deleted again.
+			continue
+		}
+		l.clock++
 		expiry.Timestamp = l.clock
 		l.setProgress(&expiry, &progress)
 		if err := l.AppendPosting(&expiry); err != nil {

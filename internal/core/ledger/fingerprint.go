@@ -44,6 +44,9 @@ func (l *Ledger) ComputeFingerprint(round uint64) (window uint32, hash uint64) {
 			if l.version >= version.V5 && counter%accounts.PrefetchBatchSize == 0 {
 				l.Accounts.PrefetchKeySlots(key)
 			}
+			if l.Accounts.IsForeign(key) {
+				continue
+			}
 			account := l.Accounts.GetAccount(key)
 			buffer = binary.LittleEndian.AppendUint16(append(buffer[:0], l.Accounts.GetAccountID(key)...),
 				uint16(account.Currency))

@@ -40,16 +40,18 @@ func AppendLayout(entry []byte, layout *wire.Layout) []byte {
 	return codec.AppendBytes(append(entry, commandLayout), wire.Marshal(layout))
 }
 
-// AppendMissingLayout appends the layout of the replica's options, unless the shard has committed it.
+// AppendMissingLayout appends the layout with the regions of the replica's options, unless the shard has committed it.
 func (l *Ledger) AppendMissingLayout(entry []byte) []byte {
-	if int(l.layout.GetShardCount()) == l.options.ShardCount && int(l.layout.GetRegionCount()) == l.options.RegionCount {
+	if int(l.layout.GetRegionCount()) == l.options.RegionCount {
 		return entry
 	}
-	return AppendLayout(entry, l.options.GetLayout())
+	layout := l.options.GetLayout()
+	layout.ShardCount = uint32(l.CountShards())
+	return AppendLayout(entry, layout)
 }
 
-// countShards returns the number of shards in the layout.
-func (l *Ledger) countShards() int {
+// CountShards returns the number of shards in the layout.
+func (l *Ledger) CountShards() int {
 	return cmp.Or(int(l.layout.GetShardCount()), l.options.InitialShardCount, l.options.ShardCount)
 }
 
@@ -61,22 +63,24 @@ func (l *Ledger) applyLayout(reader *codec.Reader) error {
 	return l.RaiseLayout(layout)
 }
 
-// RaiseLayout adds the shards and regions of next that the layout lacks. Only Apply and a rebuild may call it.
+// RaiseLayout adds the shards and regions of next that the layout lacks, which makes the accounts of the added shards foreign.
+// Only Apply and a rebuild may call it.
 func (l *Ledger) RaiseLayout(next *wire.Layout) error {
 	limit := l.options.GetLayout()
 	if next.InitialShardCount != limit.InitialShardCount || next.InitialRegionCount != limit.InitialRegionCount {
 		return fmt.Errorf("%w: the shard was created with %d shards and %d regions, but the configuration has the initial counts %d and %d",
 			postings.ErrInvariant, next.InitialShardCount, next.InitialRegionCount, limit.InitialShardCount, limit.InitialRegionCount)
 	}
-	if next.ShardCount > limit.ShardCount || next.RegionCount > limit.RegionCount {
-		return fmt.Errorf("the shard has %d shards and %d regions, but the configuration only %d and %d; start the node with the current one",
-			next.ShardCount, next.RegionCount, limit.ShardCount, limit.RegionCount)
+	if next.RegionCount > limit.RegionCount {
+		return fmt.Errorf("the shard has %d regions, but the configuration only %d; start the node with the current one", next.RegionCount, limit.RegionCount)
 	}
 	if int(next.RegionCount) > l.History.CountRegions() {
 		l.Files.AbortImage() // All accounts of an image have the same number of shares.
 		l.History.SetRegionCount(int(next.RegionCount))
 	}
-	limit.ShardCount, limit.RegionCount = max(next.ShardCount, uint32(l.countShards())), uint32(l.History.CountRegions())
+	limit.ShardCount, limit.RegionCount = max(next.ShardCount, uint32(l.CountShards())), uint32(l.History.CountRegions())
 	l.layout = limit
+	l.credits = append(l.credits, make([]creditStream, l.CountShards()-len(l.credits))...)
+	l.Accounts.SetShard(l.GetShardMap(), l.getActingShard())
 	return nil
 }

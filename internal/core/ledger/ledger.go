@@ -25,7 +25,7 @@ import (
 
 // Options configures a Ledger.
 type Options struct {
-	// RegionCount and ShardCount are the limits on the layout.
+	// RegionCount is the limit on the layout. ShardCount is the count that a rebuild gives it, which otherwise only a split raises.
 	Region, RegionCount int
 	Shard, ShardCount   int
 	// The initial counts are those of config.Cluster. Zero stands for the limit.
@@ -74,6 +74,9 @@ type Ledger struct {
 	layout  *wire.Layout
 	clock   cut.Timestamp
 	credits []creditStream
+	// pendingSplit and splitCut are those of wire.LedgerState. They are replaced, not modified.
+	pendingSplit *wire.PendingSplit
+	splitCut     *wire.Cut
 	// observer is nil except on the leader.
 	observer ShareObserver
 	// writeCount is that of CountAppliedWrites.
@@ -94,7 +97,8 @@ type Ledger struct {
 
 // newLedger returns a ledger whose files are not open yet.
 func newLedger(options Options) *Ledger {
-	l := &Ledger{options: options, credits: make([]creditStream, options.ShardCount)}
+	l := &Ledger{options: options}
+	l.credits = make([]creditStream, l.CountShards())
 	l.Accounts = accounts.NewTable(options.Region, options.RegionCount)
 	l.Holds = holds.NewSchedule(options.Region)
 	l.History = history.NewStore(options.Region, options.Shard, options.GetLogTable(), options.Archive, &l.Accounts, l.Files.AbortImage)
@@ -152,11 +156,13 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 		return err
 	}
 	record.Previous, record.Ordinal = 0, 0
-	isBackfilled := l.History.IsBackfilled(record)
+	isBackfilled, isForeign := l.History.IsBackfilled(record), l.Accounts.IsForeignPosting(&record.Posting)
 	if account != nil {
-		if record.Previous, record.Ordinal = account.GetNewest(), account.GetPostingCount()+1; isBackfilled {
+		switch record.Previous, record.Ordinal = account.GetNewest(), account.GetPostingCount()+1; {
+		case isForeign:
+		case isBackfilled:
 			l.Audits.Totals.AddToDigest(record, 1)
-		} else {
+		default:
 			l.Audits.Totals.Add(record, account.GetCurrency(), 1)
 		}
 		if l.Restores.IsAffectedBy(record) {
@@ -172,7 +178,7 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 	if !isBackfilled && record.IsRequested() {
 		l.writeCount++
 	}
-	if l.observer != nil && !isBackfilled {
+	if l.observer != nil && !isBackfilled && !isForeign {
 		l.notifyObserver(record)
 	}
 	err = l.deriveState(record, account)
@@ -196,7 +202,7 @@ func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) erro
 	if account == nil || account.GetNewest() >= self {
 		return nil
 	}
-	if account.SetNewest(self, record.Ordinal); l.History.IsBackfilled(record) {
+	if account.SetNewest(self, record.Ordinal); l.History.IsBackfilled(record) || l.Accounts.IsForeign(record.Account) {
 		return nil
 	}
 	if record.Kind.ChangesFreezes() {

@@ -78,7 +78,7 @@ func (l *Ledger) notifyObserver(record *postings.Record) {
 }
 
 func (l *Ledger) notifyPlacementChange(key postings.AccountKey) {
-	if l.observer != nil {
+	if l.observer != nil && !l.Accounts.IsForeign(key) {
 		l.observer.ObservePlacementChange(key)
 	}
 }

@@ -62,6 +62,7 @@ func (l *Ledger) ApplyCut(next *cut.Cut, postponesUnfreezes bool) error {
 	}
 	l.clock = max(l.clock, next.Clock) + 1
 	l.History.RecordCut(next, l.clock)
+	l.pendingSplit = nil
 	l.Accounts.ExpireHints(l.clock, l.History.GetCutFloor(), l.notifyPlacementChange)
 	return nil
 }

@@ -91,6 +91,9 @@ func (l *Ledger) applyReplay(reader *codec.Reader, settlement *Settlement, retur
 	if l.readWrite(reader, &write); reader.Err() != nil {
 		return reader.Err()
 	}
+	if l.rejectsWrite(&write) {
+		return l.addResult(Result{Outcome: Paused})
+	}
 	outcome, err := l.replayWithAdvance(write)
 	if err != nil {
 		return err

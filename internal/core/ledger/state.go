@@ -19,7 +19,7 @@ func (l *Ledger) EncodeState() []byte {
 func (l *Ledger) buildState() *wire.LedgerState {
 	state := l.History.EncodeState()
 	state.Clock, state.Version, state.ExpiryClock = l.clock, l.version, l.Holds.Clock.EncodeState()
-	state.Layout = l.layout
+	state.Layout, state.PendingSplit, state.SplitCut = l.layout, l.pendingSplit, l.splitCut
 	state.Reservations = l.Reservations.ListAll()
 	l.Restores.EncodeState(state)
 	l.Audits.Totals.EncodeState(state)
@@ -56,7 +56,8 @@ func (l *Ledger) restoreState(state *wire.LedgerState, lengths []uint64) error {
 	l.clock, l.Holds.Clock = state.Clock, holds.DecodeClock(state.ExpiryClock)
 	l.Restores.RestoreState(state)
 	l.Reservations.ReplaceAll(state.Reservations)
-	l.version = state.Version
+	l.version, l.pendingSplit = state.Version, state.PendingSplit
+	l.setSplitCut(state.SplitCut)
 	clear(l.credits)
 	for _, stored := range state.CreditStreams {
 		if int(stored.Shard) >= len(l.credits) {

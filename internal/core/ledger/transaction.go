@@ -168,7 +168,7 @@ func (l *Ledger) issueTransaction(write *Write) error {
 		return fmt.Errorf("%w: transaction %q has %d accounts and %d keys", postings.ErrInvariant, write.PaymentName, len(accounts), len(write.Payees))
 	}
 	l.Reservations.Remove(write.Account, &write.PaymentName)
-	reachedShards := append(make([]int, 0, legs.MaxPayers), l.options.Shard)
+	reachedShards := append(make([]int, 0, legs.MaxPayers), l.getActingShard())
 	for _, record := range write.ListTransactionRecords(transaction, l.clock, 0)[1:] {
 		owner := write.Payees[legs.FindAccount(accounts, record.OwnerID)]
 		if record.Account = owner.Key; !slices.Contains(reachedShards, owner.Shard) {
@@ -176,7 +176,7 @@ func (l *Ledger) issueTransaction(write *Write) error {
 		} else if record.Kind == postings.KindCredit {
 			record.Transaction, record.LocalOnly = nil, false
 		}
-		if owner.Shard == l.options.Shard {
+		if owner.Shard == l.getActingShard() {
 			l.settleReservation(&record.Posting)
 		}
 		if err := l.issueRecord(&record.Posting, owner.Shard); err != nil {

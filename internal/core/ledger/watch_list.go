@@ -40,7 +40,7 @@ func appendKeys(entry []byte, shard int, keys []uint32) []byte {
 }
 
 func (l *Ledger) applyWatchList(reader *codec.Reader, isAddition bool) {
-	shard := reader.ReadUvarint(uint64(l.countShards() - 1))
+	shard := reader.ReadUvarint(uint64(l.CountShards() - 1))
 	keys := make([]uint32, reader.ReadUvarint(uint64(len(reader.GetUnread()))))
 	for index := range keys {
 		keys[index] = uint32(reader.ReadUvarint(math.MaxUint32))

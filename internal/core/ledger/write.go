@@ -12,6 +12,9 @@ import (
 
 // applyWrite decides a write: it loads, checks every refusal, and only then changes state.
 func (l *Ledger) applyWrite(write *Write) error {
+	if l.rejectsWrite(write) {
+		return l.addResult(Result{Outcome: Paused})
+	}
 	key, exists := l.findWriteAccount(write)
 	if write.Account = key; write.Kind == postings.KindHint {
 		return l.postHint(write, exists)
@@ -196,7 +199,7 @@ func (l *Ledger) issueCredits(write *Write) error {
 
 // issueRecord posts a record for an account of this shard, and enqueues one for any other.
 func (l *Ledger) issueRecord(posting *postings.Posting, shard int) error {
-	if shard == l.options.Shard {
+	if shard == l.getActingShard() {
 		return l.AppendPosting(posting)
 	}
 	l.payloadBuffer = posting.AppendTo(l.payloadBuffer[:0])
@@ -208,7 +211,7 @@ func (l *Ledger) issueRecord(posting *postings.Posting, shard int) error {
 func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve int64) error {
 	grant := postings.Posting{Kind: postings.KindGrant, Account: key}
 	var amounts [config.MaxRegions]int64
-	if l.Accounts.HasAccount(key) {
+	if l.Accounts.HasAccount(key) && !l.Accounts.IsForeign(key) {
 		spare := max(0, l.getSpendableShare(key).AddAmount(-reserve).Clamp())
 		postings.VisitShareList(requested, func(region int, amount int64) {
 			if region != l.options.Region && region < l.History.CountRegions() {

@@ -187,7 +187,7 @@ func (t *Table) GetMessage(region int) *wire.RegionMessage {
 
 // SendDirect sends message to the shard's leader in region. Any replica there passes it on.
 func (t *Table) SendDirect(region int, message *wire.RegionMessage, bulk bool) {
-	node := t.turn.Placement[region][t.shard][0]
+	node := t.turn.GetShardNodes(region, t.shard)[0]
 	if status := t.peers[region].status; status != nil {
 		node = config.NodeID(status.Leader)
 	}
@@ -260,7 +260,7 @@ func (t *Table) sendStatus(region int, fillStatus func(region int, status *wire.
 		t.SendDirect(region, message, false)
 		return
 	}
-	for _, node := range t.turn.Placement[region][t.shard] {
+	for _, node := range t.turn.GetShardNodes(region, t.shard) {
 		t.sendToNode(node, message, false)
 	}
 	if nodes := t.listSearchNodes(region); len(nodes) > 0 && isSearching && t.searchesAllNodes(region) {
@@ -273,7 +273,7 @@ func (t *Table) listSearchNodes(region int) (found []config.NodeID) {
 	nodes := t.turn.Cluster.Regions[region].Nodes
 	for index := 0; index < len(nodes) && len(found) < maxSearchNodeCount; index++ {
 		node := config.NewNodeID(region, (index+t.shard*config.ReplicaCount)%len(nodes))
-		if nodes[node.Index()].CanHostReplicas() && !slices.Contains(t.turn.Placement[region][t.shard], node) {
+		if nodes[node.Index()].CanHostReplicas() && !slices.Contains(t.turn.GetShardNodes(region, t.shard), node) {
 			found = append(found, node)
 		}
 	}

@@ -233,7 +233,7 @@ func (o *Outbox) Flush(fillHeader func(to config.NodeID, bulk bool, envelope *wi
 
 func (o *Outbox) hasShardRaftMessage(lane *outboxLane) bool {
 	return slices.ContainsFunc(lane.envelope.RaftMessages, func(message *wire.RaftMessage) bool {
-		return o.turn.IsShardGroup(o.turn.Cluster.GetGroupIndex(message.Group))
+		return o.turn.IsShardGroup(o.turn.GetGroupIndex(message.Group))
 	})
 }
 
@@ -313,7 +313,7 @@ func (o *Outbox) AnnounceLeadership(group int, term uint64, noticeTime *time.Dur
 	for offset := range count {
 		if index := (endSlot + len(nodes) - offset) % len(nodes); nodes[index].IsServing() {
 			envelope := o.GetEnvelope(config.NewNodeID(o.turn.Region, index), false)
-			envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: o.turn.Cluster.GetGroupNumber(group), Term: term})
+			envelope.LeaderNotices = append(envelope.LeaderNotices, &wire.LeaderNotice{Group: o.turn.GetGroupNumber(group), Term: term})
 		}
 	}
 }

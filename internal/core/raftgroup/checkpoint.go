@@ -33,7 +33,7 @@ func (g *Group) StartCheckpoint() {
 	}
 	// The sync can last for most of a checkpoint interval. The entries that arrive meanwhile stay where they are in the write-ahead log.
 	logAtStart := g.describeLogAfter(g.applied)
-	g.Node.BeginBaseRecord(g.Group)
+	g.Node.BeginBaseRecord(g.getRecordKey())
 	g.checkpoints.running, g.checkpoints.appliedBytes = true, 0
 	g.machine.SyncFiles(func(files []byte, release func()) {
 		g.transfer.files = files
@@ -71,12 +71,12 @@ func (g *Group) storeCheckpoint(snapshot *raftpb.Snapshot, files []byte, logAtSt
 		record.Checkpoint, record.Files = checkpoint, files
 		return wire.Marshal(record)
 	}
-	if logAtStart == nil || !g.Node.FinishBaseRecord(g.Group, encodeBase(logAtStart)) {
+	if logAtStart == nil || !g.Node.FinishBaseRecord(g.getRecordKey(), encodeBase(logAtStart)) {
 		record := g.describeLogAfter(index)
 		if record == nil {
 			return
 		}
-		g.Node.AppendRecord(g.Group, true, encodeBase(record))
+		g.Node.AppendRecord(g.getRecordKey(), true, encodeBase(record))
 	}
 	g.log.checkpoint, g.log.files = checkpoint, files
 	// The entries since the previous checkpoint stay in memory for slow followers.

@@ -80,7 +80,11 @@ type Node interface {
 // Options configures a Group.
 type Options struct {
 	Group uint32
-	Self  config.NodeID
+	// RecordKey, if not 0, replaces Group in the write-ahead log. It is set for the learner that will be a replica of a child.
+	RecordKey uint32
+	Self      config.NodeID
+	// ChildNodes lists the nodes that should hold such learners. It may change while the group runs.
+	ChildNodes []config.NodeID
 	// Placement lists the nodes that should hold the replicas, the preferred leader first.
 	// JoinVersions holds the config.Replica.JoinVersion of each. Both may change while the group runs.
 	Placement    []config.NodeID
@@ -347,7 +351,7 @@ func (g *Group) persistAppend(message *raftpb.Message) {
 		// The commit index is stored only along with entries. That is enough to recover the membership they were
 		// proposed under.
 		g.recordBuffer = wire.MarshalInto(g.recordBuffer, g.log.newRecord(message.Entries))
-		g.Node.AppendRecord(g.Group, false, g.recordBuffer)
+		g.Node.AppendRecord(g.getRecordKey(), false, g.recordBuffer)
 	}
 	// Raft applies only entries that it has been told are in the log store. They are readable from it now, so an entry
 	// that the other replicas have committed need not wait for this disk. Every vote and acknowledgement does wait,
@@ -438,7 +442,9 @@ type Status struct {
 func (g *Group) GetStatus() Status {
 	status := Status{Role: "candidate", Term: g.GetTerm(), AppliedIndex: g.applied, VoterCount: len(g.log.members.Voters)}
 	status.SnapshotIndex = g.snapshotIndex
-	status.IsPlaced = g.hasPlacedVoters() && status.VoterCount == len(g.Placement) && len(g.log.members.Learners) == 0
+	status.IsPlaced = g.hasPlacedVoters() && status.VoterCount == len(g.Placement) && !slices.ContainsFunc(g.log.members.Learners, func(id uint64) bool {
+		return !g.isChildLearner(id)
+	})
 	switch {
 	case !g.machine.CanApply() || g.transfer.snapshot != nil || g.IsTailUncertain():
 		status.Role = "recovering"

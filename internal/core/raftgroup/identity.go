@@ -18,7 +18,8 @@ func newRaftID(node config.NodeID, incarnation, offset uint64) uint64 {
 
 func getNodeID(raftID uint64) config.NodeID { return config.NodeID(raftID) }
 
-// announcements spreads the Raft IDs that include a rebuild count, which only a replica's own node stores.
+// announcements spreads the Raft IDs that include a rebuild count, which only a replica's own node stores, and those of the
+// learners on ChildNodes, whose incarnations the leader may not witness.
 type announcements struct {
 	ids       map[config.NodeID]uint64
 	sendTimer timing.Timer
@@ -40,7 +41,7 @@ func (g *Group) getCurrentID(node config.NodeID) uint64 {
 }
 
 func (g *Group) announceID() {
-	if g.RebuildCount == 0 || !g.announcements.sendTimer.TryFire(g.now, timing.LocalResendInterval) {
+	if g.RebuildCount == 0 && g.RecordKey == 0 || !g.announcements.sendTimer.TryFire(g.now, timing.LocalResendInterval) {
 		return
 	}
 	// The leader removes the previous ID for good, so the node must not return to it after a power loss.

@@ -28,6 +28,8 @@ type membershipState struct {
 	roundTimer  timing.Timer
 	// currentFollowers lists the other voters of the placement that had caught up then, and were able to lead.
 	currentFollowers []config.NodeID
+	// currentChildCount is the number of learners on ChildNodes that had caught up then.
+	currentChildCount int
 	// slowFor is how long this replica has been behind or backlogged, and preferredFor how long the preferred leader has been.
 	slowFor, preferredFor time.Duration
 	// coldFor is how long this replica has been warming up beside a follower that could succeed it.
@@ -67,6 +69,7 @@ func (g *Group) superviseFollowers() {
 	// Every follower has a whole interval to reach this index.
 	state.previousCommit = g.log.hardState.GetCommit()
 	g.sendDeferredAppends()
+	state.currentChildCount = g.countChildLearners(caughtUp)
 	if len(awaitingSnapshot) == 0 {
 		state.snapshotTime = g.now
 	} else if g.now-state.snapshotTime >= timing.ReplyTimeout {
@@ -99,7 +102,7 @@ func (g *Group) planMembershipChange(caughtUp []uint64) *raftpb.ConfChange {
 		return nil
 	}
 	isDeparting := func(id uint64) bool { return !slices.Contains(g.Placement, getNodeID(id)) }
-	if index := slices.IndexFunc(g.log.members.Learners, isDeparting); index >= 0 {
+	if index := slices.IndexFunc(g.log.members.Learners, func(id uint64) bool { return isDeparting(id) && !g.isChildLearner(id) }); index >= 0 {
 		return newChange(raftpb.ConfChangeRemoveNode, g.log.members.Learners[index])
 	}
 	for _, node := range g.Placement {
@@ -108,8 +111,13 @@ func (g *Group) planMembershipChange(caughtUp []uint64) *raftpb.ConfChange {
 			return newChange(raftpb.ConfChangeAddLearnerNode, g.getCurrentID(node))
 		}
 	}
+	for _, node := range g.ChildNodes {
+		if id := g.announcements.ids[node]; id != 0 && g.findMemberID(node) == 0 {
+			return newChange(raftpb.ConfChangeAddLearnerNode, id)
+		}
+	}
 	for _, id := range g.log.members.Learners {
-		if slices.Contains(caughtUp, id) {
+		if slices.Contains(caughtUp, id) && !g.isChildLearner(id) {
 			return newChange(raftpb.ConfChangeAddNode, id)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -34,7 +33,7 @@ func (r *Rebuilder) checkMissingCredits() error {
 	if credit.Timestamp > l.History.GetCut().Vector[l.GetRegion()] {
 		return nil
 	}
-	debitShard := ids.GetShard(cmp.Or(credit.DeciderID, credit.PayerID), r.ShardCount)
+	debitShard := l.GetShardMap().GetShard(cmp.Or(credit.DeciderID, credit.PayerID))
 	return &ConflictError{
 		DebitShard: debitShard, Timestamp: credit.Timestamp, CreditShard: l.GetShard(), IsCreditMissing: true,
 		Description: fmt.Sprintf("shard %d has payment %q of account %q, but shard %d has a later cut without its credit",

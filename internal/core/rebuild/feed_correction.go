@@ -12,8 +12,8 @@ import (
 
 func (r *Rebuilder) sendUnlistedCredits(output outbox) error {
 	unlisted := map[string]money.Sum{}
-	for shard := range output {
-		output[shard].UnlistedCredits = map[string]money.Sum{}
+	for shard := range output.messages {
+		output.messages[shard].UnlistedCredits = map[string]money.Sum{}
 	}
 	err := r.addUnlistedCredits(unlisted)
 	for accountID, sum := range unlisted {
@@ -55,7 +55,7 @@ func (r *Rebuilder) addUnlistedCredits(unlisted map[string]money.Sum) error {
 	return r.VisitOwnRecords(0, func(records []byte) error {
 		return postings.VisitStreamPostings(records, func(posting *postings.Posting) {
 			switch {
-			case posting.IsRefused() || posting.Kind == postings.KindHold:
+			case posting.IsRefused() || posting.Kind == postings.KindHold || l.Accounts.IsForeign(posting.Account):
 			case posting.Kind == postings.KindCredit:
 				addAmount(l.Accounts.GetAccountID(posting.Account), posting.Amount)
 			case posting.Kind == postings.KindGrant:

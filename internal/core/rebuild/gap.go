@@ -9,6 +9,9 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/netchange"
@@ -28,6 +31,9 @@ type Gap struct {
 	start  stream.Cursor
 	sums   map[netchange.Cell]money.Sum
 	totals netchange.Totals
+	// isForeignID and isForeignKey are nil unless OmitForeignAccounts has been called.
+	isForeignID  func(accountID []byte) bool
+	isForeignKey func(key postings.AccountKey) bool
 	// omitsDigest means that the result of BuildReplacement has no NameDigest.
 	omitsDigest bool
 	// DigestPosting is set by BuildReplacement if its result has no room for the names. A Rebuilder appends it to the stream.
@@ -42,10 +48,44 @@ func NewGap(origin, regionCount int, netChange *netchange.NetChange) (*Gap, erro
 	return g, err
 }
 
+// OmitForeignAccounts must precede RemoveRecords in a shard that has been split. Its net changes omit the sums and totals of those accounts.
+func (g *Gap) OmitForeignAccounts(shards ids.ShardMap, shard int, openings OpeningTable) {
+	g.isForeignID = func(accountID []byte) bool { return shards.GetShardOfHash(xxhash.Sum64(accountID)) != shard }
+	g.isForeignKey = func(key postings.AccountKey) bool {
+		opening, found := openings[key]
+		return found && shards.GetShardOfHash(opening.idHash) != shard
+	}
+}
+
+func (g *Gap) isForeign(posting *postings.Posting) bool {
+	if g.isForeignID != nil && posting.IsRefused() {
+		return g.isForeignID(posting.AccountID)
+	}
+	return g.isForeignKey != nil && g.isForeignKey(posting.Account)
+}
+
+// removeForeignAccounts returns the openings of the shard's own accounts, since only those may carry the totals. A net change from before the
+// split also has sums of the others.
+func (g *Gap) removeForeignAccounts(openings OpeningTable) OpeningTable {
+	if g.isForeignKey == nil {
+		return openings
+	}
+	maps.DeleteFunc(g.sums, func(cell netchange.Cell, _ money.Sum) bool {
+		key, _ := netchange.SplitCell(cell, 2*g.regionCount)
+		return g.isForeignKey(key)
+	})
+	own := maps.Clone(openings)
+	maps.DeleteFunc(own, func(key postings.AccountKey, _ openingEntry) bool { return g.isForeignKey(key) })
+	return own
+}
+
 // RemoveRecords shortens the gap by surviving records at its start.
 func (g *Gap) RemoveRecords(records []byte) error {
 	g.start = g.start.Advance(records)
 	return postings.VisitStreamPostings(records, func(posting *postings.Posting) {
+		if g.isForeign(posting) {
+			return
+		}
 		if g.totals.Names != nil {
 			g.totals.Names.AddPosting(posting, -1)
 		}
@@ -95,13 +135,14 @@ type OpeningTable map[postings.AccountKey]openingEntry
 type openingEntry struct {
 	timestamp cut.Timestamp
 	currency  money.Currency
+	idHash    uint64
 }
 
 // AddRecords adds the openings among whole stream records.
 func (t OpeningTable) AddRecords(records []byte) error {
 	return postings.VisitStreamPostings(records, func(posting *postings.Posting) {
 		if posting.Kind == postings.KindOpening && !posting.IsRefused() {
-			t[posting.Account] = openingEntry{posting.Timestamp, posting.GetCurrency()}
+			t[posting.Account] = openingEntry{posting.Timestamp, posting.GetCurrency(), xxhash.Sum64(posting.AccountID)}
 		}
 	})
 }
@@ -134,6 +175,7 @@ func (g *Gap) BuildReplacement(openings OpeningTable, lastCut, nextCut *cut.Cut)
 	if err != nil {
 		return nil, err
 	}
+	openings = g.removeForeignAccounts(openings)
 	buildRecords := func(names *postings.NameDigest, isDense bool, spread totalsSpread) ([]byte, error) {
 		postings := g.listPostings()
 		// A gap of only markers hides no write. A summary would make the state of every open hold unknown.

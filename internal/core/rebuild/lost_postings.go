@@ -102,7 +102,7 @@ func (r *Rebuilder) mayCoverLostPostings(origin int) bool {
 func (r *Rebuilder) findLostGrant(posting *postings.Posting) error {
 	l, search := r.Ledger, r.grantSearch
 	origin, found := r.findLostOrigin()
-	if !found || posting.IsRefused() {
+	if !found || posting.IsRefused() || l.Accounts.IsForeign(posting.Account) {
 		return nil
 	}
 	shortfall := -l.Accounts.GetShare(posting.Account, l.GetRegion()) - search.grantedAmounts[posting.Account]

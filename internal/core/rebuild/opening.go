@@ -31,7 +31,7 @@ func (r *Rebuilder) finishLastOpening() error {
 		return nil
 	}
 	var opening postings.Posting
-	if err := opening.Decode(bytes.Clone(r.lastOpening.payload)); err != nil {
+	if err := opening.Decode(bytes.Clone(r.lastOpening.payload)); err != nil || r.Ledger.Accounts.IsForeign(opening.Account) {
 		return err
 	}
 	if opening.OpensFrozen && !r.lastOpening.hasFreeze {

@@ -24,6 +24,8 @@ import (
 // shards' prefixes end at different times. Up to the floor, the last cut in every prefix, each transfer has both
 // halves. Above it, RunRound appends the missing ones. Nothing that survives is dropped or rewritten, since a peer may
 // hold it, and since its money may have left the ledger. Streams that contradict each other give a ConflictError.
+//
+// The two halves of a split need not agree on their common prefix: each repairs only its own accounts, like any other two shards.
 type Rebuilder struct {
 	// Ledger is empty or has the state of a Point.
 	Ledger     *ledger.Ledger
@@ -179,6 +181,13 @@ func (r *Rebuilder) addTailPosting(payload []byte) error {
 	var posting postings.Posting
 	if err := posting.Decode(bytes.Clone(payload)); err != nil {
 		return err
+	}
+	if l.Accounts.IsForeignPosting(&posting) {
+		// It may be the only record that stores the transaction of this shard's credits.
+		if len(posting.Transaction) > 0 && !posting.IsRefused() {
+			r.transactions.records = append(r.transactions.records, posting)
+		}
+		return nil
 	}
 	if isAboveFloor && !posting.IsDelivered() {
 		r.lastDecisionTimestamp = max(r.lastDecisionTimestamp, posting.Timestamp)

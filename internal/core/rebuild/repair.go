@@ -307,6 +307,9 @@ func (r *Rebuilder) voidOrphanedHold(posting TailPosting) error {
 }
 
 func (r *Rebuilder) postVoid(kind RepairKind, key postings.AccountKey, holdName postings.Name, progress *postings.Progress) error {
+	if r.Ledger.Accounts.IsForeign(key) {
+		return nil
+	}
 	return r.postRepair(kind, holdName, string(r.Ledger.Accounts.GetAccountID(key)), postings.Posting{
 		Kind: postings.KindVoid, Timestamp: r.Ledger.GetClock() + 1, Account: key, Detail: postings.AppendVoidDetail(nil, holdName.String(), 0),
 		Derived: progress.AppendTo(nil),

@@ -60,6 +60,8 @@ func (r *Rebuilder) needsLostCut(payload []byte) bool {
 		return false
 	case !l.Accounts.HasAccount(posting.Account):
 		return true
+	case l.Accounts.IsForeign(posting.Account):
+		return false
 	case posting.Kind == postings.KindGrant:
 		_, mayLackGrant := r.findLostOrigin()
 		return !r.isUnordered && !mayLackGrant && l.Accounts.GetShare(posting.Account, l.GetRegion()) < posting.Amount
@@ -208,7 +210,7 @@ func (r *Rebuilder) voidStaleHold(open postings.OpenHold) error {
 		hold, err := resolveOpenHold(l, open)
 		last := hold.Last.GetProgress()
 		// A later part of the hold is from the replay after an earlier restore, which had voided open.
-		if err != nil || ((last.Remaining == 0 || hold.Base.Offset > open.Offset) && !l.Holds.OpenHolds.Has(open)) {
+		if err != nil || l.Accounts.IsForeign(hold.Account) || ((last.Remaining == 0 || hold.Base.Offset > open.Offset) && !l.Holds.OpenHolds.Has(open)) {
 			return err
 		}
 		next := last.GetNext(0, false)
@@ -225,7 +227,7 @@ func computeUnexplainedHeld(l *ledger.Ledger) (unexplained map[postings.AccountK
 	unexplained = l.Accounts.GetHeldAmounts(l.GetRegion())
 	l.Holds.OpenHolds.Ascend(func(open postings.OpenHold) bool {
 		var hold lookup.Hold
-		if hold, err = l.Index.ReadOwnHold(open.Offset); err == nil {
+		if hold, err = l.Index.ReadOwnHold(open.Offset); err == nil && !l.Accounts.IsForeign(hold.Account) {
 			unexplained[hold.Account] = unexplained[hold.Account].AddAmount(-hold.Last.GetProgress().Remaining)
 		}
 		return err == nil

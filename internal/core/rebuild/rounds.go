@@ -31,10 +31,15 @@ type Message struct {
 	UnlistedCredits map[string]money.Sum
 }
 
-// outbox is indexed by the receiving shard.
-type outbox []Message
+// outbox has one message for each receiving shard.
+type outbox struct {
+	shards   ids.ShardMap
+	messages []Message
+}
 
-func (o outbox) getMessage(accountID string) *Message { return &o[ids.GetShard(accountID, len(o))] }
+func (o outbox) getMessage(accountID string) *Message {
+	return &o.messages[o.shards.GetShard(accountID)]
+}
 
 func (o outbox) addPosting(accountID string, posting TailPosting) {
 	message := o.getMessage(accountID)
@@ -69,13 +74,13 @@ const ClosingRound = 3
 // The repair completes every transfer of which a half survives, and brings all shards to the same cut. An added posting
 // keeps the timestamp of its other half, so that every cut holds both or neither.
 func (r *Rebuilder) RunRound(round int, inbox []Message) ([]Message, error) {
-	output := make(outbox, r.ShardCount)
-	return output, rounds[round](r, inbox, output)
+	output := outbox{r.Ledger.GetShardMap(), make([]Message, r.ShardCount)}
+	return output.messages, rounds[round](r, inbox, output)
 }
 
 func (r *Rebuilder) sendExpectedCredits(_ []Message, output outbox) error {
-	for shard := range output {
-		output[shard].Cuts, output[shard].HasReplacement = r.cuts, r.replacement != nil
+	for shard := range output.messages {
+		output.messages[shard].Cuts, output.messages[shard].HasReplacement = r.cuts, r.replacement != nil
 	}
 	for _, credit := range r.expectedCredits {
 		output.addPosting(credit.PayeeID, credit)
@@ -160,8 +165,8 @@ func (r *Rebuilder) completeCoveredPayments(inbox []Message, output outbox) erro
 	if r.Ledger.History.SplitsSummarizedPeriod(new(r.GetLastCut().Vector)) {
 		vector.Merge(&periodVector)
 	}
-	for shard := range output {
-		output[shard].OpeningVector, output[shard].PeriodVector = vector, periodVector
+	for shard := range output.messages {
+		output.messages[shard].OpeningVector, output.messages[shard].PeriodVector = vector, periodVector
 	}
 	for _, hold := range r.holds {
 		output.addPosting(hold.PayeeID, hold)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -65,7 +64,7 @@ func (r *Rebuilder) matchTransactions(inbox []Message, output outbox) (credits [
 			for _, record := range stored.ListTransactionRecords(transaction, stored.Timestamp, postings.TransactionRepaired) {
 				half := TailPosting{Posting: record.Posting, PayerID: record.PayerID, PayeeID: record.OwnerID, DeciderID: key.payerID, Currency: record.Currency}
 				switch half.IsDebitLost = record.IsTransactionPart(); {
-				case ids.GetShard(record.OwnerID, r.ShardCount) != r.Ledger.GetShard():
+				case r.Ledger.GetShardMap().GetShard(record.OwnerID) != r.Ledger.GetShard():
 				case !half.IsDebitLost:
 					credits = append(credits, half)
 				case r.transactions.parts[partKey{key.timestamp, key.name, half.PayerID}]:
@@ -88,7 +87,7 @@ func (r *Rebuilder) checkUnusedID(part *TailPosting) error {
 		return err
 	}
 	return &ConflictError{
-		DebitShard: ids.GetShard(part.DeciderID, r.ShardCount), Timestamp: part.Timestamp, CreditShard: l.GetShard(), IsCreditMissing: true,
+		DebitShard: l.GetShardMap().GetShard(part.DeciderID), Timestamp: part.Timestamp, CreditShard: l.GetShard(), IsCreditMissing: true,
 		Description: fmt.Sprintf("transaction %q of account %q survives, but its payer %q has another outcome of that ID",
 			r.RegionName+"."+part.PaymentName.String(), part.DeciderID, part.PayerID),
 	}

@@ -89,8 +89,8 @@ func (m *Monitor) Tick(now time.Duration, cluster *config.Cluster, pollNode func
 		return nil
 	}
 	m.roundStart, m.polledCount = now, 0
-	if len(m.groups) != cluster.CountGroups() {
-		m.groups = make([]groupState, cluster.CountGroups())
+	if count := cluster.GetGroupTable(m.region).CountGroups(); len(m.groups) != count {
+		m.groups = make([]groupState, count)
 	}
 	return newPlanner(cluster, m.region, m.nodes).buildPlan(m.groups)
 }

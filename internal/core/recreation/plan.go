@@ -30,6 +30,7 @@ type planner struct {
 	plan        Plan
 	cluster     *config.Cluster
 	regionIndex int
+	groupTable  config.GroupTable
 	// region is that of plan.Next once that exists.
 	region      *config.Region
 	nodes       []nodeState
@@ -38,7 +39,10 @@ type planner struct {
 
 func newPlanner(cluster *config.Cluster, regionIndex int, nodes []nodeState) *planner {
 	region := &cluster.Regions[regionIndex]
-	return &planner{cluster: cluster, regionIndex: regionIndex, region: region, nodes: nodes, nodeIndexes: region.IndexNodesByName()}
+	return &planner{
+		cluster: cluster, regionIndex: regionIndex, groupTable: cluster.GetGroupTable(regionIndex), region: region,
+		nodes: nodes, nodeIndexes: region.IndexNodesByName(),
+	}
 }
 
 func (p *planner) buildPlan(groups []groupState) *Plan {
@@ -48,7 +52,7 @@ func (p *planner) buildPlan(groups []groupState) *Plan {
 	}
 	p.exemptZoneOutages()
 	// The coordinator, which is the last group, goes first: every other change depends on its majority.
-	for group := p.cluster.CountGroups() - 1; group >= 0; group-- {
+	for group := p.groupTable.CountGroups() - 1; group >= 0; group-- {
 		p.planGroup(group)
 	}
 	p.planSlowGroups(groups)
@@ -90,7 +94,7 @@ func (p *planner) editGroup(group int, description string) *config.Group {
 		p.plan.Next = p.cluster.NewRegionSuccessor(p.regionIndex)
 		p.region = &p.plan.Next.Regions[p.regionIndex]
 	}
-	p.plan.Changes = append(p.plan.Changes, p.cluster.GetGroupName(group)+" "+description)
+	p.plan.Changes = append(p.plan.Changes, p.groupTable.GetGroupName(group)+" "+description)
 	return &p.region.Groups[group]
 }
 
@@ -115,7 +119,7 @@ func (p *planner) planGroup(group int) {
 func (p *planner) isPlaced(group int) bool {
 	return !slices.ContainsFunc(p.region.Groups[group].Replicas, func(replica config.Replica) bool {
 		state := p.getState(replica)
-		reported := state.findReplica(p.cluster.GetGroupNumber(group))
+		reported := state.findReplica(p.groupTable.GetGroupNumber(group))
 		return !reported.GetIsPlaced() || !reported.IsVoter || state.report.MembershipVersion != p.cluster.Regions[p.regionIndex].Version
 	})
 }
@@ -127,8 +131,8 @@ func (p *planner) cancelRedundantCopy(group int) {
 	for _, returned := range placement.Departing {
 		for _, created := range placement.Replicas {
 			isStillSlower := p.getState(returned).report.GetLateness().GetIsSlow() && !lateness.IsHarmful(p.getState(created).report.GetLateness())
-			if created.JoinVersion > returned.JoinVersion && !isStillSlower && p.getState(returned).findReplica(p.cluster.GetGroupNumber(group)).GetIsVoter() &&
-				!p.getState(created).findReplica(p.cluster.GetGroupNumber(group)).GetIsVoter() && p.region.CanMove(placement, created, p.nodeIndexes[returned.Node], p.nodeIndexes) {
+			if created.JoinVersion > returned.JoinVersion && !isStillSlower && p.getState(returned).findReplica(p.groupTable.GetGroupNumber(group)).GetIsVoter() &&
+				!p.getState(created).findReplica(p.groupTable.GetGroupNumber(group)).GetIsVoter() && p.region.CanMove(placement, created, p.nodeIndexes[returned.Node], p.nodeIndexes) {
 				edited := p.editGroup(group, fmt.Sprintf("returns from %s to %s", created.Node, returned.Node))
 				edited.StartMove(created.Node, returned.Node, p.region.Version)
 				return
@@ -140,7 +144,7 @@ func (p *planner) cancelRedundantCopy(group int) {
 // findLeader returns the index in the group's members of one that reports that it leads, and that report, or -1 and nil.
 func (p *planner) findLeader(group int) (int, *wire.ReplicaReport) {
 	for index, member := range p.region.Groups[group].ListMembers() {
-		if reported := p.getState(member).findReplica(p.cluster.GetGroupNumber(group)); reported.GetIsLeader() {
+		if reported := p.getState(member).findReplica(p.groupTable.GetGroupNumber(group)); reported.GetIsLeader() {
 			return index, reported
 		}
 	}
@@ -150,11 +154,11 @@ func (p *planner) findLeader(group int) (int, *wire.ReplicaReport) {
 func (p *planner) replaceReplica(group int, dead config.Replica) {
 	leaderIndex, source := p.findLeader(group)
 	if source == nil {
-		p.addUnmetCondition("%s is dead, and %s cannot be re-created: it has no leader", dead.Node, p.cluster.GetGroupName(group))
+		p.addUnmetCondition("%s is dead, and %s cannot be re-created: it has no leader", dead.Node, p.groupTable.GetGroupName(group))
 		return
 	}
 	target := p.selectTarget(group, dead, source)
-	if target == "" || p.cluster.IsShardGroup(group) && !p.region.Groups[group].IsRecreating &&
+	if target == "" || p.groupTable.IsShardGroup(group) && !p.region.Groups[group].IsRecreating &&
 		CountRecreatingGroups(p.region.Groups[:p.cluster.ShardCount]) >= maxCopyCount {
 		return
 	}
@@ -196,8 +200,8 @@ func (p *planner) computeLoads() []nodeLoad {
 	loads := make([]nodeLoad, len(p.nodes))
 	for group, placement := range p.region.Groups {
 		for _, replica := range placement.Replicas {
-			load, reported := &loads[p.nodeIndexes[replica.Node]], p.getState(replica).findReplica(p.cluster.GetGroupNumber(group))
-			if load.groupCount++; !p.cluster.IsShardGroup(group) {
+			load, reported := &loads[p.nodeIndexes[replica.Node]], p.getState(replica).findReplica(p.groupTable.GetGroupNumber(group))
+			if load.groupCount++; !p.groupTable.IsShardGroup(group) {
 				continue
 			}
 			if load.shardCount++; reported.GetIsLeader() {
@@ -221,7 +225,7 @@ func (p *planner) selectTarget(group int, dead config.Replica, source *wire.Repl
 		hasCandidate = true
 		switch {
 		case !state.hasRoom(source):
-		case loads[index].isReceiving && p.cluster.IsShardGroup(group):
+		case loads[index].isReceiving && p.groupTable.IsShardGroup(group):
 			mustWait = true
 		case bestIndex < 0 || loads[index].isLess(loads[bestIndex]):
 			bestIndex = index
@@ -234,7 +238,7 @@ func (p *planner) selectTarget(group int, dead config.Replica, source *wire.Repl
 		p.addUnmetCondition("%s is dead, and its replicas cannot be re-created: no active node runs in a zone that their groups lack", dead.Node)
 	case !mustWait:
 		p.addUnmetCondition("%s is dead, and %s cannot be re-created: no eligible node has enough memory and disk",
-			dead.Node, p.cluster.GetGroupName(group))
+			dead.Node, p.groupTable.GetGroupName(group))
 	}
 	return ""
 }

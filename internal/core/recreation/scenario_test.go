@@ -84,7 +84,7 @@ func (r *testRegion) runCommand(t *testing.T, data *datadriven.TestData) string 
 		}
 	case "show":
 		for index, group := range r.cluster.GetGroups(0) {
-			fmt.Fprintln(&output, r.cluster.GetGroupName(index), group.Replicas, "departing", group.Departing)
+			fmt.Fprintln(&output, r.cluster.GetGroupTable(0).GetGroupName(index), group.Replicas, "departing", group.Departing)
 		}
 	default:
 		t.Fatalf("unknown command %q", data.Cmd)

@@ -66,9 +66,14 @@ func (h *Host) switchCluster(merged *config.Cluster) {
 			ErrWrongDisk, merged.Regions[h.Region].Restore.Version))
 		return
 	}
-	if h.AdoptCluster(merged); h.options.OnCluster != nil {
+	if h.Cluster = merged; h.options.OnCluster != nil {
 		h.options.OnCluster(merged)
 	}
+	h.applyCluster()
+}
+
+// applyCluster makes the running node follow h.Cluster.
+func (h *Host) applyCluster() {
 	h.RecordFailure(h.adoptCluster())
 	h.verifier.check.SetWitnesses(h.verifier.witnesses, h.listHostedPlacements())
 	for group := range h.membership.groups {
@@ -91,7 +96,11 @@ func (h *Host) ProposeMembership(next *config.Cluster) {
 
 func encodeMembership(cluster *config.Cluster, region int) *wire.Membership {
 	stamped := &cluster.Clone().Regions[region]
-	return &wire.Membership{Version: stamped.Version, ConfigurationVersion: cluster.Version, Region: stamped.Encode()}
+	encoded := &wire.Membership{Version: stamped.Version, ConfigurationVersion: cluster.Version, Region: stamped.Encode()}
+	if table := cluster.GetGroupTable(region); table.ShardGroupCount != table.InitialShardCount {
+		encoded.ShardGroupCount = uint32(table.ShardGroupCount)
+	}
+	return encoded
 }
 
 func (h *Host) isCoordinatorLeader() bool { return h.coordinator != nil && h.coordinator.IsLeader() }
@@ -137,9 +146,12 @@ func (h *Host) stampVersions(envelope *wire.Envelope) {
 	region := &h.Cluster.Regions[h.Region]
 	envelope.ConfigurationVersion, envelope.ConfigurationDigest = h.Cluster.Version, h.membership.digest
 	envelope.MembershipVersion, envelope.RestoreVersion = region.Version, region.Restore.Version
+	if h.ShardCount != h.InitialShardCount {
+		envelope.ShardCount = uint32(h.ShardCount)
+	}
 	for _, message := range envelope.RegionMessages {
 		if int(message.FromRegion) == h.Region {
-			message.RestoreVersion = h.disk.record.RestoreVersion
+			message.RestoreVersion, message.ShardCount = h.disk.record.RestoreVersion, envelope.ShardCount
 		}
 	}
 }

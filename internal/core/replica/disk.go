@@ -53,12 +53,12 @@ type disk struct {
 }
 
 func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord {
-	layout := fmt.Sprint(cluster.ShardCount, node)
+	layout := fmt.Sprint(cluster.GetInitialShardCount(), node)
 	for _, region := range cluster.Regions {
 		layout += " " + region.Name
 	}
-	if cluster.InitialShardCount > 0 || cluster.InitialRegionCount > 0 {
-		layout += fmt.Sprint(" ", cluster.InitialShardCount, cluster.InitialRegionCount)
+	if cluster.InitialRegionCount > 0 {
+		layout += fmt.Sprint(" ", cluster.InitialRegionCount)
 	}
 	return &wire.NodeRecord{
 		FormatVersion: cluster.GetClusterVersion(),

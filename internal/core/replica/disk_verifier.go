@@ -134,7 +134,9 @@ func (v *diskVerifier) listGroupsBlockingNewDisk() (groups []int) {
 		return nil
 	}
 	for group, placement := range v.Placement[v.Region] {
-		if slices.Contains(placement, v.Node) {
+		if slices.Contains(placement, v.Node) && v.IsPendingChild(group) {
+			groups = append(groups, v.GetShardMap().GetParent(group))
+		} else if slices.Contains(placement, v.Node) {
 			groups = append(groups, group)
 		}
 	}
@@ -150,7 +152,7 @@ func (v *diskVerifier) listGroupsBlockingNewDisk() (groups []int) {
 // requestLeaderNotices asks for the leaders that are unknown, so that the calls which this node has accepted do not wait for a periodic notice.
 func (v *diskVerifier) requestLeaderNotices() {
 	for group := range v.Placement[v.Region] {
-		if v.Leaders[group].Term == 0 {
+		if v.Leaders[group].Term == 0 && !v.IsPendingChild(group) {
 			v.requestLeaderNotice(group)
 		}
 	}
@@ -158,7 +160,7 @@ func (v *diskVerifier) requestLeaderNotices() {
 
 // requestLeaderNotice sends a notice of term 0 to the replicas of group. The leader answers with its own.
 func (v *diskVerifier) requestLeaderNotice(group int) {
-	request := &wire.LeaderNotice{Group: v.Cluster.GetGroupNumber(group)}
+	request := &wire.LeaderNotice{Group: v.GetGroupNumber(group)}
 	if !v.check.HasIncarnation() {
 		request.QuorumNonce = v.nonce
 	}

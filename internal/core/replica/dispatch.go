@@ -14,7 +14,7 @@ func (h *Host) dispatchEnvelope(from config.NodeID, envelope *wire.Envelope) {
 		h.receiveRegionMessage(from, message)
 	}
 	for _, message := range envelope.SegmentUploads {
-		if int(message.Shard) < h.ShardCount && h.shards[message.Shard] != nil && (from.Region() == h.Region || message.Chunk != nil || message.MirrorChunk != nil) {
+		if int(message.Shard) < len(h.shards) && h.shards[message.Shard] != nil && (from.Region() == h.Region || message.Chunk != nil || message.MirrorChunk != nil) {
 			h.shards[message.Shard].ReceiveSegmentUpload(from, message)
 		}
 	}
@@ -87,17 +87,17 @@ func (h *Host) dispatchLeaderMessages(envelope *wire.Envelope) {
 
 func (h *Host) dispatchRaft(from config.NodeID, envelope *wire.Envelope) {
 	for _, message := range envelope.RaftMessages {
-		if group := h.findGroupByNumber(message.Group); group != nil {
+		if group := h.findReceivingGroup(message.Group); group != nil {
 			group.Receive(message)
 		}
 	}
 	for _, request := range envelope.LogRequests {
-		if group := h.findGroupByNumber(request.Group); group != nil {
+		if group := h.findReceivingGroup(request.Group); group != nil {
 			group.ServeHistory(from, request)
 		}
 	}
 	for _, chunk := range envelope.LogChunks {
-		if group := h.findGroupByNumber(chunk.Group); group != nil {
+		if group := h.findReceivingGroup(chunk.Group); group != nil {
 			group.ReceiveHistory(chunk)
 		}
 	}
@@ -108,8 +108,8 @@ func (h *Host) observeLeader(node config.NodeID, notice *wire.LeaderNotice) {
 		h.answerNoticeRequest(node, notice)
 		return
 	}
-	group := h.Cluster.GetGroupIndex(notice.Group)
-	if group >= len(h.Leaders) || notice.Term < h.Leaders[group].Term {
+	group := h.GetGroupIndex(notice.Group)
+	if group >= len(h.Leaders) || h.IsPendingChild(group) || notice.Term < h.Leaders[group].Term {
 		return
 	}
 	h.verifier.observeLeaderNotice(group, notice)
@@ -138,11 +138,16 @@ func (h *Host) receiveFingerprints(from config.NodeID, fingerprints []*wire.Fing
 
 // receiveRegionMessage passes message to the shard's leader in this region, wherever that is.
 func (h *Host) receiveRegionMessage(from config.NodeID, message *wire.RegionMessage) {
-	if int(message.Shard) >= h.ShardCount || int(max(message.FromRegion, message.ToRegion)) >= h.RegionCount {
+	if int(max(message.FromRegion, message.ToRegion)) >= h.RegionCount {
 		return
 	}
 	// A message of a fenced disk can also arrive through a node that did not know of the fence.
 	if message.RestoreVersion != h.Cluster.Regions[message.FromRegion].Restore.Version {
+		return
+	}
+	// The same shard number has other accounts and streams at another count. Such a peer counts as one without a leader.
+	if int(message.Shard) >= h.ShardCount || h.decodeShardCount(message.ShardCount) != h.ShardCount && !message.IsFollowerAck {
+		h.sendFollowerAck(from, message)
 		return
 	}
 	if leader := h.findShardLeader(message.Shard); leader != nil {

@@ -19,6 +19,9 @@ type Checkpoint struct{ State, Files []byte }
 // restoreTermBits is the part of a Raft term that counts the elections since the region's last restore.
 const restoreTermBits = 32
 
+// getFirstTerm returns the Raft term with which a group starts.
+func getFirstTerm(restoreCount uint64) uint64 { return restoreCount<<restoreTermBits + 1 }
+
 // GetRestoreCount returns the number of restores of its region that precede a Raft term.
 func GetRestoreCount(term uint64) uint64 { return term >> restoreTermBits }
 
@@ -31,7 +34,7 @@ func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return len(region.Groups) > 0 }) {
 		return errors.New("the cluster is not new, since its membership has changed: start the node on an empty data directory instead")
 	}
-	return FormatWithCheckpoints(fs, cluster, node, make([]Checkpoint, cluster.CountGroups()))
+	return FormatWithCheckpoints(fs, cluster, node, make([]Checkpoint, cluster.GetGroupTable(node.Region()).CountGroups()))
 }
 
 // FormatWithCheckpoints prepares a disk of a new or restored region. checkpoints is indexed by group, and fs must hold
@@ -55,13 +58,13 @@ func FormatWithCheckpoints(fs storage.FS, cluster *config.Cluster, node config.N
 	record := newNodeRecord(cluster, node)
 	record.Starts, record.ConfigurationVersion = []*wire.DiskPosition{initial}, restore.Version
 
-	placement := cluster.PlaceGroups(node.Region())
+	placement, groupTable := cluster.PlaceGroups(node.Region()), cluster.GetGroupTable(node.Region())
 	for index, group := range cluster.GetGroups(node.Region()) {
 		targets, joinVersions := placement[index][:config.ReplicaCount], listJoinVersions(group)
 		if position := slices.Index(targets, node); position >= 0 {
-			record.Replicas = append(record.Replicas, &wire.HostedReplica{Group: cluster.GetGroupNumber(index), JoinVersion: joinVersions[position]})
-			wal.Append(cluster.GetGroupNumber(index), true, raftgroup.Bootstrap{
-				Placement: targets, JoinVersions: joinVersions, Incarnation: initial.Incarnation, Term: restore.Count<<restoreTermBits + 1,
+			record.Replicas = append(record.Replicas, &wire.HostedReplica{Group: groupTable.GetGroupNumber(index), JoinVersion: joinVersions[position]})
+			wal.Append(groupTable.GetGroupNumber(index), true, raftgroup.Bootstrap{
+				Placement: targets, JoinVersions: joinVersions, Incarnation: initial.Incarnation, Term: getFirstTerm(restore.Count),
 				State: checkpoints[index].State, Files: checkpoints[index].Files,
 			}.Encode())
 		}

@@ -33,7 +33,7 @@ func (h *Host) tickGateway() {
 	for group := range h.Leaders {
 		if h.HasLeader(group) {
 			hasLeader = true
-		} else if isRequestDue {
+		} else if isRequestDue && !h.IsPendingChild(group) {
 			h.verifier.requestLeaderNotice(group)
 		}
 	}
@@ -50,7 +50,7 @@ func (h *Host) followRestore(restoreVersion uint64) {
 	if restoreVersion == h.disk.record.RestoreVersion {
 		return
 	}
-	h.disk.record.RestoreVersion = restoreVersion
+	h.disk.record.RestoreVersion, h.ShardCount = restoreVersion, min(h.ShardCount, h.Cluster.CountRegionShards(h.Region))
 	for group := range h.Leaders {
 		h.Leaders[group] = turn.Leader{}
 	}

@@ -41,6 +41,7 @@ type Host struct {
 	withdrawal withdrawalState
 	startup    startup
 	membership membership
+	split      splitState
 	verifier   *diskVerifier
 	repairer   *repairer
 	idleShare  background.IdleShare
@@ -88,7 +89,7 @@ func (c coordinatorReplica) Tick() { c.adoptMembership(c.GetMembership()) }
 func NewHost(options Options) (*Host, error) {
 	h := &Host{
 		Context: turn.NewContext(options.Cluster, options.Node, options.Tuning, options.Random, options.Logger),
-		options: options, shards: make([]*shard.Replica, options.Cluster.ShardCount), fragments: outbox.Assembler{},
+		options: options, fragments: outbox.Assembler{},
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}},
 	}
 	h.GetProbeSilence = options.GetProbeSilence
@@ -135,9 +136,9 @@ func (h *Host) findGroup(group int) *raftgroup.Group {
 	return nil
 }
 
-// findGroupByNumber is findGroup for the number in a message or in the write-ahead log.
+// findGroupByNumber is findGroup for the number in the write-ahead log.
 func (h *Host) findGroupByNumber(number uint32) *raftgroup.Group {
-	return h.findGroup(h.Cluster.GetGroupIndex(number))
+	return h.findGroup(h.GetGroupIndex(number))
 }
 
 // findShardLeader returns the leader of shard if it is on this node, or nil.
@@ -210,16 +211,14 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 		h.exchangeWithdrawals(from, envelope)
 	}
 	h.outbox.ObserveEnvelope(from, envelope)
-	h.dispatchEnvelope(from, envelope)
+	h.dispatchEnvelope(from, h.exchangeShardCount(from, envelope))
 	return envelope
 }
 
 // acknowledgeStatuses is all that a node with a stalled disk does with envelope. Other regions would take silence for a partition.
 func (h *Host) acknowledgeStatuses(from config.NodeID, envelope *wire.Envelope) {
 	for _, message := range envelope.RegionMessages {
-		if int(message.Shard) < h.ShardCount {
-			h.sendFollowerAck(from, message)
-		}
+		h.sendFollowerAck(from, message)
 	}
 }
 
@@ -264,6 +263,7 @@ func (h *Host) Tick() {
 	h.repairer.handleTick()
 	h.tickUncertainTail()
 	h.tickRecreation()
+	h.tickSplit()
 	for _, key := range h.disk.wal.GetStaleKeys() {
 		if group := h.findGroupByNumber(key); group != nil {
 			group.StartCheckpoint()
@@ -279,6 +279,7 @@ func (h *Host) Flush() error {
 	h.updateWallTime()
 	h.FlushTime = 0
 	for worked := h.startup.running; h.repairer.recoverFromDamage(); worked = false {
+		h.continueSplit()
 		if local := h.outbox.TakeLocal(); local != nil {
 			h.dispatchEnvelope(h.Node, local)
 			h.outbox.ReleaseLocal(local)

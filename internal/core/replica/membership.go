@@ -37,7 +37,7 @@ type membership struct {
 func (h *Host) adoptCluster() error {
 	cluster := h.Cluster
 	h.membership.setCluster(cluster)
-	h.membership.groups, h.membership.isReconciled = cluster.GetGroups(h.Region), false
+	h.membership.groups, h.membership.isReconciled = h.resizeGroups(), false
 	h.groupNode.setNodeCount(len(cluster.Regions[h.Region].Nodes))
 	if h.isGateway {
 		h.followRestore(cluster.Regions[h.Region].Restore.Version)
@@ -63,7 +63,9 @@ func (h *Host) assignWitnesses() {
 
 func (h *Host) getMembershipVersion() uint64 { return h.Cluster.Regions[h.Region].Version }
 
+// getTargetPlacement returns that of the Raft group in which this node's replica of group takes part.
 func (h *Host) getTargetPlacement(group int) (nodes []config.NodeID, joinVersions []uint64) {
+	group = h.getRaftGroup(group)
 	return h.Placement[h.Region][group][:config.ReplicaCount], listJoinVersions(h.membership.groups[group])
 }
 
@@ -76,7 +78,7 @@ func listJoinVersions(group config.Group) (joinVersions []uint64) {
 
 // findHosted returns the node record's entry for a group, or nil.
 func (h *Host) findHosted(group int) *wire.HostedReplica {
-	replicas, number := h.disk.record.Replicas, h.Cluster.GetGroupNumber(group)
+	replicas, number := h.disk.record.Replicas, h.GetGroupNumber(group)
 	if index := slices.IndexFunc(replicas, func(hosted *wire.HostedReplica) bool { return hosted.Group == number }); index >= 0 {
 		return replicas[index]
 	}
@@ -115,13 +117,19 @@ func (h *Host) reconcileReplicas() {
 		case hosted != nil && (!isMember || hosted.JoinVersion != member.JoinVersion):
 			h.deleteReplica(hosted)
 		case hosted == nil && isMember:
-			created = append(created, &wire.HostedReplica{Group: h.Cluster.GetGroupNumber(group), JoinVersion: member.JoinVersion, RebuildCount: record.RebuildCount})
+			created = append(created, &wire.HostedReplica{
+				Group: h.GetGroupNumber(group), JoinVersion: member.JoinVersion, RebuildCount: record.RebuildCount,
+				IsAttached: h.IsShardGroup(group) && group >= h.Cluster.CountRegionShards(h.Region),
+			})
 		}
 	}
 	record.Replicas, record.Quarantines = append(record.Replicas, created...), nil
 	h.disk.storeNodeRecord()
 	for _, hosted := range created {
-		h.RecordFailure(h.createReplica(h.Cluster.GetGroupIndex(hosted.Group)))
+		h.RecordFailure(h.createReplica(h.GetGroupIndex(hosted.Group)))
+	}
+	if h.GroupTable != h.Cluster.GetGroupTable(h.Region) {
+		h.applyCluster() // It has deleted the last replica of an aborted split.
 	}
 }
 
@@ -136,7 +144,7 @@ func (h *Host) createReplica(group int) error {
 
 // deleteReplica stops a replica, and removes its files once the node record without it is durable.
 func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
-	state, record, group := &h.membership, h.disk.record, h.Cluster.GetGroupIndex(hosted.Group)
+	state, record, group := &h.membership, h.disk.record, h.GetGroupIndex(hosted.Group)
 	if running := h.findGroupByNumber(hosted.Group); running != nil { // It may be suspended.
 		running.Stop()
 		h.replicas = slices.DeleteFunc(h.replicas, func(replica groupReplica) bool { return replica.GetGroup() == running })
@@ -144,7 +152,7 @@ func (h *Host) deleteReplica(hosted *wire.HostedReplica) {
 	record.Replicas = slices.DeleteFunc(record.Replicas, func(other *wire.HostedReplica) bool { return other == hosted })
 	h.disk.append(hosted.Group, true, nil)
 	h.Counters["replicas_deleted"]++
-	h.Logger.Info("deleting a replica", "group", h.Cluster.GetGroupName(group))
+	h.Logger.Info("deleting a replica", "group", h.GetGroupName(group))
 	state.isReconciled = false
 	if group == h.GetCoordinatorGroup() {
 		h.coordinator = nil

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/lateness"
@@ -25,7 +27,7 @@ type recreationState struct {
 // tickRecreation polls the region's nodes, and proposes the re-creation of the replicas of dead or slow ones.
 func (h *Host) tickRecreation() {
 	state := &h.membership.recreation
-	if h.Err != nil || !h.isCoordinatorLeader() || h.options.RecreationDelay <= 0 {
+	if h.Err != nil || !h.isCoordinatorLeader() || h.options.RecreationDelay <= 0 || h.Cluster.HasChildGroups(h.Region) {
 		*state = recreationState{}
 		return
 	}
@@ -73,11 +75,11 @@ func (h *Host) buildNodeReport() *wire.NodeReport {
 		report.Lateness, report.NeedsReplacement = h.groupNode.own, lateness.IsHarmful(h.groupNode.own) && meter.IsStalling() && !meter.IsBusy()
 	}
 	for _, replica := range h.replicas {
-		group, status := replica.GetGroup().Group, replica.GetGroup().GetStatus()
+		group, status := cmp.Or(replica.GetGroup().RecordKey, replica.GetGroup().Group), replica.GetGroup().GetStatus()
 		reported := &wire.ReplicaReport{
 			Group: group, IsLeader: status.Role == "leader", IsVoter: status.Role == "leader" || status.Role == "follower", IsPlaced: status.IsPlaced,
 		}
-		if shard := h.Cluster.GetGroupIndex(group); h.IsShardGroup(shard) {
+		if shard := h.GetGroupIndex(group); h.IsShardGroup(shard) {
 			reported.MemorySize, reported.DiskSize = h.shards[shard].Accounts.EstimateMemorySize(), resources.ShardDiskSizes[shard]
 		}
 		report.Replicas = append(report.Replicas, reported)

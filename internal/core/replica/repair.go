@@ -306,7 +306,7 @@ func (r *repairer) handleTick() {
 }
 
 func (r *repairer) sendBlockRequest(request *wire.BlockRange) {
-	for _, node := range r.Placement[r.Region][request.Shard] {
+	for _, node := range r.GetShardNodes(r.Region, int(request.Shard)) {
 		if node != r.Node {
 			envelope := r.outbox.GetEnvelope(node, false)
 			envelope.BlockRequests = append(envelope.BlockRequests, request)
@@ -334,7 +334,7 @@ func (r *repairer) receiveBlockMessages(from config.NodeID, envelope *wire.Envel
 
 func (r *repairer) copyBlocks(request *wire.BlockRange) ([]byte, error) {
 	switch shard, end := int(request.Shard), diskrepair.GetReplyEnd(request); {
-	case r.Err != nil || shard >= r.ShardCount:
+	case r.Err != nil || shard >= len(r.shards):
 	case r.shards[shard] != nil:
 		return r.shards[shard].History.CopyBlocks(request.FileName, request.Start, end)
 	case r.isSuspended(int(request.Shard)):

@@ -27,7 +27,7 @@ func (h *Host) RestoreDeletedFiles() error {
 
 // encodeBaseRecord returns the record that supersedes all records of key in the write-ahead log.
 func (h *Host) encodeBaseRecord(key uint32) (_ []byte, err error) {
-	index := h.Cluster.GetGroupIndex(key)
+	index := h.GetGroupIndex(key)
 	stored := h.startup.stored[index]
 	switch group := h.findGroup(index); {
 	case key == nodeRecordKey:
@@ -56,7 +56,7 @@ func (h *Host) resumeReplica(shard int, stored *raftgroup.Stored) error {
 	if err := h.openStateMachine(shard); err != nil || h.shards[shard] == nil {
 		return err
 	}
-	h.Logger.Info("resumed a replica after damage", "group", h.Cluster.GetGroupName(shard))
+	h.Logger.Info("resumed a replica after damage", "group", h.GetGroupName(shard))
 	return h.shards[shard].Start(h.startGroup)
 }
 

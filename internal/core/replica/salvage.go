@@ -46,8 +46,13 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 		loss = errors.New("the newest writes of all shards may be lost: the last frame of the write-ahead log is damaged")
 	}
 	fs := storage.SalvageFS{FS: disk, IsLog: isHistoryFile}
-	for index := range cluster.ShardCount {
-		shard, group := SalvagedShard{Region: node.Region(), Shard: index}, cluster.GetGroupNumber(index)
+	// The disk may have the children of a split that cluster lacks.
+	table := config.GroupTable{InitialShardCount: cluster.GetInitialShardCount(), ShardGroupCount: 2 * cluster.ShardCount}
+	// A shard's own replica comes before that of an ancestor.
+	isVisited := map[int]bool{}
+	var aliases []SalvagedShard
+	for index := range table.ShardGroupCount {
+		shard, group := SalvagedShard{Region: node.Region(), Shard: index}, table.GetGroupNumber(index)
 		shard.RestoreVersion, shard.HasNodeRecord = record.GetRestoreVersion(), record != nil
 		var err error
 		if slices.ContainsFunc(record.GetReplicas(), func(hosted *wire.HostedReplica) bool { return hosted.Group == group }) {
@@ -55,15 +60,31 @@ func SalvageShards(disk storage.FS, cluster *config.Cluster, nodeName string, op
 			options.FS, options.Archive = fs, openArchive(node.Region())
 			err = shard.applyRecords(options, records[group])
 		}
+		shard.Term = max(shard.Term, 1) // Term 0, which an empty replica has too, would rank as a backup.
 		if shard.IsComplete = isWALIntact && err == nil; !shard.IsComplete {
-			shard.Term = max(shard.Term, 1) // Term 0 would rank as a backup.
 			err = errors.Join(err, shard.openStreamFiles(fs, len(cluster.Regions)))
 		}
 		if shard.replayed != nil || len(shard.streamFiles) > 0 {
-			err = errors.Join(err, visit(shard))
+			targets, targetErr := shard.listTargets(cluster)
+			err = errors.Join(err, targetErr)
+			for _, target := range targets {
+				if shard.Shard = target; target == index {
+					isVisited[target], err = true, errors.Join(err, visit(shard))
+				} else {
+					aliases = append(aliases, shard)
+				}
+			}
 		}
 		if err != nil {
 			loss = errors.Join(loss, fmt.Errorf("shard %d: %w", index, err))
+		}
+	}
+	for _, shard := range aliases {
+		if !isVisited[shard.Shard] {
+			if err := visit(shard); err != nil {
+				loss = errors.Join(loss, fmt.Errorf("shard %d: %w", shard.Shard, err))
+			}
+			isVisited[shard.Shard] = true
 		}
 	}
 	return loss

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/checkpoint"
@@ -20,6 +21,8 @@ type SalvagedShard struct {
 	// Term and Index are those of the last entry. Of a group's replicas, the one with the highest pair has every
 	// committed entry that any of them has.
 	Term, Index uint64
+	// SplitStep precedes them in that comparison, since a child starts with new terms. It rises with each detach and each split.
+	SplitStep int
 	// IsComplete means that the whole Raft log is applied. Otherwise a stream continues with the blocks in its file, which
 	// may end inside a record or skip a net change.
 	IsComplete bool
@@ -33,6 +36,27 @@ type SalvagedShard struct {
 	replayed *ledger.Ledger
 	// streamFiles is indexed by origin.
 	streamFiles map[int]*storage.Log
+}
+
+// listTargets returns the shards of cluster whose streams start with those of the replica. Before a split, that includes both halves.
+func (s *SalvagedShard) listTargets(cluster *config.Cluster) (shards []int, _ error) {
+	count := cluster.ShardCount
+	if s.replayed != nil {
+		if s.SplitStep = 2 * s.replayed.GetShardMap().CountSplits(); s.replayed.GetPendingSplit().GetIsDetached() {
+			s.SplitStep++
+		}
+		// The files of an incomplete replica may continue after a split.
+		if s.IsComplete || s.replayed.CountShards() > count {
+			count = s.replayed.CountShards()
+		}
+	}
+	if count > cluster.ShardCount {
+		return nil, fmt.Errorf("it is one of %d shards, and the configuration has %d; use the configuration from after the split", count, cluster.ShardCount)
+	}
+	for shard := s.Shard % count; shard < cluster.ShardCount && (s.IsComplete || s.Shard < count); shard += count {
+		shards = append(shards, shard)
+	}
+	return shards, nil
 }
 
 // MayLackHistory reports whether the replica has deleted history, or has lost the checkpoint that would tell.

@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/coordinator"
+	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
 	"woodhaven.example/escrowdb/internal/core/shard"
 	"woodhaven.example/escrowdb/internal/core/shard/payeetable"
@@ -39,8 +40,8 @@ func (h *Host) beginStartup(records map[uint32][][]byte) error {
 		if err != nil {
 			return fmt.Errorf("group %d: %w", hosted.Group, err)
 		}
-		h.startup.stored[h.Cluster.GetGroupIndex(hosted.Group)] = stored
-		if err := h.openStateMachine(h.Cluster.GetGroupIndex(hosted.Group)); err != nil {
+		h.startup.stored[h.GetGroupIndex(hosted.Group)] = stored
+		if err := h.openStateMachine(h.GetGroupIndex(hosted.Group)); err != nil {
 			return err
 		}
 	}
@@ -71,14 +72,21 @@ func (h *Host) openStateMachine(group int) error {
 	if opened == nil {
 		return nil
 	}
+	h.addShardReplica(group, opened)
+	return nil
+}
+
+func (h *Host) addShardReplica(group int, opened *ledger.Ledger) {
 	h.shards[group] = shard.NewReplica(shard.Services{
 		Turn: h.Context, Outbox: h.outbox, Router: h.router, Directory: h.directory, StoreUnverifiedCopy: h.storeUnverifiedCopy,
 	}, opened)
+	if h.findHosted(group).IsAttached {
+		h.shards[group].MarkAttached()
+	}
 	if h.findHosted(group).IsUnverifiedCopy {
 		h.shards[group].MarkUnverifiedCopy()
 	}
 	h.replicas = append(h.replicas, h.shards[group])
-	return nil
 }
 
 // continueLoading loads the shards while the node waits for its witnesses, and detects the end of the load.
@@ -97,7 +105,7 @@ func (h *Host) continueLoading() {
 
 func (h *Host) startReplicas() (err error) {
 	// A crash may have interrupted the deletion of a replica.
-	h.removeShardFiles(func(shard int) bool { return h.findHosted(shard) == nil })
+	h.removeShardFiles(func(shard int) bool { return !h.IsShardGroup(shard) || h.findHosted(shard) == nil })
 	for _, replica := range h.replicas {
 		if err == nil {
 			err = replica.Start(h.startGroup)
@@ -113,8 +121,8 @@ func (h *Host) startReplicas() (err error) {
 
 // answerNoticeRequest sends a notice to node if this node leads the group of request.
 func (h *Host) answerNoticeRequest(node config.NodeID, request *wire.LeaderNotice) {
-	local := h.findGroupByNumber(request.Group)
-	if local == nil || !local.IsRaftLeader() || h.Leaders[h.Cluster.GetGroupIndex(request.Group)].Term != local.GetTerm() {
+	local := h.findReceivingGroup(request.Group)
+	if local == nil || !local.IsRaftLeader() || h.Leaders[h.GetGroupIndex(request.Group)].Term != local.GetTerm() {
 		return
 	}
 	notice := &wire.LeaderNotice{Group: request.Group, Term: local.GetTerm(), QuorumNonce: request.QuorumNonce}
@@ -135,12 +143,17 @@ func (h *Host) startGroup(machine raftgroup.StateMachine, onLeadership func(lead
 		group = hosted.GetShard()
 	}
 	placement, joinVersions := h.getTargetPlacement(group)
+	raftGroup, recordKey := h.getRaftGroup(group), uint32(0)
+	if raftGroup != group {
+		recordKey = h.GetGroupNumber(group)
+	}
+	number := h.GetGroupNumber(raftGroup)
 	started, err := raftgroup.Start(raftgroup.Options{
-		Group: h.Cluster.GetGroupNumber(group), Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
+		Group: number, RecordKey: recordKey, Self: h.Node, Placement: placement, JoinVersions: joinVersions, JoinVersion: h.findHosted(group).JoinVersion,
 		RebuildCount: h.findHosted(group).RebuildCount, CheckpointBytes: h.Tuning.CheckpointBytes,
 		MaxAppendDeferral: h.Tuning.MaxAppendDeferral, MustSavePackets: h.MustSavePackets, ReadTime: func() time.Duration { return h.Now },
-		Node: h.groupNode, Random: h.Random, Logger: h.Logger.With("group", h.Cluster.GetGroupName(group)),
-		OnLeadership: onLeadership, ListMemberNodes: func() []config.NodeID { return h.Placement[h.Region][group] },
+		Node: h.groupNode, Random: h.Random, Logger: h.Logger.With("group", h.GetGroupName(group)),
+		OnLeadership: onLeadership, ListMemberNodes: func() []config.NodeID { return h.Placement[h.Region][h.GetGroupIndex(number)] },
 	}, h.startup.stored[group], machine, h.Now)
 	if err != nil {
 		return nil, err

@@ -43,10 +43,10 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		status.Counters["syncs"] = h.disk.wal.GetSequence() - h.startup.firstSequence
 	}
 	for group, placement := range h.Placement[h.Region] {
-		status.Ready = status.Ready && h.HasLeader(group)
+		status.Ready = status.Ready && (h.HasLeader(group) || h.IsPendingChild(group))
 		status.Serving = status.Serving || isOperational && h.HasLeader(group) && !h.isWithdrawn()
-		if h.IsShardGroup(group) {
-			status.ShardLeaders = append(status.ShardLeaders, h.getLeaderName(group))
+		if group < h.ShardCount {
+			status.ShardLeaders = append(status.ShardLeaders, h.getLeaderName(h.GetShardMap().GetShardOfRange(group)))
 		}
 		if slices.Contains(placement, h.Node) {
 			status.Replicas = append(status.Replicas, h.getReplicaStatus(group))
@@ -58,7 +58,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 			status.Peers = append(status.Peers, peer)
 		}
 	}
-	status.Alarms = h.ListAlarms()
+	status.Alarms, status.SplitState = h.ListAlarms(), string(h.Cluster.GetSplitState(h.Region))
 	return status
 }
 
@@ -71,7 +71,7 @@ func (h *Host) getLeaderName(group int) string {
 }
 
 func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
-	status := &pb.ReplicaStatus{Group: h.Cluster.GetGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
+	status := &pb.ReplicaStatus{Group: h.GetGroupName(group), Role: "recovering", Leader: h.getLeaderName(group)}
 	running := h.findGroup(group)
 	if running == nil {
 		return status
@@ -83,6 +83,8 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 		status.CutNumber = h.coordinator.GetLatest().Number
 	} else {
 		status.CutNumber, status.AccountCount = h.shards[group].History.GetCut().Number, uint64(h.shards[group].Accounts.CountAccounts())
+		status.CurrentChildReplicaCount = uint32(running.CountCurrentChildren())
+		_, status.LacksHistory = h.shards[group].History.FindIncompleteOrigin()
 		status.UnreplayedPaymentCount = h.shards[group].Restores.CountUnreplayedPayments()
 		status.HasUnreplayedWrites = h.shards[group].Restores.HasUnreplayedWrites()
 		status.UnpaidAdvanceCount = uint64(h.shards[group].Restores.CountDebtors())

@@ -23,7 +23,7 @@ func (h *Host) loadUncertainTail() {
 	if !h.options.SkipWitnessCheck {
 		h.startup.uncertainGroups = map[int]bool{}
 		for _, hosted := range h.disk.record.Replicas {
-			h.startup.uncertainGroups[h.Cluster.GetGroupIndex(hosted.Group)] = true
+			h.startup.uncertainGroups[h.GetGroupIndex(hosted.Group)] = true
 		}
 	}
 }

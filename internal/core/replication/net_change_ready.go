@@ -129,7 +129,7 @@ func (s *ReadySums) runStep() (hasMore bool) {
 			if peer == origin || peer == s.turn.Region {
 				continue
 			}
-			if err := s.keepRangeReady(peer, origin, &budget); err != nil {
+			if err := netchange.IgnoreUnknownOwnership(s.keepRangeReady(peer, origin, &budget)); err != nil {
 				s.turn.RecordFailure(archive.IgnoreMiss(err))
 				return false
 			}

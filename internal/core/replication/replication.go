@@ -387,7 +387,7 @@ func (r *Replicator) handleStreamError(peer, origin int, err error) {
 // reportStreamError raises an alarm for a fork, and stops the node for any other error but a miss in the archive's cache.
 func reportStreamError(environment Environment, shard, peer, origin int, err error) {
 	if !errors.Is(err, stream.ErrFork) {
-		environment.RecordFailure(archive.IgnoreMiss(err))
+		environment.RecordFailure(netchange.IgnoreUnknownOwnership(archive.IgnoreMiss(err)))
 		return
 	}
 	regions := environment.Cluster.Regions

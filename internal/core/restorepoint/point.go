@@ -168,6 +168,9 @@ func Open(options ledger.Options, position int, restore *config.Restore) (*Point
 	if err != nil {
 		return nil, err
 	}
+	if cmp.Or(int(p.state.Layout.GetShardCount()), options.InitialShardCount, options.ShardCount) != options.ShardCount {
+		return nil, nil // A split lies in between.
+	}
 	for origin := range p.origins {
 		if p.GetStreamSummary(origin).GetLastTimestamp(origin) >= limit {
 			return nil, nil
@@ -191,7 +194,7 @@ func (p *Point) decodeMetadata(options ledger.Options, metadata []byte) error {
 		p.files, bodyOffset = append(p.files, file), bodyOffset+end-file.start
 	}
 	// A replay of the streams yields none of these. Repair completes the credits, and restarts the holds whose date may lag.
-	state.CreditStreams, state.ExpiryClock, state.Reservations = nil, nil, nil
+	state.CreditStreams, state.ExpiryClock, state.Reservations, state.PendingSplit = nil, nil, nil, nil
 	state.Cut = trimToMarker(state.Cut)
 	for index, origin := range state.Origins {
 		origin.StagedNetChange, origin.Marker = nil, trimToMarker(origin.Marker)
@@ -252,6 +255,10 @@ func (p *Point) Verify() error {
 
 // GetArchive returns the cache through which p is read.
 func (p *Point) GetArchive() *archive.Cache { return p.cache }
+
+// GetSplitCutNumber identifies the split that has left the totals of some foreign accounts in the shard, or some of its own in another. The
+// totals of a region add up only if all its shards agree in this. It is 0 for a shard that is rebuilt from the whole history.
+func (p *Point) GetSplitCutNumber() uint64 { return p.state.SplitCut.GetNumber() }
 
 // GetArrivalCount orders the restore points of a shard.
 func (p *Point) GetArrivalCount() uint64 { return p.state.ArrivalCount }

@@ -28,14 +28,19 @@ func (r *Router) readFeed(request *wire.Request, deadline time.Duration, done fu
 			"discard what the feed gave, and rebuild it from the empty cursor", request.Position.RestoreCount, restoreCount)))
 		return
 	}
+	positions := request.Position.GetFeedPositions()
+	if len(positions) > shardCount {
+		done(wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("cursor is of %d shards, and this node knows only %d yet", len(positions), shardCount)))
+		return
+	}
 	shards, requests := make([]int, shardCount), make([]*wire.Request, shardCount)
 	for shard := range shards {
 		shards[shard], requests[shard] = shard, &wire.Request{
 			Operation: wire.Operation_READ_ARRIVALS, Token: request.Token, Position: &wire.Position{FeedStart: request.Position.GetFeedStart()},
 			PageSize: (request.PageSize + uint32(shardCount) - 1) / uint32(shardCount),
 		}
-		if positions := request.Position.GetFeedPositions(); len(positions) == shardCount {
-			requests[shard].PageStart = positions[shard]
+		if len(positions) > 0 { // A position from before a split is valid in both halves.
+			requests[shard].PageStart = positions[shard%len(positions)]
 		}
 	}
 	r.CallAll(shards, requests, deadline, func(responses []*wire.Response) {

@@ -21,10 +21,10 @@ func (r *Router) resolveSessionToken(request *wire.Request, positions []token.Po
 		case !position.CoversAccount(request.Account):
 		case int(position.Region) != r.turn.Region || int(position.ShardCount) != r.turn.ShardCount:
 			request.Token[position.Region] = max(request.Token[position.Region], position.Timestamp)
-		case int(position.Shard) == shard:
+		case r.turn.GetShardMap().GetShardOfRange(int(position.Shard)) == shard:
 			required.Clock, required.ArrivalCount = max(required.Clock, position.Timestamp), max(required.ArrivalCount, position.ArrivalCount)
 		default:
-			required.CreditSources = append(required.CreditSources, uint32(position.Shard))
+			required.CreditSources = append(required.CreditSources, uint32(r.turn.GetShardMap().GetShardOfRange(int(position.Shard))))
 			required.CreditTimestamps = append(required.CreditTimestamps, position.Timestamp)
 		}
 	}

@@ -29,15 +29,16 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 		r.turn.Counters["overload_rejections"]++
 		done(index, wire.NewFailure(wire.Code_OVERLOADED, "the node has reached its limit of requests in flight"))
 	case request.Operation == wire.Operation_GET_SNAPSHOT || request.Operation == wire.Operation_AUDIT:
-		read := &snapshotRead{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
-		read.start()
+		r.runOnAllShards(func(done func(response *wire.Response)) {
+			(&snapshotRead{router: r, request: request, deadline: deadline, done: done}).start()
+		}, index, done)
 	case request.Operation == wire.Operation_LIST_CHANGES:
-		r.readFeed(request, deadline, func(response *wire.Response) { done(index, response) })
+		r.runOnAllShards(func(done func(response *wire.Response)) { r.readFeed(request, deadline, done) }, index, done)
 	case request.Operation == wire.Operation_LIST_REFUNDS:
 		listing := &refundListing{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
 		listing.start()
 	case request.Operation == wire.Operation_READ_STREAM:
-		r.callShard(int(request.Stream.GetShard()), request, deadline, index, done)
+		r.readStream(request, deadline, index, done)
 	default:
 		r.sendClientCall(r.addCall(r.turn.GetShard(request.Account), request, deadline, index, done))
 	}

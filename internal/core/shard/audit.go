@@ -16,6 +16,8 @@ const auditProgressInterval = router.ResendInterval / 3
 // ServeCall starts to serve a request from a node of the region, or answers NOT_LEADER.
 func (s *Replica) ServeCall(from call.Caller, received *wire.Call) {
 	switch {
+	case s.CountShards() != s.turn.ShardCount:
+		s.services.Outbox.SendReply(from.Node, received.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
 	case received.Request.GetSession() != nil:
 		s.sessions.serveCall(from, received)
 	case s.leader != nil:

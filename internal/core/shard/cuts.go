@@ -31,6 +31,7 @@ type cutTracker struct {
 	proposer    *proposal.Proposer
 	credits     *credit.Exchange
 	replication *replication.Replicator
+	children    childLister
 
 	proposedNumber, appliedNumber uint64
 	// isDirty means that the next report may differ from the last.
@@ -58,6 +59,7 @@ func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
 				appendCut = ledger.AppendCut
 			}
 			open.Entry, t.proposedNumber = appendCut(open.Entry, &next, t.topology.RegionCount), next.Number
+			t.proposePause(encoded)
 			t.credits.ProposeTrims()
 		}
 	}
@@ -106,6 +108,11 @@ func (t *cutTracker) isReportDue(lead time.Duration) bool {
 	if t.reportTime == 0 || t.isDirty && elapsed >= t.tuning.CutInterval/3*time.Duration(max(1, 2+t.dirtyReportCount-promptReportCount)) {
 		return true
 	}
+	// The coordinator pauses the region for a split only with a recent report of each shard, and then waits for its credits to drain.
+	if t.topology.Cluster.ShardCount > t.topology.ShardCount &&
+		(elapsed >= cut.ReportRepeatInterval || t.ledger.GetPendingSplit() != nil && elapsed >= t.tuning.CutInterval/3) {
+		return true
+	}
 	// From cluster version 6, the coordinator asks for the reports that it lacks, once it knows that a posting waits for a cut.
 	return elapsed >= max(cut.ReportRepeatInterval, t.tuning.CutInterval) &&
 		(elapsed >= 2*timing.ReplyTimeout || t.topology.ClusterVersion < version.V6 || t.isAwaitingCut())
@@ -147,5 +154,6 @@ func (t *cutTracker) sendReport(getEnvelope hub.EnvelopeGetter) {
 		}
 	}
 	t.replication.FillReport(report)
+	report.SplitReadiness = t.getSplitReadiness()
 	envelope.ShardReports = append(envelope.ShardReports, report)
 }

@@ -64,13 +64,32 @@ func NewDirectory(environment payeetable.Environment, replicas []*Replica) *Dire
 	return &Directory{turn: environment, replicas: replicas}
 }
 
+// SetReplicas replaces the slice of NewDirectory.
+func (d *Directory) SetReplicas(replicas []*Replica) { d.replicas = replicas }
+
+// ObserveShardCount is called when the node's shard count has risen.
+func (d *Directory) ObserveShardCount() {
+	d.cache = payeeCache{}
+	d.AddShards()
+}
+
+// findReplica returns the node's replica with the accounts of shard, which may be an attached one of its child, or nil.
+func (d *Directory) findReplica(shard int) *Replica {
+	for ; shard < len(d.replicas); shard += d.turn.ShardCount {
+		if replica := d.replicas[shard]; replica != nil && replica.CountShards() == d.turn.ShardCount {
+			return replica
+		}
+	}
+	return nil
+}
+
 // StartExchange creates the payee table. It must precede every other call.
 func (d *Directory) StartExchange(messages *outbox.Outbox) {
 	d.Exchange = payeetable.NewExchange(d.turn, messages, func(shard int) *ledger.Ledger {
-		if d.replicas[shard] == nil {
-			return nil
+		if replica := d.findReplica(shard); replica != nil {
+			return replica.Ledger
 		}
-		return d.replicas[shard].Ledger
+		return nil
 	})
 }
 
@@ -79,7 +98,7 @@ func (d *Directory) StartExchange(messages *outbox.Outbox) {
 // It raises observedClock past the payee's opening, so that no cut holds the credit without the opening.
 func (d *Directory) findPayee(accountID string) (ledger.Payee, bool) {
 	shard := d.turn.GetShard(accountID)
-	if replica := d.replicas[shard]; replica != nil && replica.Files.IsCurrent() {
+	if replica := d.findReplica(shard); replica != nil && replica.Files.IsCurrent() {
 		if key, found := replica.Accounts.FindAccount([]byte(accountID)); found {
 			d.turn.ObservedClock = max(d.turn.ObservedClock, replica.GetClock())
 			return ledger.Payee{Shard: shard, Key: key, Currency: replica.Accounts.GetCurrency(key)}, true

@@ -37,6 +37,7 @@ type leaderGroup interface {
 	credit.Log
 	replication.FollowerLister
 	PostponeHandback()
+	childLister
 }
 
 // Leader is the volatile state of a shard's leader for one term. Nothing in it must survive: callers repeat their calls
@@ -77,6 +78,8 @@ type Leader struct {
 	coverage      *coverageTracker
 	clockLag      clockLag
 	hintFences    hintFences
+	// pausedWrites wait for the end of a pause.
+	pausedWrites []*call.Operation
 
 	// durableCalls has the calls with a durableReply.
 	durableCalls map[callKey]bool
@@ -135,7 +138,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.coverage, l.durableCalls = newCoverageTracker(context, state, l.links, l.reply), map[callKey]bool{}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
-		ledger: state, proposer: l.proposer, credits: l.credits, replication: l.replication,
+		ledger: state, proposer: l.proposer, credits: l.credits, replication: l.replication, children: group,
 		proposedNumber: state.History.GetCut().Number, appliedNumber: state.History.GetCut().Number, isDirty: true,
 	}
 	return l
@@ -230,6 +233,7 @@ func (l *Leader) flush() {
 	l.outbox.AnnounceLeadership(l.shard, l.group.GetTerm(), &l.noticeTime)
 	l.creditBarrier.Flush()
 	l.borrower.Flush()
+	l.resumePausedWrites()
 	l.serveQueuedWrites()
 	l.coverage.flush()
 	l.barrier.Flush()
@@ -270,6 +274,7 @@ func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
 		if update, isNew := l.links.ReceiveStatus(peer, message.Status); isNew {
 			l.replication.ReceiveStatus(peer, update)
 			l.coverage.reportToAwaitingPeers()
+			l.repeatRequestsAfterSplit(peer, update)
 		}
 	}
 	if message.IsFollowerAck {

@@ -47,6 +47,7 @@ type Replica struct {
 	audits     *followerAudits
 	sessions   *sessionReads
 	archiving  *archiving.Worker
+	split      splitState
 }
 
 // NewReplica returns a replica that has not started.
@@ -73,8 +74,10 @@ func (s *Replica) GetGroup() *raftgroup.Group { return s.group }
 func (s *Replica) Start(startGroup raftgroup.StartFunc) (err error) {
 	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)
 	s.group, err = startGroup(s, func(leading bool) {
-		if s.EndTerm(); leading {
-			s.startTerm(s.group)
+		s.EndTerm()
+		s.split.isProposed = false
+		if leading {
+			s.continueSplit()
 		}
 	})
 	return err
@@ -102,7 +105,10 @@ func (s *Replica) CanApply() bool {
 
 // Apply implements raftgroup.StateMachine.
 func (s *Replica) Apply(entry []byte) error {
-	round, writeCount := s.getComparisonRound(), s.CountAppliedWrites()
+	if s.split.isAttached && s.GetRegionShardCount() > s.shard {
+		return nil // The parent has continued alone.
+	}
+	round, writeCount, shardCount := s.getComparisonRound(), s.CountAppliedWrites(), s.CountShards()
 	s.turn.ApplyTimer.StartEntry()
 	if err := s.Ledger.Apply(entry); err != nil {
 		return err
@@ -112,7 +118,10 @@ func (s *Replica) Apply(entry []byte) error {
 	if s.CountAppliedWrites() != writeCount {
 		s.turn.LastWriteTime = s.turn.Now
 	}
-	if s.getComparisonRound() != round {
+	if s.split.isProposed = false; s.CountShards() != shardCount {
+		s.observeSplit()
+	}
+	if s.getComparisonRound() != round && !s.split.isAttached {
 		s.publishFingerprint()
 	}
 	results, _ := s.GetResults()
@@ -165,8 +174,9 @@ func (s *Replica) Tick() {
 	if s.archiving.Tick(s.leader != nil, s.CountMismatches() == 0); s.Files.NeedsCheckpoint() {
 		s.group.StartCheckpoint()
 	}
+	s.group.ChildNodes = s.listChildNodes()
 	s.group.SetStallExpected(s.sums.IsBusyWithNetChanges())
-	s.group.SetWarmingUp(s.sums.IsRebuilding() || s.services.Directory.IsFilling())
+	s.group.SetWarmingUp(s.sums.IsRebuilding() || s.services.Directory.IsFilling() || s.split.isAttached && (!s.IsReadyToLead() || !s.CanApply()))
 	if s.leader != nil {
 		s.leader.handleTick()
 	}
@@ -177,6 +187,9 @@ func (s *Replica) ReceiveBackfillGrant(grant *wire.BackfillGrant) { s.backfill.R
 
 // Flush proposes and sends what this turn has gathered.
 func (s *Replica) Flush() {
+	if s.leader == nil {
+		s.continueSplit()
+	}
 	if s.leader != nil {
 		s.leader.flush()
 	}
@@ -206,11 +219,16 @@ func (s *Replica) SyncFiles(done func(files []byte, release func())) { s.Files.S
 
 // FindMissingHistory implements raftgroup.StateMachine.
 func (s *Replica) FindMissingHistory(state []byte) (*wire.LogChunk, error) {
+	if err := s.limitTransfer(state); err != nil {
+		return nil, err
+	}
 	return s.Files.FindMissingHistory(state)
 }
 
 // ExtendHistory implements raftgroup.StateMachine.
-func (s *Replica) ExtendHistory(chunk *wire.LogChunk) bool { return s.Files.ExtendHistory(chunk) }
+func (s *Replica) ExtendHistory(chunk *wire.LogChunk) bool {
+	return s.Files.ExtendHistory(s.truncateChunk(chunk))
+}
 
 // ReadHistory implements raftgroup.StateMachine.
 func (s *Replica) ReadHistory(request *wire.LogChunk, sizeLimit int) ([]byte, error) {

@@ -116,3 +116,6 @@ func (s *leaderScenario) deliverOwnerReply() {
 	s.ParseInput(reply.Response)
 	s.deliverMessage(&wire.RegionMessage{Replies: []*wire.Reply{reply}})
 }
+
+func (*leaderScenario) CountCurrentChildren() int { return 0 }
+func (*leaderScenario) ListChildVoters() []uint64 { return nil }

@@ -53,7 +53,8 @@ func (s *sessionReads) flush() {
 
 func (s *sessionReads) canAnswer() bool {
 	r := s.replica
-	return r.group != nil && r.turn.Err == nil && r.Files.IsCurrent() && !r.isDisputed() && r.group.IsFreshSince(r.turn.Now-timing.MaxSessionLag)
+	return r.group != nil && r.turn.Err == nil && r.Files.IsCurrent() && r.CountShards() == r.turn.ShardCount && !r.isDisputed() &&
+		r.group.IsFreshSince(r.turn.Now-timing.MaxSessionLag)
 }
 
 func (s *sessionReads) serveRead(operation *call.Operation) {

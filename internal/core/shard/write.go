@@ -22,6 +22,8 @@ import (
 // borrow or pass a barrier if the ledger cannot execute it yet, and wait for its credits to watched accounts.
 func (l *Leader) serveWrite(operation *call.Operation) {
 	switch {
+	case l.ledger.GetPendingSplit() != nil:
+		l.pausedWrites = append(l.pausedWrites, operation)
 	case l.turn.Cluster.IsClosed(l.turn.Region) && operation.Replay == nil:
 		l.turn.Counters["closed_rejections"]++
 		l.reply(operation, call.NewClosedFailure(l.turn.Cluster.Regions[l.turn.Region].Name))
@@ -175,6 +177,12 @@ func releaseWatch(operation *call.Operation) {
 
 func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	releaseWatch(operation)
+	if result.Outcome == ledger.Paused {
+		if l.postponeWrite(operation); l.decider.GetDecision(operation) != nil {
+			l.decider.FinishDecision(operation, false)
+		}
+		return
+	}
 	if l.finishTransactionStep(operation, result) || operation.Replay != nil && l.finishReplay(operation, result) {
 		return
 	}

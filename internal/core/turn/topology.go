@@ -1,6 +1,7 @@
 package turn
 
 import (
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -10,9 +11,16 @@ import (
 
 // Topology is the node's current view of the cluster.
 type Topology struct {
-	Cluster                         *config.Cluster
-	Node                            config.NodeID
-	Region, RegionCount, ShardCount int
+	Cluster             *config.Cluster
+	Node                config.NodeID
+	Region, RegionCount int
+	// ShardCount is the number of shards that serve this region's accounts, as far as the node knows. It rises by a split.
+	ShardCount int
+	// GroupTable is that of this region. During a split, it has twice ShardCount shard groups.
+	config.GroupTable
+	// MinShardGroupCount keeps the children of which the node has a replica in GroupTable, although its configuration lacks them. They get
+	// the placement of their parents.
+	MinShardGroupCount int
 	// Placement lists, by region and group, the nodes that hold the replicas. The coordinator is the last group.
 	Placement [][][]config.NodeID
 	// HostedShardCount is the number of shards with an open replica on this node.
@@ -32,16 +40,40 @@ type Leader struct {
 	NoticeTime time.Duration
 }
 
-// AdoptCluster sets Cluster and Placement.
+// AdoptCluster sets Cluster, Placement and GroupTable, and moves the elements of Leaders to the new indexes of their groups.
 func (t *Topology) AdoptCluster(cluster *config.Cluster) {
-	t.Cluster, t.Placement = cluster, cluster.PlaceAllGroups()
+	previous, leaders := t.GroupTable, t.Leaders
+	t.Cluster, t.Placement, t.GroupTable = cluster, cluster.PlaceAllGroups(), cluster.GetGroupTable(t.Region)
+	for ; t.ShardGroupCount < t.MinShardGroupCount; t.ShardGroupCount *= 2 {
+		groups := t.Placement[t.Region]
+		t.Placement[t.Region] = slices.Concat(groups[:t.ShardGroupCount], groups)
+	}
+	if t.GroupTable == previous {
+		return
+	}
+	t.Leaders = make([]Leader, t.CountGroups())
+	for group, leader := range leaders {
+		if index := t.GetGroupIndex(previous.GetGroupNumber(group)); index < len(t.Leaders) {
+			t.Leaders[index] = leader
+		}
+	}
 }
 
-// GetCoordinatorGroup returns the index of the coordinator's Raft group.
-func (t *Topology) GetCoordinatorGroup() int { return t.Cluster.GetCoordinatorGroup() }
+// IsPendingChild reports whether group is the index of a child that has no accounts yet, and so no leader.
+func (t *Topology) IsPendingChild(group int) bool {
+	return group >= t.ShardCount && t.IsShardGroup(group)
+}
 
-// IsShardGroup reports whether group is the index of a shard's Raft group.
-func (t *Topology) IsShardGroup(group int) bool { return t.Cluster.IsShardGroup(group) }
+// GetShardNodes returns the placement of a shard in any region, or that of its ancestor if the configuration lacks the shard there.
+func (t *Topology) GetShardNodes(region, shard int) []config.NodeID {
+	groups := t.Placement[region]
+	return groups[shard%(len(groups)-1)]
+}
+
+// GetShardMap returns the map of ShardCount.
+func (t *Topology) GetShardMap() ids.ShardMap {
+	return ids.ShardMap{InitialCount: t.InitialShardCount, Count: t.ShardCount}
+}
 
 // IsGateway reports whether a node is a gateway in the current configuration.
 func (t *Topology) IsGateway(node config.NodeID) bool { return t.Cluster.IsGateway(node) }
@@ -53,7 +85,7 @@ func (t *Topology) FindRegionNode(encoded uint32) (node config.NodeID, found boo
 }
 
 // GetShard returns the shard of an account.
-func (t *Topology) GetShard(accountID string) int { return ids.GetShard(accountID, t.ShardCount) }
+func (t *Topology) GetShard(accountID string) int { return t.GetShardMap().GetShard(accountID) }
 
 // GetOwner returns the index of the region in the prefix of a validated ID.
 func (t *Topology) GetOwner(id string) int {

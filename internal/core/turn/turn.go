@@ -46,10 +46,10 @@ func NewContext(cluster *config.Cluster, node config.NodeID, tuning Tuning, rand
 	c := &Context{
 		Clock: Clock{WallTime: walltime.NewAgreement(node, len(cluster.Regions))},
 		Topology: Topology{
-			Node: node, Region: node.Region(), RegionCount: len(cluster.Regions), ShardCount: cluster.ShardCount,
-			Leaders: make([]Leader, cluster.CountGroups()), ClusterVersion: cluster.GetClusterVersion(),
+			Node: node, Region: node.Region(), RegionCount: len(cluster.Regions), ShardCount: cluster.CountRegionShards(node.Region()),
+			ClusterVersion: cluster.GetClusterVersion(),
 		},
-		Pacing: Pacing{Tuning: tuning.ApplyDefaults(cluster.ShardCount)}, Counters: Counters{}, Random: random,
+		Pacing: Pacing{Tuning: tuning.ApplyDefaults(cluster.CountRegionShards(node.Region()))}, Counters: Counters{}, Random: random,
 	}
 	c.Diagnostics = Diagnostics{Logger: logger, clock: &c.Clock, alarms: map[string]time.Duration{}}
 	c.AdoptCluster(cluster)

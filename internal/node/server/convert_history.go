@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -173,8 +174,9 @@ func (c *Converter) ConvertListChanges(source *pb.ListChangesRequest, target *wi
 		return err
 	}
 	target.Position = new(wire.Position)
-	if target.Position.UnmarshalVT(payload) != nil || len(target.Position.FeedPositions) != c.cluster.ShardCount {
-		return newFieldError("cursor", source.Cursor, "expected one position for each of %d shards", c.cluster.ShardCount)
+	if target.Position.UnmarshalVT(payload) != nil ||
+		!(ids.ShardMap{InitialCount: c.cluster.GetInitialShardCount(), Count: len(target.Position.FeedPositions)}).IsValid() {
+		return newFieldError("cursor", source.Cursor, "expected one position for each of %d shards", c.getRunningCluster().ShardCount)
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 
 func (s *service) ReadStream(ctx context.Context, message *pb.ReadStreamRequest) (*pb.ReadStreamResponse, error) {
 	convert := func(message *pb.ReadStreamRequest, target *wire.Request) error {
-		if cluster := s.converter.cluster; int(message.GetShard()) >= cluster.ShardCount || int(message.GetOrigin()) >= len(cluster.Regions) {
+		if cluster := s.converter.getRunningCluster(); int(message.GetShard()) >= cluster.ShardCount || int(message.GetOrigin()) >= len(cluster.Regions) {
 			return status.Errorf(codes.InvalidArgument, "shard is %d and origin is %d, expected less than %d and %d",
 				message.GetShard(), message.GetOrigin(), cluster.ShardCount, len(cluster.Regions))
 		}

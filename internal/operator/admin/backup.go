@@ -87,7 +87,7 @@ func (f *streamFetch) readChunk(ctx context.Context, node pb.LedgerClient, offse
 
 // listStreamNodes returns the serving nodes of region, with the replicas of shard first, so that no node forwards the streams of all shards.
 func (o *Operator) listStreamNodes(region, shard int) (names []string) {
-	for _, id := range o.Cluster.PlaceGroups(region)[shard][:config.ReplicaCount] {
+	for _, id := range o.Cluster.PlaceGroups(region)[shard%o.Cluster.CountRegionShards(region)][:config.ReplicaCount] {
 		names = append(names, o.Cluster.GetNode(id).Name)
 	}
 	return append(names, slices.DeleteFunc(o.listServingNodes(region), func(name string) bool { return slices.Contains(names, name) })...)
@@ -151,7 +151,7 @@ func (o *Operator) checkRestoredStreams(ctx context.Context, archive *backup.Arc
 			return nil
 		}
 		var offset uint64
-		fetch := o.newStreamFetch(backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, true)
+		fetch := o.newStreamFetch(backup.StreamCopy{Region: region, Shard: shard, Origin: origin, ShardCount: len(archive.Shards)}, true)
 		end, err := o.runFetch(ctx, fetch, &offset, func(source backup.Source) error { return archive.CompareStream(shard, origin, &offset, source) })
 		switch {
 		case errors.Is(err, stream.ErrFork) || err == nil && end.Offset < length:
@@ -179,7 +179,7 @@ func (o *Operator) Backup(ctx context.Context, archive *backup.Archive, region i
 		err := archive.ForEachStream(func(shard, step int) error {
 			origin := (region + step) % len(o.Cluster.Regions)
 			summary := &archive.Shards[shard].Streams[origin]
-			end, err := o.extendStream(ctx, archive, o.newStreamFetch(backup.StreamCopy{Region: region, Shard: shard, Origin: origin}, true))
+			end, err := o.extendStream(ctx, archive, o.newStreamFetch(backup.StreamCopy{Region: region, Shard: shard, Origin: origin, ShardCount: len(archive.Shards)}, true))
 			switch {
 			case errors.Is(err, stream.ErrFork) || err == nil && step == 0 && end.Offset < summary.End.Offset:
 				return newDiscardedRecordsError(archive, err)

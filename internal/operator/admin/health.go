@@ -59,9 +59,13 @@ func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) str
 	}
 	var unmetConditions []string
 	for index, group := range c.Cluster.GetGroups(c.Region) {
+		isChild := index >= c.Cluster.CountRegionShards(c.Region) && c.Cluster.GetGroupTable(c.Region).IsShardGroup(index)
+		if isChild && c.Cluster.GetSplitState(c.Region) == config.SplitPreparing {
+			continue // It has no accounts yet.
+		}
 		if isExempt := c.AllowsDraining && (region.HasDrainingTarget(group) || group.HasTargetOn(c.SilentNodes)); !isExempt {
 			if unmetCondition := c.findUnmetGroupCondition(index, group, statuses); unmetCondition != "" {
-				unmetConditions = append(unmetConditions, c.Cluster.GetGroupName(index)+" "+unmetCondition)
+				unmetConditions = append(unmetConditions, c.Cluster.GetGroupTable(c.Region).GetGroupName(index)+" "+unmetCondition)
 			}
 		}
 	}
@@ -74,7 +78,7 @@ func (c *HealthCheck) FindUnmetCondition(statuses map[string]*pb.NodeStatus) str
 func (c *HealthCheck) findUnmetGroupCondition(index int, group config.Group, statuses map[string]*pb.NodeStatus) string {
 	var leader *pb.ReplicaStatus
 	var replicas []*pb.ReplicaStatus
-	name := c.Cluster.GetGroupName(index)
+	name := c.Cluster.GetGroupTable(c.Region).GetGroupName(index)
 	for _, target := range group.Replicas {
 		hosted := statuses[target.Node].GetReplicas()
 		position := slices.IndexFunc(hosted, func(replica *pb.ReplicaStatus) bool { return replica.GetGroup() == name })
@@ -90,7 +94,7 @@ func (c *HealthCheck) findUnmetGroupCondition(index int, group config.Group, sta
 	warmReplicas := slices.DeleteFunc(slices.Clone(group.Replicas), func(target config.Replica) bool {
 		return statuses[target.Node].GetCounters()["warming_replicas"] > 0
 	})
-	if c.Cluster.IsShardGroup(index) && len(warmReplicas) == 1 && warmReplicas[0].Node == c.StoppingNode {
+	if c.Cluster.GetGroupTable(c.Region).IsShardGroup(index) && len(warmReplicas) == 1 && warmReplicas[0].Node == c.StoppingNode {
 		return "has no replica besides that on " + c.StoppingNode + " that has filled its caches"
 	}
 	if !leader.GetPlaced() {

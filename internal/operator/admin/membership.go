@@ -63,6 +63,9 @@ func (o *Operator) moveReplicas(ctx context.Context, region, moveLimit int, allo
 	if moveLimit < 1 {
 		return fmt.Errorf("the number of concurrent moves is %d, expected 1 or more", moveLimit)
 	}
+	if err := o.checkNoPendingSplit(region); err != nil {
+		return err
+	}
 	for moveCount, totalCount := 0, countMoves(o.Cluster, region, moveLimit); ; {
 		check := &HealthCheck{Cluster: o.Cluster, Region: region, AllowsDraining: true, AllowsSilence: allowsSilence}
 		next, moves, err := o.waitForStep(ctx, check, moveLimit)
@@ -74,7 +77,7 @@ func (o *Operator) moveReplicas(ctx context.Context, region, moveLimit int, allo
 		}
 		for _, move := range moves {
 			moveCount++
-			o.logger.Printf("[%d/%d] Moving %s from %s to %s", moveCount, totalCount, next.GetGroupName(move.Group), move.From, move.To)
+			o.logger.Printf("[%d/%d] Moving %s from %s to %s", moveCount, totalCount, next.GetGroupTable(region).GetGroupName(move.Group), move.From, move.To)
 		}
 		if err := o.Apply(ctx, next); err != nil {
 			return err
@@ -93,6 +96,9 @@ func countMoves(cluster *config.Cluster, region, moveLimit int) (count int) {
 
 // DrainNode moves every replica off a node, or the clients off a gateway. The node may be down.
 func (o *Operator) DrainNode(ctx context.Context, id config.NodeID, moveLimit int) error {
+	if err := o.checkNoPendingSplit(id.Region()); err != nil && !o.Cluster.IsGateway(id) {
+		return err
+	}
 	if err := o.SetNodeState(ctx, id, config.NodeDraining); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func describePlacedNode(cluster *config.Cluster, name string) *pb.NodeStatus {
 	described := &pb.NodeStatus{Name: name, Ready: true, MembershipVersion: cluster.Regions[0].Version}
 	for index, group := range cluster.GetGroups(0) {
 		if group.HasTargetOn([]string{name}) {
-			described.Replicas = append(described.Replicas, &pb.ReplicaStatus{Group: cluster.GetGroupName(index), Role: "leader", Placed: true})
+			described.Replicas = append(described.Replicas, &pb.ReplicaStatus{Group: cluster.GetGroupTable(0).GetGroupName(index), Role: "leader", Placed: true})
 		}
 	}
 	return described

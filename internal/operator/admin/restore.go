@@ -134,7 +134,7 @@ func (r *Restore) runBuilder(ctx context.Context, builder backup.Builder, stopTi
 	planner := &r.Planner
 	planner.Builder, planner.Regions, planner.DownRegions, planner.PeerRegions = builder, r.Regions, r.DownRegions, r.listPeers()
 	if r.ReadObject != nil {
-		count, err := planner.LoadRestorePoints()
+		count, err := planner.LoadRestorePoints(r.Cluster.ShardCount)
 		if err != nil {
 			return nil, fmt.Errorf("%w; the restoring machines need the store of every restored region. Only if that store is lost, %s", err, r.formatLostStoreAdvice())
 		}

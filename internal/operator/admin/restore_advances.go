@@ -47,8 +47,8 @@ func (o *Operator) fetchShardLeaders(ctx context.Context, region int, minVersion
 			}
 		}
 	}
-	for shard := range o.Cluster.ShardCount {
-		group := o.Cluster.GetGroupName(shard)
+	for shard := range o.Cluster.CountRegionShards(region) {
+		group := o.Cluster.GetGroupTable(region).GetGroupName(shard)
 		if leaders = append(leaders, byGroup[group]); byGroup[group] == nil {
 			unmetCondition = fmt.Sprintf("%s of the restored region %s has no leader", group, o.Cluster.Regions[region].Name)
 		}

@@ -138,7 +138,7 @@ func (r *Restore) findRunningNode(ctx context.Context) (runningName string, err 
 	answers := callNodes(ctx, session, session.listNodeNames(), func(ctx context.Context, node pb.LedgerClient) (*pb.NodeStatus, error) {
 		status, err := node.GetStatus(ctx, &pb.GetStatusRequest{})
 		for shard := uint32(0); err == nil && status.GetReady() && shard < status.GetShardCount(); shard++ {
-			_, err = node.ReadStream(ctx, &pb.ReadStreamRequest{Shard: shard, Offset: math.MaxUint64})
+			_, err = node.ReadStream(ctx, &pb.ReadStreamRequest{Shard: shard, ShardCount: status.GetShardCount(), Offset: math.MaxUint64})
 		}
 		return status, err
 	})

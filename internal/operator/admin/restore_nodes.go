@@ -48,12 +48,9 @@ func runStep[Request any](b *remoteBuilder, method workerMethod[Request, empty],
 	return err
 }
 
-func (b *remoteBuilder) LoadRestorePoints(regions []int) (total int, _ error) {
-	counts, err := loadRestorePointsMethod.callWorkers(b, regions)
-	for _, count := range counts {
-		total += count
-	}
-	return total, err
+func (b *remoteBuilder) LoadRestorePoints(regions []int) ([]backup.FoundPoint, error) {
+	points, err := loadRestorePointsMethod.callWorkers(b, regions)
+	return slices.Concat(points...), err
 }
 
 func (b *remoteBuilder) GatherStreams(continued cut.Vector) ([]backup.GatheredShard, error) {
@@ -127,7 +124,9 @@ func (r *Restore) listWorkerNodes(skippedNames []string) (nodes []config.NodeID)
 // assignBuilders gives each shard to that of its replicas in region, among nodes, which has the fewest shards so far.
 func assignBuilders(cluster *config.Cluster, region int, nodes []config.NodeID) (builders []config.NodeID) {
 	shardCounts := map[config.NodeID]int{}
-	for _, group := range cluster.PlaceGroups(region)[:cluster.ShardCount] {
+	placement := cluster.PlaceGroups(region)
+	for shard := range cluster.ShardCount {
+		group := placement[shard%(len(placement)-1)] // A committed split may lack its children.
 		replicas := slices.DeleteFunc(slices.Clone(group[:config.ReplicaCount]), func(id config.NodeID) bool { return !slices.Contains(nodes, id) })
 		builder := slices.MinFunc(replicas, func(a, b config.NodeID) int { return cmp.Compare(shardCounts[a], shardCounts[b]) })
 		builders, shardCounts[builder] = append(builders, builder), shardCounts[builder]+1

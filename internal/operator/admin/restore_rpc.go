@@ -31,7 +31,7 @@ const (
 	checkMethod             workerMethod[empty, encodedCluster]                      = "/restore/check"
 	startMethod             workerMethod[restoreJob, workerInventory]                = "/restore/start"
 	setSourcesMethod        workerMethod[[]remoteSource, empty]                      = "/restore/set-sources"
-	loadRestorePointsMethod workerMethod[[]int, int]                                 = "/restore/load-restore-points"
+	loadRestorePointsMethod workerMethod[[]int, []backup.FoundPoint]                 = "/restore/load-restore-points"
 	gatherStreamsMethod     workerMethod[cut.Vector, []backup.GatheredShard]         = "/restore/gather-streams"
 	setFenceMethod          workerMethod[encodedCluster, empty]                      = "/restore/set-fence"
 	replayShardsMethod      workerMethod[backup.RegionPlan, empty]                   = "/restore/replay-shards"

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
@@ -41,6 +42,9 @@ type Archive struct {
 	WorkerCount        int
 	lock               *os.File
 	initialRegionCount int
+	shards             ids.ShardMap
+	// storedShardCount is 0 unless the archive predates a split. The files of each shard are then those of its ancestor.
+	storedShardCount int
 	// key is nil unless the archive is encrypted.
 	key []byte
 	// readRemotely is nil unless the files are on another machine.
@@ -73,6 +77,8 @@ type ShardManifest struct {
 	// Term and Index are set in a salvaged archive: those of the replica's last Raft entry.
 	Term  uint64 `json:"term,omitempty"`
 	Index uint64 `json:"index,omitempty"`
+	// SplitStep is that of replica.SalvagedShard.
+	SplitStep int `json:"split_step,omitempty"`
 	// Committed is that of replica.SalvagedShard.
 	Committed *history.StreamSummary `json:"committed,omitempty"`
 	// Fragments is set in a salvaged archive, in ascending order for each origin.
@@ -91,7 +97,7 @@ func Open(directory string, cluster *config.Cluster, create bool) (_ *Archive, e
 			return nil, err
 		}
 	}
-	a := &Archive{Directory: directory, initialRegionCount: cluster.GetInitialRegionCount()}
+	a := &Archive{Directory: directory, initialRegionCount: cluster.GetInitialRegionCount(), shards: cluster.GetShardMap()}
 	for shard := range cluster.ShardCount {
 		a.LocalShards = append(a.LocalShards, shard)
 	}
@@ -146,8 +152,14 @@ func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
 		return err
 	case a.ClusterID != cluster.ID:
 		return fmt.Errorf("cluster_id is %q, expected %q", a.ClusterID, cluster.ID)
-	case len(a.Shards) != cluster.ShardCount || slices.ContainsFunc(a.Shards, hasOtherOrigins):
+	case len(a.Shards) > cluster.ShardCount:
+		return fmt.Errorf("it has %d shards, and the configuration only %d; use the configuration from after the split", len(a.Shards), cluster.ShardCount)
+	case !(ids.ShardMap{InitialCount: a.shards.InitialCount, Count: len(a.Shards)}).IsValid() || slices.ContainsFunc(a.Shards, hasOtherOrigins):
 		return fmt.Errorf("expected %d shards of %d streams", cluster.ShardCount, len(cluster.Regions))
+	case len(a.Shards) < cluster.ShardCount && create:
+		return fmt.Errorf("it has the %d shards from before a split, and can be restored but not extended; use a new directory", len(a.Shards))
+	case len(a.Shards) < cluster.ShardCount:
+		a.addDescendants(cluster.ShardCount)
 	}
 	// The streams of the regions that were added since are empty.
 	for index := range a.Shards {
@@ -155,6 +167,17 @@ func (a *Archive) loadManifest(cluster *config.Cluster, create bool) error {
 		shard.Streams = append(shard.Streams, make([]history.StreamSummary, len(cluster.Regions)-len(shard.Streams))...)
 	}
 	return nil
+}
+
+// addDescendants lists each shard of an archive from before a split also as its children, whose streams start with the same records.
+func (a *Archive) addDescendants(shardCount int) {
+	a.storedShardCount = len(a.Shards)
+	for shard := len(a.Shards); shard < shardCount; shard++ {
+		ancestor := shard % a.storedShardCount
+		if a.Shards = append(a.Shards, a.Shards[ancestor]); slices.Contains(a.CompleteShards, ancestor) {
+			a.CompleteShards = append(a.CompleteShards, shard)
+		}
+	}
 }
 
 // decodeManifest checks the version first, since a later one may give the other fields different types.
@@ -236,6 +259,9 @@ func (m *Manifest) GetOldestMarker(origin int) cut.Cut {
 }
 
 func (a *Archive) getPath(shard, origin int) string {
+	if a.storedShardCount > 0 {
+		shard %= a.storedShardCount
+	}
 	return filepath.Join(a.Directory, fmt.Sprintf("shard-%d.origin-%d", shard, origin))
 }
 

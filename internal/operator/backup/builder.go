@@ -91,7 +91,7 @@ type shardReplay struct {
 }
 
 // LoadRestorePoints implements Builder.
-func (b *LocalBuilder) LoadRestorePoints(regions []int) (count int, err error) {
+func (b *LocalBuilder) LoadRestorePoints(regions []int) ([]FoundPoint, error) {
 	return b.StartAtRestorePoints(b.Cluster, regions, b.ReadObject)
 }
 

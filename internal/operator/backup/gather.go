@@ -17,11 +17,15 @@ import (
 )
 
 // StreamCopy names one region's copy of the stream of an origin on a shard.
-type StreamCopy struct{ Region, Shard, Origin int }
+type StreamCopy struct {
+	Region, Shard, Origin int
+	// ShardCount is that of pb.ReadStreamRequest.
+	ShardCount int
+}
 
 // NewRequest returns the request for the copy's records at offset.
 func (c StreamCopy) NewRequest(offset uint64) *pb.ReadStreamRequest {
-	return &pb.ReadStreamRequest{Shard: uint32(c.Shard), Origin: uint32(c.Origin), Offset: offset}
+	return &pb.ReadStreamRequest{Shard: uint32(c.Shard), Origin: uint32(c.Origin), Offset: offset, ShardCount: uint32(c.ShardCount)}
 }
 
 // StreamEnd describes the end of a StreamCopy.
@@ -228,7 +232,7 @@ func (g *Gatherer) gatherStream(shard, origin int, fillsGaps bool) (unmetConditi
 		startOffset := summary.End.Offset
 		var longer []StreamCopy
 		for _, region := range regions {
-			from := StreamCopy{region, shard, origin}
+			from := StreamCopy{region, shard, origin, len(g.shards)}
 			end, err := g.Peers.FetchStream(g.Archive, from)
 			if err != nil {
 				return "", err
@@ -290,7 +294,7 @@ func (g *Gatherer) fillGap(copies []StreamCopy) error {
 	if err != nil {
 		return err
 	}
-	gap, err := g.Archive.newGap(nearest.Shard, nearest.Origin, netChange)
+	gap, err := g.Archive.newGap(nearest.Shard, nearest.Origin, netChange, openings)
 	if err != nil {
 		return err
 	}
@@ -318,7 +322,7 @@ func (g *Gatherer) collectOpenings(from StreamCopy) (rebuild.OpeningTable, error
 	for origin, summary := range g.Archive.Shards[from.Shard].Streams {
 		err := g.Archive.VisitRecords(from.Shard, origin, openings.AddRecords)
 		if err == nil && origin != from.Origin && !slices.Contains(g.PeerRegions, origin) {
-			err = g.fetchOpenings(StreamCopy{from.Region, from.Shard, origin}, summary.End, openings)
+			err = g.fetchOpenings(StreamCopy{from.Region, from.Shard, origin, from.ShardCount}, summary.End, openings)
 		}
 		if err != nil {
 			return nil, err
@@ -375,9 +379,12 @@ func (g *Gatherer) fetchMarker(from StreamCopy, offset uint64) (cut.Cut, error) 
 }
 
 // newGap returns the gap from the end of a stream to that of netChange, which starts within the stream.
-func (a *Archive) newGap(shard, origin int, netChange *netchange.NetChange) (*rebuild.Gap, error) {
+func (a *Archive) newGap(shard, origin int, netChange *netchange.NetChange, openings rebuild.OpeningTable) (*rebuild.Gap, error) {
 	regionCount := len(a.Shards[shard].Streams)
 	gap, err := rebuild.NewGap(origin, regionCount, netChange)
+	if a.shards.Count != a.shards.InitialCount {
+		gap.OmitForeignAccounts(a.shards, shard, openings)
+	}
 	overlap := history.StreamSummary{End: netChange.RangeStart}
 	if err == nil {
 		err = readRecords(a.GetSource(shard, origin), &overlap, regionCount, gap.RemoveRecords)

@@ -172,8 +172,8 @@ func (l *lineage) getKeptPrefix(source *Archive, shard int) keptPrefix {
 		if laterCount > len(periods) {
 			continue // A restore of the first release has left no period.
 		}
-		if period := periods[len(periods)-laterCount]; shard < len(period.KeptOffsets) {
-			kept.offset = min(kept.offset, period.KeptOffsets[shard])
+		if period := periods[len(periods)-laterCount]; len(period.KeptOffsets) > 0 {
+			kept.offset = min(kept.offset, period.KeptOffsets[shard%len(period.KeptOffsets)]) // A split may have followed.
 		} else {
 			kept.timestamp, kept.mayBeTrimmed = min(kept.timestamp, period.After), kept.mayBeTrimmed || period.HistoryID != 0
 		}

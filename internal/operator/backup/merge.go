@@ -16,9 +16,14 @@ import (
 // hold committed records only, so they come first. Salvaged replicas follow in the order in which they would win an election, since a stale
 // one may end with entries that were overwritten.
 func (g *Gatherer) sortSources(shard int, origin *lineage) []*Archive {
-	getRank := func(source *Archive) uint64 { return cmp.Or(source.Shards[shard].Term, math.MaxUint64) }
+	getRank := func(source *Archive) []uint64 {
+		if manifest := &source.Shards[shard]; manifest.Term > 0 {
+			return []uint64{uint64(manifest.SplitStep), manifest.Term}
+		}
+		return []uint64{math.MaxUint64}
+	}
 	return slices.SortedStableFunc(slices.Values(g.Sources), func(x, y *Archive) int {
-		return cmp.Or(cmp.Compare(origin.countRestores(y), origin.countRestores(x)), cmp.Compare(getRank(y), getRank(x)),
+		return cmp.Or(cmp.Compare(origin.countRestores(y), origin.countRestores(x)), slices.Compare(getRank(y), getRank(x)),
 			cmp.Compare(y.Shards[shard].Index, x.Shards[shard].Index))
 	})
 }

@@ -18,8 +18,8 @@ import (
 
 // Builder does the steps of a restore that handle the data of shards. A step returns once all of its shards have finished it.
 type Builder interface {
-	// LoadRestorePoints selects a restore point for each shard of regions, and returns the number that it found.
-	LoadRestorePoints(regions []int) (count int, err error)
+	// LoadRestorePoints selects a restore point for each shard of regions, and returns those that it found. It may be repeated.
+	LoadRestorePoints(regions []int) ([]FoundPoint, error)
 	// GatherStreams extends every stream to its longest copy. continued has the highest GatheredShard.FetchedTimestamps of an earlier pass.
 	GatherStreams(continued cut.Vector) ([]GatheredShard, error)
 	// LimitTails drops uncommitted records from the streams, also in later passes.
@@ -61,11 +61,23 @@ type Planner struct {
 	requiredTimestamp cut.Timestamp
 }
 
-// LoadRestorePoints is optional, and precedes the other steps.
-func (p *Planner) LoadRestorePoints() (count int, err error) {
-	count, err = p.Builder.LoadRestorePoints(p.Regions)
-	p.hasRestorePoints = count > 0
-	return count, err
+// LoadRestorePoints is optional, and precedes the other steps. After a split, a region uses them only if each of its shardCount shards has one.
+func (p *Planner) LoadRestorePoints(shardCount int) (count int, err error) {
+	points, err := p.Builder.LoadRestorePoints(p.Regions)
+	counts := map[FoundPoint]int{}
+	for _, point := range points {
+		counts[point]++
+	}
+	regions := slices.DeleteFunc(slices.Clone(p.Regions), func(region int) bool {
+		return slices.ContainsFunc(points, func(point FoundPoint) bool {
+			return point.Region == region && point.SplitCutNumber != 0 && counts[point] < shardCount
+		})
+	})
+	if err == nil && len(regions) < len(p.Regions) {
+		points, err = p.Builder.LoadRestorePoints(regions)
+	}
+	p.hasRestorePoints = len(points) > 0
+	return len(points), err
 }
 
 // ListFencedRegions returns the regions that are no peers.

@@ -99,9 +99,16 @@ func (r ObjectReader) findRestorePoint(cluster *config.Cluster, region, shard in
 	return nil, nil
 }
 
-// StartAtRestorePoints makes the streams of an empty Archive continue those of the restore points of regions, and returns the
-// number of these. cluster must not record the restore yet.
-func (g *Gatherer) StartAtRestorePoints(cluster *config.Cluster, regions []int, read ObjectReader) (count int, err error) {
+// FoundPoint describes the restore point of one shard.
+type FoundPoint struct {
+	Region int
+	// SplitCutNumber is that of restorepoint.Point.
+	SplitCutNumber uint64
+}
+
+// StartAtRestorePoints makes the streams of an empty Archive continue those of the restore points of regions, and returns
+// these. cluster must not record the restore yet.
+func (g *Gatherer) StartAtRestorePoints(cluster *config.Cluster, regions []int, read ObjectReader) (found []FoundPoint, err error) {
 	a := g.Archive
 	a.restorePoints = make([][]*restorepoint.Point, len(a.Shards))
 	err = a.forEachShard(func(shard int) (err error) {
@@ -121,12 +128,14 @@ func (g *Gatherer) StartAtRestorePoints(cluster *config.Cluster, regions []int, 
 		}
 		return nil
 	})
-	for _, point := range slices.Concat(a.restorePoints...) {
-		if point != nil {
-			count++
+	for _, points := range a.restorePoints {
+		for region, point := range points {
+			if point != nil {
+				found = append(found, FoundPoint{region, point.GetSplitCutNumber()})
+			}
 		}
 	}
-	return count, err
+	return found, err
 }
 
 // coversRestorePoint reports whether TrimFrom keeps every record that point has.

@@ -32,6 +32,7 @@ func (a *Archive) Salvage(disk storage.FS, cluster *config.Cluster, nodeName str
 	err := replica.SalvageShards(disk, cluster, nodeName, read.NewCache, func(shard replica.SalvagedShard) (err error) {
 		manifest := &a.Shards[shard.Shard]
 		a.Region, manifest.Term, manifest.Index, manifest.Committed = shard.Region, shard.Term, shard.Index, shard.Committed
+		manifest.SplitStep = shard.SplitStep
 		a.recordDiskRestores(cluster, shard)
 		var point *restorepoint.Point
 		if read != nil && !copiesAll && shard.MayLackHistory() {

@@ -326,13 +326,14 @@ func (c *Cache) ObserveRead(id ObjectID, err error) {
 	c.onFetch(id.GetName(), err)
 }
 
-// TakeDamage returns the objects of a shard that reads have found damaged, missing or unreadable since the last call.
-func (c *Cache) TakeDamage(shard int) (taken []ObjectID) {
+// TakeDamage returns the objects that isSelected accepts among those that reads have found damaged, missing or unreadable.
+func (c *Cache) TakeDamage(isSelected func(id ObjectID) bool) (taken []ObjectID) {
 	c.damaged = slices.DeleteFunc(c.damaged, func(id ObjectID) bool {
-		if id.Shard == shard {
+		isTaken := isSelected(id)
+		if isTaken {
 			taken = append(taken, id)
 		}
-		return id.Shard == shard
+		return isTaken
 	})
 	return taken
 }

@@ -94,7 +94,7 @@ func TestCacheReadsRangesAndReportsDamage(t *testing.T) {
 	FindMiss(err).Await(func(fetchErr error) { err = fetchErr })
 	s.store.RunRound()
 	require.True(t, IsDamage(err), "%v", err)
-	require.Equal(t, []ObjectID{damaged}, cache.TakeDamage(s.Shard))
+	require.Equal(t, []ObjectID{damaged}, cache.TakeDamage(func(id ObjectID) bool { return id.Shard == s.Shard }))
 }
 
 func TestEachObjectIsRepairedFromParity(t *testing.T) {

@@ -154,7 +154,7 @@ var scenarioBugs = []plantedBug{
 
 var plantedBugs = []plantedBug{
 	{"group_number_as_index", "kill", []substitution{
-		{"core/replica/host.go", "h.findGroup(h.Cluster.GetGroupIndex(number))", "h.findGroup(int(number))"},
+		{"core/replica/split.go", "index := h.GetGroupIndex(number)", "index := int(number)"},
 	}},
 	{"marker_omits_added_region", "kill", []substitution{
 		{"core/ledger/postings/stream.go", " && components[len(components)-1] == 0", ""},
@@ -349,7 +349,7 @@ var plantedBugs = []plantedBug{
 		{"core/ledger/write.go", "				grant.Amount += amount\n", "				grant.Amount += amount\n				amounts[region] -= min(amount, 1)\n"},
 	}},
 	{"backfill_changes_shares", "catch_up", []substitution{
-		{"core/ledger/ledger.go", "record.Ordinal); l.History.IsBackfilled(record) {", "record.Ordinal); false {"},
+		{"core/ledger/ledger.go", "record.Ordinal); l.History.IsBackfilled(record) ||", "record.Ordinal); false ||"},
 	}},
 	{"read_before_fold", "catch_up", []substitution{
 		{"core/ledger/accounts/account.go", "	t.foldAccount(key)\n	stored :=", "	stored :="},

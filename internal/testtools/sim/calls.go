@@ -121,7 +121,8 @@ func (s *simulation) selectServer(region int, accountID string) *node {
 		return s.drawEntryNode(region)
 	}
 	home := s.regions[region]
-	return home.nodes[home.placement[ids.GetShard(accountID, s.cluster.ShardCount)][0].Index()]
+	shards := ids.ShardMap{InitialCount: s.cluster.GetInitialShardCount(), Count: s.cluster.CountRegionShards(region)}
+	return home.nodes[home.placement[shards.GetShard(accountID)][0].Index()]
 }
 
 // sendOperation sends an API operation to a node of a region, through the server's own conversions.

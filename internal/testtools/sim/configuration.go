@@ -13,6 +13,8 @@ type operator struct {
 	s *simulation
 	// regions is empty without Options.ChangeMembership.
 	regions []*regionOperator
+	// split is nil unless the run splits its shards.
+	split *splitOperator
 	// memberships holds every membership that a node has run.
 	memberships map[membershipKey]*config.Region
 	// observedDigests holds the digests of the configurations that simulation.cluster includes.
@@ -34,11 +36,12 @@ type membershipKey struct {
 // startOperator must precede newNetwork.
 func startOperator(s *simulation) *operator {
 	o := &operator{s: s, memberships: map[membershipKey]*config.Region{}, observedDigests: map[uint64]bool{}, isTokenValid: map[string]bool{}}
+	o.split = newSplitOperator(s)
 	if s.options.ChangeMembership {
 		for _, region := range s.random.Perm(len(s.regions))[:min(2, len(s.regions))] {
 			started := &regionOperator{s: s, region: region}
 			o.regions = append(o.regions, started)
-			s.addSpareNodes(region)
+			s.addSpareNodes(region, spareNodeCount)
 			s.scheduleAfter(operatorInterval, started.runStep)
 		}
 	}
@@ -71,7 +74,11 @@ func (o *operator) observeCluster(cluster *config.Cluster) {
 		}
 	}
 	for _, region := range o.regions {
-		region.followMembership(cluster)
+		o.s.followMembership(region.region, cluster)
+	}
+	for index := 0; index < len(cluster.Regions) && o.split != nil; index++ {
+		o.s.followMembership(index, cluster)
+		o.s.regions[index].placement = o.s.cluster.PlaceGroups(index)
 	}
 }
 

@@ -23,7 +23,7 @@ func startHubRun(t *testing.T) (*scriptedRun, *node) {
 	run.loadStart = run.now
 	run.runLoad(500 * time.Millisecond)
 	home := run.regions[regionUS]
-	hub := home.nodes[home.placement[run.cluster.GetCoordinatorGroup()][0].Index()]
+	hub := home.nodes[home.placement[run.cluster.GetGroupTable(regionUS).GetCoordinatorGroup()][0].Index()]
 	home.servers = slices.DeleteFunc(slices.Clone(home.servers), func(server *node) bool { return server == hub })
 	run.samples, run.client.readLatencies = nil, nil
 	return run, hub

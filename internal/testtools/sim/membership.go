@@ -32,9 +32,9 @@ type regionOperator struct {
 }
 
 // addSpareNodes creates the machines that an operator may add. It must precede newNetwork.
-func (s *simulation) addSpareNodes(region int) {
+func (s *simulation) addSpareNodes(region, count int) {
 	home := s.regions[region]
-	for range spareNodeCount {
+	for range count {
 		spare := &node{
 			s: s, id: config.NewNodeID(region, len(home.nodes)), index: len(s.nodes), disk: memfs.New(), isAbsent: true,
 			name: fmt.Sprintf("%s-spare-%d", s.scenario.cluster.Regions[region].Name, len(s.nodes)),
@@ -57,7 +57,7 @@ func (o *regionOperator) runStep() {
 	if o.check == nil || o.check.Cluster.Regions[o.region].Version != s.cluster.Regions[o.region].Version {
 		o.check = &admin.HealthCheck{Cluster: s.cluster, Region: o.region, AllowsDraining: true}
 	}
-	if o.unmetCondition = o.check.FindUnmetCondition(o.collectStatuses()); o.unmetCondition != "" {
+	if o.unmetCondition = o.check.FindUnmetCondition(s.collectStatuses(o.region)); o.unmetCondition != "" {
 		return
 	}
 	next, moves := admin.PlanStep(s.cluster, o.region, 1+s.random.IntN(3))
@@ -116,27 +116,27 @@ func (o *regionOperator) applyCluster(next *config.Cluster) {
 
 // followMembership starts the nodes that cluster has added. The process of a removed node keeps running until it learns
 // of its removal, if it ever does.
-func (o *regionOperator) followMembership(cluster *config.Cluster) {
-	home := o.s.regions[o.region]
-	for index, settings := range cluster.Regions[o.region].Nodes {
+func (s *simulation) followMembership(region int, cluster *config.Cluster) {
+	home := s.regions[region]
+	for index, settings := range cluster.Regions[region].Nodes {
 		if target := home.nodes[index]; target.cluster == nil {
 			if target.cluster, target.isAbsent = cluster, false; settings.Gateway {
 				home.gateways = append(home.gateways, target)
 			} else {
 				home.servers = append(home.servers, target)
 			}
-			o.s.scheduleAfter(0, target.startProcess)
+			s.scheduleAfter(0, target.startProcess)
 		} else if settings.State == config.NodeRemoved && !target.isAbsent {
 			target.markAbsent()
-			o.s.counters["sim_removed_nodes"]++
+			s.counters["sim_removed_nodes"]++
 		}
 	}
 }
 
-func (o *regionOperator) collectStatuses() map[string]*pb.NodeStatus {
+func (s *simulation) collectStatuses(region int) map[string]*pb.NodeStatus {
 	statuses := map[string]*pb.NodeStatus{}
-	for _, target := range o.s.regions[o.region].servers {
-		if target.process != nil && target.pausedUntil <= o.s.now {
+	for _, target := range s.regions[region].servers {
+		if target.process != nil && target.pausedUntil <= s.now {
 			target.process.host.Submit(&wire.Request{Operation: wire.Operation_STATUS}, 0, func(_ int, response *wire.Response) {
 				statuses[target.name] = response.Status
 			})

@@ -34,7 +34,7 @@ type region struct {
 	selectors        []*gatewayset.Selector
 	converter        *server.Converter
 	converterCluster *config.Cluster
-	// placement is that of the initial configuration.
+	// placement is that of the initial configuration, or the current one in a run that splits its shards.
 	placement [][]config.NodeID
 	// damagedNode lost data, and has not been seen to recover since.
 	damagedNode *node

@@ -85,7 +85,7 @@ func (s *simulation) findMissingReplica(home *region) string {
 			_, isMember := group.FindMember(target.name)
 			return isMember && target.isAbsent
 		}) {
-			return s.cluster.GetGroupName(index) + " has not been re-created"
+			return s.cluster.GetGroupTable(home.nodes[0].id.Region()).GetGroupName(index) + " has not been re-created"
 		}
 	}
 	return ""

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/core/replica"
 	"woodhaven.example/escrowdb/internal/node/server"
@@ -39,9 +40,17 @@ type regionLoss struct {
 	// pendingCreditID is the last write, if every shard was salvaged at the instant of its confirmation.
 	pendingCreditID string
 	variant         lossVariant
+	// finalCluster has the shard count of the restore.
+	finalCluster *config.Cluster
 }
 
-func (s *simulation) loseAndRestoreRegion() { s.runRegionLoss("") }
+func (s *simulation) loseAndRestoreRegion() {
+	if s.operator.split != nil && s.cluster.ShardCount <= 4 && s.random.drawChance(0.5) {
+		s.runRegionLoss(lossDuringSplit)
+	} else {
+		s.runRegionLoss("")
+	}
+}
 
 func (s *simulation) runRegionLoss(variant lossVariant) {
 	l := &regionLoss{
@@ -50,9 +59,12 @@ func (s *simulation) runRegionLoss(variant lossVariant) {
 	}
 	l.tight.loss = l
 	s.logger.Info("region loss", "region", l.region)
-	salvaged, remove := s.openArchive()
+	if l.finalCluster = s.cluster; variant == lossDuringSplit {
+		l.finalCluster = s.operator.split.prepareSplit()
+	}
+	salvaged, remove := openArchive(l.finalCluster)
 	defer remove()
-	deposed, removeDeposed := s.openArchive()
+	deposed, removeDeposed := openArchive(l.finalCluster)
 	defer removeDeposed()
 	salvaged.RecordRestores(s.cluster)
 	l.writeUntilLoss(salvaged, deposed)
@@ -107,7 +119,10 @@ func (l *regionLoss) changeIsolation(change int) {
 func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 	s, random := l.s, l.s.random
 	isLostInCatchUp, isolationRound := random.drawChance(0.5), random.IntN(lossRoundCount/2)
-	salvageRounds := make([]int, s.cluster.ShardCount)
+	commitRound, salvageRounds := -1, make([]int, l.finalCluster.ShardCount)
+	if l.variant == lossDuringSplit {
+		commitRound = random.IntN(lossRoundCount)
+	}
 	for shard := range salvageRounds {
 		salvageRounds[shard] = drawElement(random, lossRoundCount-1, random.IntN(lossRoundCount)-1)
 	}
@@ -128,6 +143,9 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 			if random.drawChance(0.25) {
 				l.restartRegion()
 			}
+		}
+		if round == commitRound {
+			s.operator.split.commitSplit()
 		}
 		l.sendLateHolds(0.2)
 		if l.variant == lossOfDeposedLeader && round == isolationRound+1 {
@@ -173,7 +191,7 @@ func (l *regionLoss) restartRegion() {
 func (l *regionLoss) salvageShard(archive *backup.Archive, shard int) {
 	home := l.s.regions[l.region]
 	source := home.nodes[home.placement[shard][0].Index()]
-	err := replica.SalvageShards(source.disk.Clone(), l.s.cluster, source.name, l.s.getObjectReader().NewCache, func(salvaged replica.SalvagedShard) error {
+	err := replica.SalvageShards(source.disk.Clone(), l.finalCluster, source.name, l.s.getObjectReader().NewCache, func(salvaged replica.SalvagedShard) error {
 		if salvaged.Shard != shard {
 			return nil
 		}

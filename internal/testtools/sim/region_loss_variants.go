@@ -25,6 +25,8 @@ const (
 	lossTwice lossVariant = "twice"
 	// lossTwiceWithOldBackup is lossTwice, and only the second restore gets the salvaged streams, which the first has discarded.
 	lossTwiceWithOldBackup lossVariant = "old_backup"
+	// lossDuringSplit commits a split in a random round, so that the shards are salvaged before, during and after it.
+	lossDuringSplit lossVariant = "during_split"
 )
 
 // maxDroppedRecordCount covers a few writes.

@@ -82,7 +82,7 @@ func (s *simulation) newRestorePlanner(merged *backup.Archive, sources []*backup
 		OpenScratch: func() (storage.FS, error) { return memfs.New(), nil },
 	}
 	if s.getObjectReader() != nil {
-		count, err := planner.LoadRestorePoints()
+		count, err := planner.LoadRestorePoints(s.cluster.ShardCount)
 		requireRestoreStep(err)
 		s.counters["sim_restore_points_used"] += uint64(count)
 	}
@@ -100,9 +100,13 @@ func (s *simulation) openRestoredDisk(id config.NodeID) (storage.FS, error) {
 
 // openArchive returns an empty archive on the real file system.
 func (s *simulation) openArchive() (archive *backup.Archive, remove func()) {
+	return openArchive(s.cluster)
+}
+
+func openArchive(cluster *config.Cluster) (archive *backup.Archive, remove func()) {
 	directory, err := os.MkdirTemp("", "escrowsim-")
 	requireRestoreStep(err)
-	archive, err = backup.Open(filepath.Join(directory, "archive"), s.cluster, true)
+	archive, err = backup.Open(filepath.Join(directory, "archive"), cluster, true)
 	requireRestoreStep(err)
 	return archive, func() { _, _ = archive.Close(), os.RemoveAll(directory) }
 }

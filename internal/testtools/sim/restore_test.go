@@ -31,13 +31,19 @@ func forEachRestoreSeed(t *testing.T, test func(r restoreRun)) {
 // runRestoreSeeds gives the regions object stores unless localHistory is 0. It then runs only the odd seeds, as escrowsim does,
 // with at least three regions and two shards. Each scenario satisfies conditions.
 func runRestoreSeeds(t *testing.T, localHistory uint64, test func(r restoreRun), conditions ...func(*scenario) bool) {
+	runRestoreSeedsWith(t, Options{}, localHistory, test, conditions...)
+}
+
+func runRestoreSeedsWith(t *testing.T, options Options, localHistory uint64, test func(r restoreRun), conditions ...func(*scenario) bool) {
 	for seed := range *restoreSeedCount {
 		if localHistory > 0 && seed%2 == 0 {
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := restoreRun{newSimulation(Options{Seed: seed}), t}
+			options := options
+			options.Seed = seed
+			r := restoreRun{newSimulation(options), t}
 			require.NoError(t, r.catchFailure(func() {
 				r.scenario = drawScenario(r.random, r.options)
 				failsCondition := func(condition func(*scenario) bool) bool { return !condition(&r.scenario) }
@@ -166,19 +172,25 @@ func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
 	forEachRestoreSeed(t, restoreRun.restoreAllFromBackup)
 }
 
-func (r restoreRun) restoreAllFromBackup() {
+func (r restoreRun) restoreAllFromBackup() { r.restoreAllFrom(r.takeBackup()) }
+
+func (r restoreRun) takeBackup() *backup.Archive {
 	archive := r.newArchive()
 	// Like the command, it takes no backup while a stream lacks history after a net change.
 	for hasGap, deadline := true, r.now+time.Minute; hasGap; {
 		require.Less(r.t, r.now, deadline, "the backfill has not ended")
 		hasGap = false
 		require.NoError(r.t, archive.ForEachStream(func(shard, origin int) error {
-			end, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin})
+			end, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin, ShardCount: len(archive.Shards)})
 			hasGap = hasGap || archive.Shards[shard].Streams[origin].End.Offset < end.Offset
 			return err
 		}))
 	}
 	archive.Cut = new(archive.GetOldestMarker(0))
+	return archive
+}
+
+func (r restoreRun) restoreAllFrom(archive *backup.Archive) {
 	for _, target := range r.nodes {
 		target.cutPower()
 	}

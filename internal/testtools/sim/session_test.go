@@ -136,7 +136,7 @@ func TestSessionReadsMoveToAFollowerThatHasTheirToken(t *testing.T) {
 		f.network.links[a.index][b.index].blocked, f.network.links[b.index][a.index].blocked = count, count
 	}
 	// The first follower misses a credit with an old timestamp, so only the arrival count shows that it is behind.
-	source, hubs := f.listReplicas(0)[0], f.listReplicas(f.cluster.GetCoordinatorGroup())
+	source, hubs := f.listReplicas(0)[0], f.listReplicas(f.cluster.GetGroupTable(regionUS).GetCoordinatorGroup())
 	f.entry = hubs[2]
 	setBlocked(source, hubs[0], 1)
 	f.sendTransfer(0, 1, "")

@@ -63,6 +63,8 @@ type Options struct {
 	SkipsVerification bool
 	// ChangeMembership adds, drains and removes nodes of two regions during the load.
 	ChangeMembership bool
+	// SplitsShards doubles the shards during the load, which otherwise only some seeds do. It excludes ChangeMembership.
+	SplitsShards bool
 	// EnvelopeSize overrides that of turn.Tuning.
 	EnvelopeSize int
 	// Log, if set, receives the faults and the nodes' logs, with simulated times.
@@ -188,7 +190,9 @@ func (s *simulation) runPhases() {
 		DeadlineSlack: deadlineSlack, Exclusive: true, StaticRights: hasStaticRights,
 	})
 	s.waitUntilRecovered()
-
+	if s.operator.split != nil {
+		s.operator.split.addNodes()
+	}
 	healthySince := s.now
 	s.startSilenceMonitor()
 	s.client.openAccounts(traffic.listOpenings())
@@ -196,6 +200,9 @@ func (s *simulation) runPhases() {
 	s.setProcessors(s.options.ChargesCPU)
 	traffic.startLoad()
 	s.operator.scheduleUpgrade()
+	if s.operator.split != nil {
+		s.operator.split.scheduleSplit()
+	}
 	var meter *usageMeter
 	if s.options.Workload != nil && len(s.options.Faults) == 0 && !s.options.ChangeMembership {
 		meter = startUsageMeter(s)

@@ -31,8 +31,11 @@ func TestEachFaultAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			seed := uint64(100 + index)
-			if name == archiveFault {
+			switch name {
+			case archiveFault:
 				seed |= 1 // Only odd seeds have an archive.
+			case splitFault:
+				seed = grownSeedInterval
 			}
 			result := Run(Options{Seed: seed, Faults: []string{name}, Duration: 1100 * time.Millisecond})
 			require.NoError(t, result.Err)

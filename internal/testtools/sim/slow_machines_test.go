@@ -32,7 +32,7 @@ func (r *scriptedRun) listLeaders() []*node {
 	for _, target := range r.regions[regionUS].nodes {
 		for _, replica := range target.getStatus().GetReplicas() {
 			for group := range leaders {
-				if replica.Role == "leader" && replica.Group == r.cluster.GetGroupName(group) {
+				if replica.Role == "leader" && replica.Group == r.cluster.GetGroupTable(0).GetGroupName(group) {
 					leaders[group] = target
 				}
 			}

@@ -7,7 +7,8 @@ import (
 const (
 	// upgradeSeedInterval selects the seeds that start at version.Oldest.
 	upgradeSeedInterval = 3
-	// grownSeedInterval selects those of the other seeds whose cluster stores its data like one that has gained shards and regions.
+	// grownSeedInterval selects those of the other seeds whose cluster stores its data like one that has gained a region,
+	// and splits its shards.
 	grownSeedInterval = 7
 )
 
@@ -15,11 +16,11 @@ const (
 func (s *simulation) selectClusterVersion() {
 	switch {
 	case s.options.Workload != nil:
-	case s.options.Seed%upgradeSeedInterval == 0:
+	case s.options.Seed%upgradeSeedInterval == 0 && !s.options.SplitsShards:
 		s.scenario.cluster.ClusterVersion = version.Oldest
 	case s.options.Seed%grownSeedInterval == 0:
 		cluster := s.scenario.cluster
-		cluster.InitialShardCount, cluster.InitialRegionCount = max(cluster.ShardCount/2, 1), max(len(cluster.Regions)-1, 1)
+		cluster.InitialRegionCount = max(len(cluster.Regions)-1, 1)
 	}
 }
 

@@ -86,7 +86,7 @@ func (m *usageMeter) buildReport() *UsageReport {
 			followers = append(followers, perSecond)
 		}
 		if slices.ContainsFunc(status.GetReplicas(), func(replica *pb.ReplicaStatus) bool {
-			return replica.Role == "leader" && replica.Group == s.cluster.GetGroupName(s.cluster.GetCoordinatorGroup())
+			return replica.Role == "leader" && replica.Group == "coordinator"
 		}) {
 			coordinators = append(coordinators, perSecond)
 		}

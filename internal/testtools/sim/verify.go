@@ -108,6 +108,8 @@ func (s *simulation) requireTimelyConvergence() {
 // verifyCluster runs after the heal.
 func (s *simulation) verifyCluster() {
 	s.verifyHoldStates()
+	// Regions of different shard counts exchange no postings, so the time to converge starts at the end of the split.
+	s.counters["sim_split_milliseconds_after_heal"] += uint64(s.operator.split.waitUntilFinished().Milliseconds())
 	s.requireTimelyConvergence()
 	expected := s.resolveOutcomes()
 	s.operator.waitUntilIdle()

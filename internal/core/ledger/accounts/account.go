@@ -106,7 +106,7 @@ func (t *Table) FindNegativeShare() (key postings.AccountKey, found bool) {
 		for counter := range t.counts[owner] {
 			key = postings.NewAccountKey(owner, counter)
 			for region, account := 0, t.GetRow(key); region < t.regionCount; region++ {
-				if t.GetStoredShare(key, account, region).Clamp() < 0 {
+				if t.GetStoredShare(key, account, region).Clamp() < 0 && !t.IsForeign(key) {
 					return key, true
 				}
 			}

@@ -21,6 +21,8 @@ const maxPlainShare = math.MaxUint64 / (config.MaxRegions * RowsPerChunk)
 type digestCache struct {
 	balances []uint32
 	digest   uint64
+	// foreignCount rows have the balance 0, and no part in digest.
+	foreignCount int
 }
 
 // getDigestCache returns the cache of a chunk, with exactly rowCount balances.
@@ -35,6 +37,11 @@ func (t *Table) getDigestCache(owner, chunk, rowCount int) *digestCache {
 	for len(cache.balances) < rowCount {
 		key := postings.NewAccountKey(owner, chunk*RowsPerChunk+len(cache.balances))
 		account := t.GetRow(key)
+		if t.IsForeign(key) {
+			clear(account[rowHeaderWords:]) // The row then takes the fast path.
+			cache.balances, cache.foreignCount = append(cache.balances, 0), cache.foreignCount+1
+			continue
+		}
 		balance, _ := account.sumShares()
 		cache.balances = append(cache.balances, uint32(balance))
 		cache.digest += hashBalance(xxhash.Sum64(t.getID(key)), account.GetCurrency(), money.Sum{Low: uint64(uint32(balance))})
@@ -135,12 +142,15 @@ func (s *BalanceSummer) AddChunk(start Iterator, rowCount int) (cost int) {
 	for _, index := range irregular[:irregularCount] {
 		s.addIrregularAccount(postings.NewAccountKey(owner, first+int(index)), cache)
 	}
-	s.AccountCount, s.BalanceDigest = s.AccountCount+uint64(rowCount), s.BalanceDigest+cache.digest
+	s.AccountCount, s.BalanceDigest = s.AccountCount+uint64(rowCount-cache.foreignCount), s.BalanceDigest+cache.digest
 	return cost + irregularCount*hashCost
 }
 
 // addIrregularAccount adds an account's balance, and corrects its part of cache.digest: in the cache if the balance fits there.
 func (s *BalanceSummer) addIrregularAccount(key postings.AccountKey, cache *digestCache) {
+	if s.table.IsForeign(key) {
+		return
+	}
 	account := s.table.GetRow(key)
 	balance, currency := s.table.GetBalance(key, account), account.GetCurrency()
 	if uint64(account.GetNewest()) > s.floor {

@@ -12,6 +12,9 @@ import (
 // AppendImageAccount appends an account to a block of an image that covers regionCount regions.
 func (t *Table) AppendImageAccount(block []byte, key postings.AccountKey, regionCount int) []byte {
 	account := t.GetRow(key)
+	if t.IsForeign(key) {
+		clear(account[rowHeaderWords:]) // A net change from before the split may have left a negative share.
+	}
 	block = codec.AppendBytes(append(block, byte(key.GetOwner())), t.getID(key))
 	block = binary.AppendUvarint(block, uint64(account.GetCurrency()))
 	block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(account.GetNewest())), account.GetPostingCount())

@@ -40,7 +40,7 @@ func (t *Table) ScanPlacements(scan *PlacementScan, rowCount int, visit func(key
 			*scan = PlacementScan{}
 			return false
 		}
-		if account := table.GetRow(key); account[2]&rowPlacementFlags != 0 && account[rowHeaderWords+region] != 0 {
+		if account := table.GetRow(key); account[2]&rowPlacementFlags != 0 && account[rowHeaderWords+region] != 0 && !table.IsForeign(key) {
 			if regions := table.getRightsRegions(key, account); account[2]&rowHasHints != 0 || !regions.Allows(region) {
 				visit(key)
 			}
@@ -58,7 +58,7 @@ func (t *Table) ScanHomeChanges(scan *PlacementScan, rowCount int, visit func(ke
 			*scan = PlacementScan{}
 			return false
 		}
-		if account := t.GetRow(key); account[2]&rowHasRightsRegister != 0 {
+		if account := t.GetRow(key); account[2]&rowHasRightsRegister != 0 && !t.IsForeign(key) {
 			regions := t.getRightsRegions(key, account)
 			if t.GetStoredShare(key, account, regions.GetHome(key.GetOwner())).Clamp() < t.GetStoredShare(key, account, t.region).Clamp() {
 				visit(key)

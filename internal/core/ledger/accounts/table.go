@@ -108,6 +108,7 @@ type Table struct {
 	TimeOrderedFreezes map[postings.AccountKey][]postings.Freeze
 	// digestCaches is indexed like rowChunks. Only audits use it.
 	digestCaches [config.MaxRegions][]digestCache
+	ownership    ownership
 	folds        []fold
 	// foldErr is the error of a fold, which ContinueFold returns.
 	foldErr error
@@ -321,7 +322,7 @@ func (t *Table) GetCounts() [config.MaxRegions]int { return t.counts }
 func (t *Table) GetHeldAmounts(region int) map[postings.AccountKey]money.Sum {
 	amounts := map[postings.AccountKey]money.Sum{}
 	for key, held := range t.heldAmounts {
-		if int(key.region) == region {
+		if int(key.region) == region && !t.IsForeign(key.account) {
 			amounts[key.account] = held
 		}
 	}
@@ -332,4 +333,8 @@ func (t *Table) GetHeldAmounts(region int) map[postings.AccountKey]money.Sum {
 func (t *Table) IsFull() bool { return t.counts[t.region] == postings.MaxAccountsPerOwner }
 
 // RemoveAll empties the table.
-func (t *Table) RemoveAll() { *t = NewTable(t.region, t.regionCount) }
+func (t *Table) RemoveAll() {
+	previous := t.ownership
+	*t = NewTable(t.region, t.regionCount)
+	t.SetShard(previous.shards, previous.shard)
+}

@@ -140,7 +140,7 @@ func (a *Audit) examineRecord(record *postings.Record) error {
 	if a.examinedCount++; record.IsRefused() || a.snapshot.covers(record) {
 		return nil
 	}
-	if a.examinedCount <= a.startCount {
+	if a.examinedCount <= a.startCount && !a.auditor.accounts.IsForeign(record.Account) {
 		a.totals.Add(record, a.auditor.accounts.GetCurrency(record.Account), -1)
 	}
 	switch owner, counter := record.Account.GetOwner(), record.Account.GetCounter(); {

@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -16,6 +17,8 @@ import (
 type Rewind struct {
 	auditor *Auditor
 	cutOff  cut.Timestamp
+	// shards selects the accounts that r sums.
+	shards ids.ShardMap
 	// examinedCount arrivals have been scanned or skipped.
 	examinedCount uint64
 	// totals and balanceSums are negated.
@@ -28,7 +31,7 @@ type Rewind struct {
 // StartRewind returns a Rewind to cutOff that has examined at most arrivalCount arrivals.
 func (a *Auditor) StartRewind(cutOff cut.Timestamp, arrivalCount uint64) *Rewind {
 	return &Rewind{
-		auditor: a, cutOff: cutOff, examinedCount: min(a.history.FindTimeFloor(cutOff), arrivalCount),
+		auditor: a, cutOff: cutOff, shards: a.accounts.GetShardMap(), examinedCount: min(a.history.FindTimeFloor(cutOff), arrivalCount),
 		totals: totals{inflows: map[money.Currency]money.Sum{}}, balanceSums: map[money.Currency]money.Sum{},
 		workingSet: archive.NewScanWorkingSet(),
 	}
@@ -40,7 +43,7 @@ func (r *Rewind) CanServe(cutOff cut.Timestamp, snapshot *Snapshot) bool {
 	for origin := range r.auditor.history.CountOrigins() {
 		isCovered = isCovered && snapshot.Cut[origin] >= cutOff
 	}
-	return r.cutOff == cutOff && (isCovered || r.examinedCount <= snapshot.Floor)
+	return r.cutOff == cutOff && r.shards == r.auditor.accounts.GetShardMap() && (isCovered || r.examinedCount <= snapshot.Floor)
 }
 
 // RunStep examines arrivals up to snapshot.Floor, for about as long as Audit.RunStep. Once it has reached that, it returns
@@ -66,7 +69,7 @@ func (r *Rewind) RunStep(snapshot Snapshot, budget int) (*Audit, error) {
 }
 
 func (r *Rewind) examineRecord(record *postings.Record) error {
-	if r.examinedCount++; record.IsRefused() || record.Timestamp <= r.cutOff {
+	if r.examinedCount++; record.IsRefused() || record.Timestamp <= r.cutOff || r.auditor.accounts.IsForeign(record.Account) {
 		return nil
 	}
 	currency := r.auditor.accounts.GetCurrency(record.Account)

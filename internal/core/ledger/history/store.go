@@ -29,6 +29,7 @@ type Store struct {
 	origins            []OriginLog
 	arrivals           recordLog
 	arrivalCount       uint64
+	splitVector        cut.Vector
 	Archive            archiveState
 	timeMarks          timeMarks
 	ArchivedNetChanges []archivedNetChange

@@ -2,7 +2,9 @@ package netchange
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
@@ -28,6 +30,8 @@ type Builder struct {
 	// verbatimSize is about the encoded size of postings.
 	verbatimSize int
 	totals       Totals
+	// isForeignOpening has, in a shard that has been split, the scanned openings that the account table lacked.
+	isForeignOpening map[postings.AccountKey]bool
 }
 
 // Scan is a pending pass over stream records, or over the records of a net change.
@@ -78,6 +82,7 @@ func (s *Source) NewBuilderFrom(origin int, netChange *NetChange, bufferLength i
 func (b *Builder) Clone() *Builder {
 	clone := *b
 	clone.scans, clone.postings, clone.totals = slices.Clone(b.scans), slices.Clip(b.postings), b.totals.Clone()
+	clone.isForeignOpening = maps.Clone(b.isForeignOpening)
 	clone.sums.buffer = append(make([]CellAddition, 0, cap(b.sums.buffer)), b.sums.buffer...)
 	clone.sums.runs, clone.sums.merge, clone.copiedRun = slices.Clone(b.sums.runs), nil, slices.Clip(b.copiedRun)
 	return &clone
@@ -116,6 +121,9 @@ func (b *Builder) MoveStart(offset uint64) error { return b.moveCursor(&b.start,
 func (b *Builder) moveCursor(cursor *stream.Cursor, offset uint64, sign int64) error {
 	if offset == cursor.Offset {
 		return nil // An idle range must not read at each tick: its start may be archived.
+	}
+	if b.source.streams.HasInheritedGap(b.origin, cursor.Offset, offset) {
+		return ErrOwnershipUnknown
 	}
 	moved, err := b.source.streams.ReadCursor(b.origin, offset)
 	if err == nil {
@@ -157,6 +165,9 @@ func (b *Builder) RunStep(budget *int) error {
 			default:
 				err, *budget = b.addStreamRecord(current, payload, records[:size]), *budget-size
 			}
+			if errors.Is(err, ErrOwnershipUnknown) {
+				return err // The next step repeats the record.
+			}
 			records, current.Offset = records[size:], current.Offset+uint64(size)
 		}
 		if err != nil {
@@ -181,12 +192,16 @@ func (b *Builder) addStreamRecord(current *Scan, payload, record []byte) error {
 	if err := posting.Decode(payload); err != nil {
 		return err
 	}
+	isForeign, err := b.isForeign(&posting)
+	if err != nil {
+		return err
+	}
 	b.totals.Floor = max(b.totals.Floor, posting.Timestamp)
-	if b.totals.Names != nil {
+	if b.totals.Names != nil && !isForeign {
 		b.totals.Names.AddPosting(&posting, current.Sign)
 	}
 	switch {
-	case posting.IsRefused():
+	case posting.IsRefused(), isForeign && posting.IsSummable():
 	case posting.IsSummable():
 		b.addPosting(&posting, current.Sign)
 	case current.Extends:

@@ -68,7 +68,8 @@ func (f *SumFile) TakeBuilder(bufferLength int) *Builder {
 		return nil
 	}
 	f.loaded = nil
-	if !f.source.streams.HasCursor(f.origin, netChange.RangeStart) || !f.source.streams.HasCursor(f.origin, netChange.RangeEnd) {
+	if netChange.ID != f.source.SplitCutNumber ||
+		!f.source.streams.HasCursor(f.origin, netChange.RangeStart) || !f.source.streams.HasCursor(f.origin, netChange.RangeEnd) {
 		return nil
 	}
 	builder, err := f.source.NewBuilderFrom(f.origin, netChange, bufferLength)
@@ -103,7 +104,7 @@ func (f *SumFile) HasStep(builder *Builder, minSize uint64) bool {
 // previous file.
 func (f *SumFile) RunStep(builder *Builder) {
 	if f.encoder == nil {
-		f.encoder, f.writtenSize, f.isRemoved = builder.NewEncoder(0), 0, false
+		f.encoder, f.writtenSize, f.isRemoved = builder.NewEncoder(f.source.SplitCutNumber), 0, false
 		f.rewriteOffset = f.encoder.RangeEnd.Offset + sumFileRatio*f.encoder.EstimatedSize
 	}
 	f.encoder.RunStep(new(sumFileStepSize))

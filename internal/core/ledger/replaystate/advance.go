@@ -39,6 +39,9 @@ func (s *State) SumReconstructedDebits(key postings.AccountKey, timestamp cut.Ti
 // GetDebt returns what an account owes for advances.
 func (s *State) GetDebt(key postings.AccountKey) int64 { return s.advances.debts[key] }
 
+// RemoveDebt forgets the debt of an account that belongs to another shard since a split.
+func (s *State) RemoveDebt(key postings.AccountKey) { delete(s.advances.debts, key) }
+
 // CountDebtors returns the number of accounts that owe for advances.
 func (s *State) CountDebtors() int { return len(s.advances.debts) }
 

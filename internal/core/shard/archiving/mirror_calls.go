@@ -63,22 +63,26 @@ func (m *mirrorCalls) sendChunk(to config.NodeID, chunk *wire.MirrorChunk) {
 	envelope.SegmentUploads = append(envelope.SegmentUploads, &wire.SegmentUpload{Shard: uint32(m.ledger.GetShard()), MirrorChunk: chunk})
 }
 
-func encodeMirrorChunk(action wire.MirrorChunk_Action, part archive.MirrorPart) *wire.MirrorChunk {
-	return &wire.MirrorChunk{
+func (m *mirrorCalls) encodeChunk(action wire.MirrorChunk_Action, part archive.MirrorPart) *wire.MirrorChunk {
+	chunk := &wire.MirrorChunk{
 		Action: action, Number: part.Number, UploadId: part.UploadID, Section: uint32(part.Section), ObjectIndex: part.Index, Part: uint32(part.Part),
 	}
+	if part.Shard != m.ledger.GetShard() {
+		chunk.UploaderShard = new(uint32(part.Shard))
+	}
+	return chunk
 }
 
 // getReplica returns a replica in another region. The next region has the regionIndex 0. The preferred leader has the last index, since
 // the store's requests would delay its payments.
 func (m *mirrorCalls) getReplica(regionIndex, index int) config.NodeID {
-	nodes := m.turn.Placement[(m.turn.Region+1+regionIndex%(m.turn.RegionCount-1))%m.turn.RegionCount][m.ledger.GetShard()]
+	nodes := m.turn.GetShardNodes((m.turn.Region+1+regionIndex%(m.turn.RegionCount-1))%m.turn.RegionCount, m.ledger.GetShard())
 	return nodes[(index+1)%len(nodes)]
 }
 
 // startCall calls done with the reply, or with nil if there is none in time.
 func (m *mirrorCalls) startCall(to config.NodeID, action wire.MirrorChunk_Action, part archive.MirrorPart, data []byte, done func(reply *wire.MirrorChunk)) {
-	started, request := &mirrorCall{action: action, part: part, to: to, startTime: m.turn.Now, done: done}, encodeMirrorChunk(action, part)
+	started, request := &mirrorCall{action: action, part: part, to: to, startTime: m.turn.Now, done: done}, m.encodeChunk(action, part)
 	started.timer.TryFire(m.turn.Now, m.getTimeout())
 	m.pending, request.Data = append(m.pending, started), data
 	m.sendChunk(to, request)
@@ -127,6 +131,9 @@ func (m *mirrorCalls) handleTick() {
 
 func (m *mirrorCalls) receiveChunk(from config.NodeID, chunk *wire.MirrorChunk) {
 	location := archive.Location{Shard: m.ledger.GetShard(), Number: chunk.Number, UploadID: chunk.UploadId, Section: archive.Section(chunk.Section)}
+	if chunk.UploaderShard != nil {
+		location.Shard = int(chunk.GetUploaderShard())
+	}
 	part := archive.MirrorPart{ObjectID: archive.ObjectID{Location: location, Index: chunk.ObjectIndex}, Part: int(chunk.Part)}
 	if !chunk.IsReply {
 		m.serveCall(from, chunk.Action, part, slices.Clone(chunk.Data))
@@ -158,7 +165,7 @@ func (m *mirrorCalls) serveCall(from config.NodeID, action wire.MirrorChunk_Acti
 		if m.servedCount--; err != nil && !archive.IsDamage(err) {
 			return
 		}
-		reply := encodeMirrorChunk(action, part)
+		reply := m.encodeChunk(action, part)
 		reply.StoreMilliseconds = uint32((m.turn.Now - startTime).Milliseconds())
 		reply.IsReply, reply.IsStored = true, part.Decode(stored) != nil && (action != wire.MirrorChunk_WRITE || bytes.Equal(stored, written))
 		if action == wire.MirrorChunk_READ {

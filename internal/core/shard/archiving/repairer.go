@@ -89,10 +89,21 @@ func (r *repairer) addDamage(id archive.ObjectID) {
 	}
 }
 
+// isOwnObject reports whether the shard or, before a split, an ancestor has uploaded an object for it.
+func (r *repairer) isOwnObject(id archive.ObjectID) bool {
+	if id.Shard >= r.ledger.GetShard() || id.Shard%r.turn.InitialShardCount != r.ledger.GetShard()%r.turn.InitialShardCount ||
+		id.Number >= uint64(r.ledger.History.GetArchiveProgress().UploadedCount) {
+		return id.Shard == r.ledger.GetShard()
+	}
+	segment, err := r.ledger.History.DescribeSegment(int(id.Number))
+	r.turn.RecordFailure(err)
+	return segment.HasObject(id)
+}
+
 // handleTick takes nothing from the local history unless isHealthy is set.
 func (r *repairer) handleTick(isLeader, isHealthy bool) {
 	r.rebuilder.handleTick(isHealthy)
-	for _, id := range r.ledger.History.GetArchive().TakeDamage(r.ledger.GetShard()) {
+	for _, id := range r.ledger.History.GetArchive().TakeDamage(r.isOwnObject) {
 		r.addDamage(id)
 	}
 	r.continueChunks()
@@ -222,9 +233,9 @@ func (r *repairer) continueChunk(chunk *pendingChunk) (isPending bool) {
 		return false
 	}
 	chunk.requestCount, chunk.requestTime, chunk.resendInterval = chunk.requestCount+1, r.turn.Now, r.window.getResendInterval()
-	for region, groups := range r.turn.Placement {
+	for region := range r.turn.RegionCount {
 		isAsked := r.sourceRegion == nil || region == *r.sourceRegion || chunk.requestCount > 1
-		if nodes := groups[r.ledger.GetShard()]; region != r.turn.Region && isAsked {
+		if nodes := r.turn.GetShardNodes(region, r.ledger.GetShard()); region != r.turn.Region && isAsked {
 			sendMessage(r.outbox, nodes[chunk.replicaIndex%len(nodes)], &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), Chunk: chunk.request})
 		}
 	}

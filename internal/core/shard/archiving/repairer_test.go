@@ -15,7 +15,7 @@ import (
 // The first replica of the other region is down. The others answer every request, over a link that carries 64 KiB/s.
 func TestRepairDoesNotFloodANarrowLink(t *testing.T) {
 	const bytesPerSecond, chunkCount = 64 << 10, 8
-	f, cluster := shardtest.NewFixture(t, 2, 1), ledgertest.NewArchivingCluster(t)
+	f, cluster := shardtest.NewFixture(t, 2, 2), ledgertest.NewArchivingCluster(t)
 	state := cluster.GetShard(ledgertest.US).Ledger
 	r := repairer{turn: NewEnvironment(f.Turn), outbox: f.Outbox, ledger: state}
 	var isFetched bool
@@ -58,7 +58,7 @@ func TestRepairDoesNotFloodANarrowLink(t *testing.T) {
 }
 
 func TestRepairAsksOnlyTheRegionThatAnswersFirst(t *testing.T) {
-	f, state := shardtest.NewFixture(t, 3, 1), ledgertest.NewArchivingCluster(t).GetShard(ledgertest.US).Ledger
+	f, state := shardtest.NewFixture(t, 3, 2), ledgertest.NewArchivingCluster(t).GetShard(ledgertest.US).Ledger
 	w := Worker{repairer: repairer{turn: NewEnvironment(f.Turn), outbox: f.Outbox, ledger: state}}
 	takeAskedRegions := func() (regions []int) {
 		w.repairer.continueChunks()

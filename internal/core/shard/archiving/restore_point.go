@@ -30,8 +30,10 @@ type restorePointWriter struct {
 	ledger *ledger.Ledger
 	// nextEpoch is the first epoch after the last upload.
 	nextEpoch uint64
-	retryTime time.Duration
-	lag       uploadLag
+	// isRequested makes the next restore point due at once.
+	isRequested bool
+	retryTime   time.Duration
+	lag         uploadLag
 
 	// target is nil until the headers are read for the next upload.
 	target *uploadTarget
@@ -97,7 +99,7 @@ func (w *restorePointWriter) handleTick(isEligible bool) {
 		w.upload.Append(w.header)
 		w.upload.Close()
 	case w.upload.IsVerified():
-		w.upload, w.nextEpoch = nil, w.getEpoch()+1
+		w.upload, w.nextEpoch, w.isRequested = nil, w.getEpoch()+1, false
 		w.turn.Counters["archive_restore_points_uploaded"]++
 	}
 }
@@ -117,7 +119,7 @@ func (w *restorePointWriter) startDueUpload() {
 	position := slices.Index(w.turn.Placement[w.turn.Region][shard][:config.ReplicaCount], w.turn.Node)
 	// A region that has just been restored has no restore point. An epoch falls when the interval doubles.
 	isDue := int(epoch%config.ReplicaCount) == position && epoch+1 != w.nextEpoch || w.nextEpoch == 0 && w.turn.Cluster.IsClosed(w.turn.Region)
-	if !isDue || position < 0 || w.turn.Now < w.retryTime || w.wouldDelayDeletion() || !restorepoint.CanBuild(w.ledger) {
+	if !isDue && !w.isRequested || position < 0 || shard >= w.ledger.CountShards() || w.turn.Now < w.retryTime || w.wouldDelayDeletion() || !restorepoint.CanBuild(w.ledger) {
 		return
 	}
 	var sequence uint64

@@ -85,6 +85,11 @@ func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.L
 	return worker
 }
 
+// RequestRestorePoint is called after a split, since a restore cannot use the earlier restore points.
+func (w *Worker) RequestRestorePoint() {
+	w.restorePoints.builder, w.restorePoints.upload, w.restorePoints.isRequested = nil, nil, true
+}
+
 // PinBase is called for each request of a replica that fetches a snapshot's history.
 func (w *Worker) PinBase() {
 	w.pinnedUntil = w.turn.Now + pinDuration

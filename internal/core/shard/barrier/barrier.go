@@ -149,6 +149,9 @@ func (b *Barrier) RequestBarrier(ticket Ticket) {
 	b.isRequested = b.isRequested || ticket.nonce > b.lastNonce || b.turn.Now >= b.GetResendTime(ticket)
 }
 
+// RepeatBarrier asks for a barrier, because the messages of the last one may be lost.
+func (b *Barrier) RepeatBarrier() { b.isRequested = true }
+
 // Flush starts a barrier if one is due, and opens the messages for what cannot wait for a batch.
 func (b *Barrier) Flush() {
 	isStarting := b.isRequested && (b.ticketCount >= barrierTicketCount || b.turn.Now-b.sendTime >= barrierInterval)

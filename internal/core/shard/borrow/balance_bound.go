@@ -52,8 +52,10 @@ type loggedAccount struct {
 
 // balanceQuery is an unanswered query of this region for one account.
 type balanceQuery struct {
-	id       uint64
-	sendTime time.Duration
+	// isRepeatDue means that the messages of the query may be lost.
+	isRepeatDue bool
+	id          uint64
+	sendTime    time.Duration
 	// position is the arrival count at sendTime, and debitCount that of the Borrower.
 	position, debitCount uint64
 	// bound lacks this region's early debits, and the rises of the regions in pendingMask.
@@ -213,7 +215,7 @@ func (b *Borrower) queryBalance(queue *debitQueue, hasFailedBound bool) {
 	if hasFailedBound {
 		interval = reviewInterval
 	}
-	if count > 0 && b.turn.Now-queue.queries[count-1].sendTime < interval {
+	if count > 0 && !queue.queries[count-1].isRepeatDue && b.turn.Now-queue.queries[count-1].sendTime < interval {
 		return
 	}
 	query := &balanceQuery{sendTime: b.turn.Now, debitCount: b.debitCount, position: b.ledger.History.GetArrivalCount()}

@@ -498,6 +498,19 @@ func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall 
 	}
 }
 
+// RepeatRequests makes the next review of each queue repeat its request to donor and its balance query, which may be lost.
+func (b *Borrower) RepeatRequests(donor int) {
+	for _, queue := range b.queues {
+		if queue.requests != nil {
+			queue.requests[donor] = sentRequest{}
+		}
+		if count := len(queue.queries); count > 0 {
+			queue.queries[count-1].isRepeatDue = true
+		}
+		b.markDue(queue)
+	}
+}
+
 func (b *Borrower) sendRequest(key postings.AccountKey, donor int, amount int64, priority cut.Timestamp, isIdleOnly bool) {
 	b.barrier.QueueBorrowRequest(donor, &wire.BorrowRequest{Account: uint32(key), Amount: amount, Priority: priority, IsIdleOnly: isIdleOnly})
 	b.turn.Counters["borrow_requests"]++

@@ -61,6 +61,16 @@ func (f *Forwarder) continueCall(pending *forwardedCall) {
 	}
 }
 
+// RepeatCalls sends the calls to owner again at once.
+func (f *Forwarder) RepeatCalls(owner int) {
+	for index := range f.calls {
+		if pending := &f.calls[index]; pending.operation != nil && f.turn.GetOwner(pending.operation.GetWriteID()) == owner {
+			pending.resendTime = 0
+			f.continueCall(pending)
+		}
+	}
+}
+
 // SweepCalls repeats and ends calls.
 func (f *Forwarder) SweepCalls() {
 	for index := range f.calls {

@@ -1,6 +1,7 @@
 package payeetable
 
 import (
+	"slices"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -163,4 +164,17 @@ func (e *Exchange) keepUpWithImport(openedCount int) {
 		e.fetcher.runStep()
 		e.source.runStep()
 	}
+}
+
+// AddShards is called after a split. A child has the keys of its parent, so its copy continues from the parent's cursor.
+func (e *Exchange) AddShards() {
+	f, previousCount := &e.fetcher, len(e.accountCounts)
+	for shard := previousCount; shard < e.turn.ShardCount; shard++ {
+		// A half that the node did not copy costs a lookup for few payees, which is no reason to hand over a group.
+		f.cursors[shard%previousCount].hasCaughtUp = f.cursors[shard%previousCount].hasCaughtUp || e.accountCounts[shard%previousCount] >= 0
+		parent := f.cursors[shard%previousCount]
+		parent.startKeys = slices.Clone(parent.startKeys)
+		f.cursors, e.accountCounts = append(f.cursors, parent), append(e.accountCounts, -1)
+	}
+	f.requestedShards, f.pages, e.source.answers = nil, nil, nil
 }

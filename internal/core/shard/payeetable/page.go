@@ -23,6 +23,9 @@ func encodeAccounts(state *ledger.Ledger, start postings.AccountKey) (accounts [
 	accounts = make([]byte, 0, min(pageSize, count*pageSize/pageAccountCount))
 	for end = start; count > 0; count, end = count-1, end.GetSuccessor() {
 		accountID := state.Accounts.GetAccountID(end)
+		if state.Accounts.IsForeign(end) {
+			accountID = nil // A restore can give the account another key in its own shard.
+		}
 		if len(accounts)+accountHeaderSize+len(accountID) > pageSize {
 			break
 		}
@@ -42,7 +45,9 @@ func (t *Table) insertAccounts(accountList []byte, start postings.AccountKey) (c
 		if size > len(accountList) {
 			break
 		}
-		entries = append(entries, entry{t.hashID(accountList[accountHeaderSize:size]), end, money.Currency(binary.LittleEndian.Uint16(accountList))})
+		if size > accountHeaderSize {
+			entries = append(entries, entry{t.hashID(accountList[accountHeaderSize:size]), end, money.Currency(binary.LittleEndian.Uint16(accountList))})
+		}
 		if accountList = accountList[size:]; len(entries) == len(buffer) {
 			t.insertEntries(entries)
 			entries = buffer[:0]

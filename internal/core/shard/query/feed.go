@@ -148,7 +148,8 @@ func (r *Reader) readFeedArrival(index uint64, record *postings.Record) (feedArr
 	r.turn.Counters["feed_arrivals_read"]++
 	arrival := feedArrival{timestamp: record.Timestamp, nextPosition: newFeedPosition(index+1, record)}
 	if !record.IsRefused() && record.Kind != postings.KindCredit && record.Kind != postings.KindRecorded && !record.IsPlacementOnly() &&
-		(record.Amount > 0 || !record.IsRestatement()) && (record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) {
+		(record.Amount > 0 || !record.IsRestatement()) && (record.Kind != postings.KindGrant || record.GetFeedCorrection() != 0) &&
+		!r.ledger.Accounts.IsForeign(record.Account) {
 		arrival.payment = wire.Marshal(r.DescribePayment(record))
 	}
 	r.feedCache.addArrival(index, arrival, feedCacheSize/r.turn.ShardCount)

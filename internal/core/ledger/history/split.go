@@ -1,0 +1,26 @@
+package history
+
+import (
+	"slices"
+
+	"woodhaven.example/escrowdb/internal/core/cut"
+)
+
+// DiscardStagedNetChanges is called at a split, since the totals of a net change cover all accounts of the shard that it was built for.
+func (s *Store) DiscardStagedNetChanges() {
+	for origin := range s.origins {
+		s.origins[origin].staged = nil
+	}
+}
+
+// SetSplitVector takes that of the applied cut at the shard's last split.
+func (s *Store) SetSplitVector(vector cut.Vector) { s.splitVector = vector }
+
+// HasInheritedGap reports whether the stream of origin lacks records between start and end for which the shard has only a net change from
+// before its last split. The totals of that include foreign accounts.
+func (s *Store) HasInheritedGap(origin int, start, end uint64) bool {
+	log := &s.origins[origin]
+	return slices.ContainsFunc(log.ranges[log.filledCount:], func(netted NettedRange) bool {
+		return netted.floor <= s.splitVector[origin] && netted.Start.Offset < end && start < netted.End.Offset
+	})
+}

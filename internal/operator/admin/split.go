@@ -1,0 +1,215 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/link"
+)
+
+// SelectSplitTarget returns the shard count that a split without an explicit one leads to: that of a pending split, or else twice the present
+// one. The latter needs an idle node in each region, so that repeating a command whose split has ended meanwhile does not split again.
+func SelectSplitTarget(cluster *config.Cluster) (int, error) {
+	isPending := false
+	for region := range cluster.Regions {
+		if cluster.GetSplitState(region) == config.SplitCommitted {
+			return cluster.ShardCount, nil
+		}
+		isPending = isPending || cluster.HasChildGroups(region)
+	}
+	for index, region := range cluster.Regions {
+		placed := slices.Concat(cluster.PlaceGroups(index)...)
+		hasIdleNode := false
+		for nodeIndex, node := range region.Nodes {
+			hasIdleNode = hasIdleNode || node.CanHostReplicas() && node.State == "" && !slices.Contains(placed, config.NewNodeID(index, nodeIndex))
+		}
+		if !hasIdleNode && !isPending {
+			return 0, fmt.Errorf("the cluster has %d shards and no pending split, and region %s has no node without replicas; add nodes with "+
+				"`escrowdb cluster add --no-rebalance`, or pass --shards %d to split on the present ones", cluster.ShardCount, region.Name, 2*cluster.ShardCount)
+		}
+	}
+	return 2 * cluster.ShardCount, nil
+}
+
+// PlanChildGroups returns the configuration that places the children in the first region that lacks them for targetCount, or nil if none does.
+// It fails if any region has too few nodes.
+func PlanChildGroups(cluster *config.Cluster, targetCount int) (next *config.Cluster, region int, _ error) {
+	if targetCount != cluster.ShardCount && targetCount != 2*cluster.ShardCount {
+		return nil, 0, fmt.Errorf("--shards is %d, expected %d: a split doubles the shards", targetCount, 2*cluster.ShardCount)
+	}
+	for index := range slices.Backward(cluster.Regions) {
+		if targetCount > cluster.ShardCount && cluster.GetSplitState(index) == config.SplitCommitted {
+			return nil, 0, fmt.Errorf("region %s has not finished the split into %d shards; repeat that one first", cluster.Regions[index].Name, cluster.ShardCount)
+		}
+		if cluster.CountRegionShards(index) < targetCount && !cluster.HasChildGroups(index) {
+			next, region = cluster.NewRegionSuccessor(index), index
+			if err := next.PlaceChildGroups(index); err != nil {
+				return nil, 0, err
+			}
+		}
+	}
+	return next, region, nil
+}
+
+// findSplitObstacle returns an error if a region has state of a restore that cannot be divided between a shard and its child.
+func findSplitObstacle(cluster *config.Cluster, region int, statuses map[string]*pb.NodeStatus) error {
+	name := cluster.Regions[region].Name
+	if cluster.IsClosed(region) {
+		return fmt.Errorf("region %s is closed after a restore; run `escrowdb replay` and `escrowdb open %[1]s` first", name)
+	}
+	for _, status := range statuses {
+		for _, replica := range status.GetReplicas() {
+			if replica.GetRole() == "leader" && (replica.GetHasUnreplayedWrites() || replica.GetUnreplayedPaymentCount() > 0) {
+				return fmt.Errorf("%s of region %s has unreplayed writes of a restore; finish `escrowdb replay` first", replica.GetGroup(), name)
+			}
+		}
+	}
+	return nil
+}
+
+// FindUnmetCommitCondition returns why a region whose children are placed could not split at once, or "".
+func FindUnmetCommitCondition(cluster *config.Cluster, region int, statuses map[string]*pb.NodeStatus) string {
+	name, currentCounts := cluster.Regions[region].Name, map[string]int{}
+	for _, nodeName := range slices.Sorted(maps.Keys(statuses)) {
+		status := statuses[nodeName]
+		for _, peer := range status.GetPeers() {
+			if peer.GetLink() == link.Unreachable.String() {
+				return fmt.Sprintf("%s does not reach region %s", nodeName, peer.GetRegion())
+			}
+		}
+		for _, replica := range status.GetReplicas() {
+			if replica.GetRole() != "leader" || status.GetMembershipVersion() < cluster.Regions[region].Version {
+				continue
+			}
+			if currentCounts[replica.GetGroup()] = int(replica.GetCurrentChildReplicaCount()); replica.GetLacksHistory() {
+				return fmt.Sprintf("%s of region %s is still fetching history after a partition", replica.GetGroup(), name)
+			}
+		}
+	}
+	currentCount, totalCount := 0, config.ReplicaCount*cluster.CountRegionShards(region)
+	for _, count := range currentCounts {
+		currentCount += count
+	}
+	if currentCount < totalCount {
+		return fmt.Sprintf("%d of %d new replicas of region %s have caught up", currentCount, totalCount, name)
+	}
+	return ""
+}
+
+// SplitShards doubles the shards of every region to targetCount, or finishes doing so. With skipsCommit, it stops once the split could be committed.
+func (o *Operator) SplitShards(ctx context.Context, targetCount int, skipsCommit bool) error {
+	isCommitted := targetCount == o.Cluster.ShardCount
+	for region := 0; region < len(o.Cluster.Regions) && !isCommitted; region++ {
+		statuses := o.FetchStatuses(ctx, region)
+		if len(statuses) == 0 {
+			return fmt.Errorf("no node of region %s answers, and a split needs every region until its commit", o.Cluster.Regions[region].Name)
+		}
+		if err := findSplitObstacle(o.Cluster, region, statuses); err != nil {
+			return err
+		}
+	}
+	if err := o.placeChildGroups(ctx, targetCount); err != nil {
+		return err
+	}
+	if !isCommitted {
+		o.logger.Printf("[2/4] Copying each shard to the replicas of its child")
+		if err := o.waitUntil(ctx, func() (string, error) { return o.findUnmetCommitCondition(ctx, targetCount) }); err != nil || skipsCommit {
+			return err
+		}
+		o.logger.Printf("[3/4] Committing the split, which then cannot be aborted")
+		next := o.Cluster.NewSuccessor()
+		next.CommitSplit(targetCount)
+		if err := o.ApplyDurably(ctx, next); err != nil {
+			return err
+		}
+	}
+	for region := range o.Cluster.Regions {
+		o.logger.Printf("[4/4] Waiting for region %s to split", o.Cluster.Regions[region].Name)
+		if err := o.waitForRegionSplit(ctx, region); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Operator) placeChildGroups(ctx context.Context, targetCount int) error {
+	for {
+		next, region, err := PlanChildGroups(o.Cluster, targetCount)
+		if next == nil {
+			return err
+		}
+		o.logger.Printf("[1/4] Placing shards %d to %d in region %s", targetCount/2, targetCount-1, next.Regions[region].Name)
+		if err := o.Apply(ctx, next); err != nil {
+			return err
+		}
+	}
+}
+
+func (o *Operator) findUnmetCommitCondition(ctx context.Context, targetCount int) (string, error) {
+	if err := o.fetchConfigurations(ctx); err != nil || o.Cluster.ShardCount >= targetCount {
+		return "", err
+	}
+	var conditions []string
+	for region := range o.Cluster.Regions {
+		if !o.Cluster.HasChildGroups(region) {
+			return "", fmt.Errorf("another command has aborted the split in region %s, or has restored it", o.Cluster.Regions[region].Name)
+		}
+		statuses := o.FetchStatuses(ctx, region)
+		if err := findSplitObstacle(o.Cluster, region, statuses); err != nil {
+			return "", err
+		}
+		if condition := FindUnmetCommitCondition(o.Cluster, region, statuses); condition != "" {
+			conditions = append(conditions, condition)
+		}
+	}
+	return strings.Join(conditions, "; "), nil
+}
+
+// waitForRegionSplit ends with the leaders spread over the region's nodes.
+func (o *Operator) waitForRegionSplit(ctx context.Context, region int) error {
+	err := o.waitUntil(ctx, func() (string, error) {
+		if err := o.fetchConfigurations(ctx); err != nil || o.Cluster.GetSplitState(region) != config.SplitCommitted {
+			return "", err
+		}
+		return cmp.Or(FindUnmetCommitCondition(o.Cluster, region, o.FetchStatuses(ctx, region)), "the region is splitting"), nil
+	})
+	if next := o.Cluster.NewRegionSuccessor(region); err == nil && next.BalanceLeaders(region) {
+		err = o.Apply(ctx, next)
+	}
+	return err
+}
+
+// AbortSplit deletes the children of a split that is not committed, and reports whether there were any.
+func (o *Operator) AbortSplit(ctx context.Context) (isAborted bool, _ error) {
+	for region := range o.Cluster.Regions {
+		if o.Cluster.GetSplitState(region) == config.SplitCommitted {
+			return false, fmt.Errorf("the split into %d shards is committed, and can no longer be aborted; repeat the command without --abort", o.Cluster.ShardCount)
+		}
+	}
+	for region := range o.Cluster.Regions {
+		if o.Cluster.HasChildGroups(region) {
+			o.logger.Printf("Deleting the new replicas in region %s", o.Cluster.Regions[region].Name)
+			next := o.Cluster.NewRegionSuccessor(region)
+			next.RemoveChildGroups(region)
+			if err := o.Apply(ctx, next); err != nil {
+				return false, err
+			}
+			isAborted = true
+		}
+	}
+	return isAborted, nil
+}
+
+// checkNoPendingSplit returns an error if a split keeps the replicas of a region from moving.
+func (o *Operator) checkNoPendingSplit(region int) error {
+	if o.Cluster.HasChildGroups(region) {
+		return fmt.Errorf("no replica of region %s can move during a split; finish or abort it with `escrowdb cluster split-shards`", o.Cluster.Regions[region].Name)
+	}
+	return nil
+}

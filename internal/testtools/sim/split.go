@@ -1,0 +1,215 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/operator/admin"
+)
+
+const (
+	splitFault = "split_shards"
+
+	// minSplitLoad leaves the faults time to meet each step of a split.
+	minSplitLoad = 4 * time.Second
+	// splitTimeout bounds a split without faults.
+	splitTimeout = 30 * time.Second
+)
+
+// splitOperator doubles the shards with the planner of `escrowdb cluster split-shards`. Unlike that command, it may commit before the
+// children have caught up or during a partition, and without a Workload it sends the commit to one region only.
+type splitOperator struct {
+	s *simulation
+	// targetCount is the shard count that it works toward, or 0 while it is idle.
+	targetCount int
+	// isAborting means that it removes the children before it places them again.
+	isAborting bool
+	// commitTime is the earliest time of the commit. From then on, it waits for the commit's conditions unless isHasty is set.
+	commitTime time.Duration
+	isHasty    bool
+	// remainingCount is the number of splits that follow this one if the load lasts.
+	remainingCount int
+	// isSuspended keeps it from changing the configuration during a restore, as the command does while a region is down.
+	isSuspended bool
+}
+
+// isSplitting reports whether the run splits its shards.
+func (s *simulation) isSplitting() bool {
+	isDrawn := s.options.Workload == nil && s.options.Seed%upgradeSeedInterval != 0 && s.options.Seed%grownSeedInterval == 0
+	return s.options.SplitsShards || isDrawn && !s.options.ChangeMembership && slices.Contains(s.options.Faults, splitFault)
+}
+
+// countSplitNodes returns the number of nodes that join each region for the children.
+func (s *simulation) countSplitNodes() int { return max(config.ReplicaCount, s.options.NodeCount) }
+
+// newSplitOperator must precede newNetwork. It returns nil unless the run splits its shards.
+func newSplitOperator(s *simulation) *splitOperator {
+	if !s.isSplitting() {
+		return nil
+	}
+	for region := range s.regions {
+		s.addSpareNodes(region, s.countSplitNodes())
+	}
+	if s.options.Duration == 0 {
+		s.scenario.duration = max(s.scenario.duration, minSplitLoad)
+	}
+	return &splitOperator{s: s}
+}
+
+// addNodes adds the spare nodes to the regions, and waits until they run.
+func (o *splitOperator) addNodes() {
+	s := o.s
+	for region, home := range s.regions {
+		next := s.cluster.NewRegionSuccessor(region)
+		for index, added := range home.nodes[len(home.nodes)-s.countSplitNodes():] {
+			next.Regions[region].Nodes = append(next.Regions[region].Nodes, newNodeSettings(added.id, added.name, fmt.Sprintf("zone-%d", index%config.ReplicaCount+1), false))
+		}
+		for ; s.cluster.Regions[region].Version < next.Regions[region].Version; s.runFor(operatorInterval) {
+			s.proposeMembership(s.drawServer(region), next)
+		}
+	}
+	s.waitUntilRecovered()
+}
+
+// scheduleSplit starts the split of a run's load.
+func (o *splitOperator) scheduleSplit() {
+	s := o.s
+	if s.options.Workload != nil {
+		s.scheduleAfter(s.options.WarmUp, func() { o.startSplit(0) })
+		return
+	}
+	s.scheduleAfter(s.random.drawUniform(s.scenario.duration/8), func() {
+		o.isAborting, o.isHasty = s.random.drawChance(0.2), s.random.drawChance(0.7)
+		if s.cluster.ShardCount <= 2 && s.random.drawChance(0.5) {
+			o.remainingCount = 1
+		}
+		o.startSplit(s.random.drawUniform(s.scenario.duration / 2))
+	})
+}
+
+func (o *splitOperator) startSplit(commitDelay time.Duration) {
+	o.s.counters["sim_fault_"+splitFault]++
+	o.targetCount, o.commitTime = 2*o.s.cluster.ShardCount, o.s.now+commitDelay
+	o.runStep()
+}
+
+func (o *splitOperator) runStep() {
+	s := o.s
+	if s.cluster.ShardCount == o.targetCount && o.countRegions(config.SplitCommitted) == 0 {
+		s.counters["sim_splits"]++
+		if o.targetCount = 0; o.remainingCount > 0 && s.client.isLoading {
+			o.remainingCount--
+			o.startSplit(0)
+		}
+		return
+	}
+	s.scheduleAfter(operatorInterval, o.runStep)
+	if o.isSuspended {
+		return
+	}
+	isPrepared := o.countRegions(config.SplitPreparing) == len(s.regions)
+	if o.isAborting && (isPrepared || s.counters["sim_split_aborts"] > 0) && s.now >= o.commitTime-time.Second {
+		o.removeChildGroups()
+		return
+	}
+	// A move that the coordinator has started delays the placement.
+	if next, region, _ := admin.PlanChildGroups(s.cluster, o.targetCount); next != nil {
+		s.proposeMembership(s.drawServer(region), next)
+	} else if isPrepared && !o.isAborting && s.now >= o.commitTime && (o.isHasty || o.canCommit()) {
+		firstRegion := s.random.IntN(len(s.regions))
+		for region := range s.regions {
+			if region == firstRegion || s.options.Workload != nil {
+				o.sendCommit(s.drawServer(region))
+			}
+		}
+	}
+}
+
+func (o *splitOperator) countRegions(state config.SplitState) (count int) {
+	for region := range o.s.regions {
+		if o.s.cluster.GetSplitState(region) == state {
+			count++
+		}
+	}
+	return count
+}
+
+func (o *splitOperator) removeChildGroups() {
+	s := o.s
+	s.counters["sim_split_aborts"]++
+	o.isAborting = o.countRegions(config.SplitPreparing) > 0
+	for region := range s.regions {
+		if next := s.cluster.NewRegionSuccessor(region); s.cluster.HasChildGroups(region) {
+			next.RemoveChildGroups(region)
+			s.proposeMembership(s.drawServer(region), next)
+		}
+	}
+}
+
+// canCommit is true after the load, since a destroyed node never catches up.
+func (o *splitOperator) canCommit() bool {
+	for region := range o.s.regions {
+		if admin.FindUnmetCommitCondition(o.s.cluster, region, o.s.collectStatuses(region)) != "" {
+			return !o.s.client.isLoading
+		}
+	}
+	return true
+}
+
+func (o *splitOperator) sendCommit(target *node) {
+	if p, targetCount := target.process, o.targetCount; p != nil {
+		p.enqueueInput(func() {
+			next := p.host.Cluster.NewSuccessor()
+			next.CommitSplit(targetCount)
+			o.s.operator.applySettings(p, next)
+		})
+	}
+}
+
+// findUnmetCondition returns why the split has not finished, or "". o may be nil.
+func (o *splitOperator) findUnmetCondition() string {
+	if o == nil || o.targetCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the split into %d shards has not finished in %d regions", o.targetCount, len(o.s.regions)-o.countRegions(""))
+}
+
+// waitUntilFinished returns the duration of its wait.
+func (o *splitOperator) waitUntilFinished() time.Duration {
+	if o == nil {
+		return 0
+	}
+	s, startTime := o.s, o.s.now
+	if s.runUntil(splitTimeout, func() bool { return o.targetCount == 0 }); o.targetCount != 0 {
+		failRun("%v after the last fault, %s", splitTimeout, o.findUnmetCondition())
+	}
+	return s.now - startTime
+}
+
+// prepareSplit starts a split whose commit waits for commitSplit, and returns the configuration after that.
+func (o *splitOperator) prepareSplit() *config.Cluster {
+	s := o.s
+	o.isAborting, o.isHasty = false, true
+	o.startSplit(math.MaxInt64 / 2)
+	for deadline := s.now + splitTimeout; o.countRegions(config.SplitPreparing) < len(s.regions); s.runFor(operatorInterval) {
+		if s.now > deadline {
+			failRun("the children are not placed after %v", splitTimeout)
+		}
+	}
+	s.runFor(s.random.drawUniform(time.Second))
+	committed := s.cluster.NewSuccessor()
+	committed.CommitSplit(o.targetCount)
+	return committed
+}
+
+// commitSplit ends the wait of prepareSplit, and returns once one node has the commit.
+func (o *splitOperator) commitSplit() {
+	s, targetCount := o.s, o.targetCount
+	o.commitTime = s.now
+	if s.runUntil(splitTimeout, func() bool { return s.cluster.ShardCount == targetCount }); s.cluster.ShardCount != targetCount {
+		failRun("no node has taken the commit of the split after %v", splitTimeout)
+	}
+}

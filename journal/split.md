@@ -1,0 +1,63 @@
+# Splitting the shards
+
+## Problem
+
+The shard count was fixed at `init`. A cluster that outgrew it had no way out, since a new cluster loses its holds, history and IDs. A split must not pause a payment for over 1 s, must
+survive a crash, a partition or a lost disk at any step, and must leave every backup and every region restorable.
+
+## Design
+
+[The architecture](../docs/architecture.md#splitting-the-shards) has the protocol. All shards are halved at once, and both halves continue the parent's logs, keys and archive, so no stored byte is rewritten.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How the child gets its state within the pause | Copy at the split | Rejected. Loading 10 million accounts takes seconds. |
+| | A group of its own that follows the parent's log | Rejected. It needs a second snapshot protocol, and a way back when it falls behind. |
+| | Learners of the parent's group | Chosen. Snapshots, pacing, lost disks and damaged files all work as for any replica. Its price: a child needs three nodes that do not host its parent. |
+| How a lagging learner still gets the first state | The parent retains its log | Rejected. A checkpoint and a restart lose it. |
+| | The parent stands still until its child has a leader | Chosen. Entries and snapshots then both lead to that state. A learner that misses it reopens its last checkpoint, and takes a snapshot of the child. |
+| Credits in flight | Re-route them | Rejected. A credit has a key but no ID, and a forwarded one could miss its cut. |
+| | Drain them | Chosen. It is a two-phase commit: a cut pauses all shards, and the next entry of the coordinator decides. |
+| State that is sized by the count | Resize it | Rejected. Every component would need a rule. |
+| | End every term | Chosen. A node that learns of a higher count drops its unsent messages, and its leaders campaign again. Envelopes state their count. |
+| Postings that other regions made before their split | A split record in each stream, up to which the lower half counts them | Rejected. Net changes would have to end at it, and a restore would have to give both halves the same prefix, also across summaries. |
+| | Each half counts those of its own accounts | Chosen. It needs no position in any stream. To a restore, the halves are two ordinary shards whose streams end at different times. |
+
+The audit's totals from before a split cannot be divided by account without reading all history. They stay in the lower half, and only the region's sum is meaningful. So a restore uses
+a region's restore points only if all its shards have one from after the same split.
+
+## Measurements
+
+All on a loaded machine, so only simulated time counts.
+
+```sh
+go run ./cmd/escrowsim --workload peak --regions 3 --accounts 20000 --single-core --charge-cpu --faults= --duration 5s --warm-up 1s \
+  --skip-verification --shards 4 --nodes 12 --rate 12000 --clients 4 --route-to-leaders --split-shards
+```
+
+| 4 s that include the copy and the split | `on_time_share` | Local p99 | p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| Without `--split-shards` | 0.988 | 21 ms | 452 ms | 560 ms |
+| With it | 0.902 | 204 ms | 599 ms | 1,146 ms |
+
+From the decision to the last shard's split, a region took 0.11 s. The slowest confirmation took 815 ms. All slower answers, up to 1,395 ms, were refusals that had been waiting for other
+regions, and whose barrier started again in the new term.
+
+On real processes, `TestSplitShardsUnderLoad` goes from 4 to 8 to 16 shards in two regions under `card` at 500/s, with an abort and killed nodes, and the checker finds nothing.
+
+## What failed
+
+- A cached rewind of the audit survived the split, and so did an overdue hold of the other half, which the leader then tried to void forever.
+- The other half's rows miss its new postings, so their shares can be negative. Images rejected that, and a rebuild took their grants for those of a replaced region.
+- A restore ranked an empty replica, with term 0, as a backup. A child that was lost before its first entry showed that.
+- While two regions have different counts, they drop each other's messages, and a request was repeated only after 450 or 700 ms. A leader now repeats them at a peer's first status.
+
+## What is missing
+
+- **Memory is not halved.** Each half keeps the other's rows and index entries from before the split, inert. Keys are dense per shard, so dropping them needs a sparse table.
+- A region is lost while a peer has a period from before its split only as a net change. Both halves then inherit the summary, and count its postings, so `restore` can fail its checks. The
+  command commits only while no shard lacks history, so it takes a partition right after the commit. No test covers it.
+- A relay does not forward an inherited period that it has only as a net change. The receiver waits for the backfill.
+- The replicas of a child are not compared with the parent's by fingerprint until they have split.
+- A backup directory from before a split restores, but cannot be extended.
+- No run has timed a split on many machines, or with 40 million accounts.
