@@ -72,6 +72,11 @@ ahead, and so was the deadline of a new hold, which expires by the agreed time.
 The check also became stricter. A hold whose `hold_deadline` is not after the start of the restored clocks must refuse a capture in every run,
 also after a restart in isolation.
 
+Seed 128 of `9a68b4ea` confirmed a capture 5.5 s after a hold of 2 s. One of its two regions had restarted while the other's clocks were wrong, and was already
+isolated when the simulator repaired them. So it never had an agreed time, no answer had a `hold_deadline`, and the replay restarted the timeouts, as documented.
+The check had assumed that a repair reaches every region within 1 s. It now accepts a late expiry after a repair only for a hold without a `hold_deadline`, which is stricter,
+and only if the hold or the isolation came within that second. A scenario with this order of events failed in 9 of 12 seeds before, and in none after.
+
 ## The rules at b49466a
 
 No record has the expiries, so `escrowdb replay` ends by reconciling each hold that no void or final capture has closed:

@@ -35,6 +35,8 @@ type regionLoss struct {
 	// lossTime is when the region's nodes stopped. restartTime is 0, or when they restarted in isolation, so that their
 	// timestamps may lag.
 	lossTime, restartTime time.Duration
+	// isolationTime is when the region's links were cut.
+	isolationTime time.Duration
 	// resumeTimestamp is where the clocks of the restored shards start.
 	resumeTimestamp uint64
 	// pendingCreditID is the last write, if every shard was salvaged at the instant of its confirmation.
@@ -128,6 +130,9 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 	}
 	l.runRound([]*replayedWrite{l.newOpening(l.region), l.newOpening((l.region + 1) % len(s.regions))})
 	l.tight.openAccounts()
+	if l.variant == lossWithoutAgreedTime {
+		l.restartWithoutAgreedTime()
+	}
 	l.tight.runBorrowingDebit()
 	if random.drawChance(0.2) {
 		salvageRounds = slices.Repeat([]int{lossRoundCount - 1}, len(salvageRounds))
@@ -140,7 +145,9 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 		if round == isolationRound {
 			l.tight.runBorrowingDebit()
 			l.changeIsolation(1)
-			if random.drawChance(0.25) {
+			if l.isolationTime = s.now; l.variant == lossWithoutAgreedTime {
+				s.repairClocks(l.region)
+			} else if random.drawChance(0.25) {
 				l.restartRegion()
 			}
 		}

@@ -57,3 +57,11 @@ func TestRestoreFaultVariants(t *testing.T) {
 		})
 	}
 }
+
+// A repair of the clocks does not reach an isolated region, so its holds have no hold_deadline, and a restore restarts their timeouts.
+func TestRestoreAfterClockRepairDuringIsolation(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(Options{Seed: 6})
+	require.NoError(t, s.catchFailure(func() { s.runRegionLossAlone(lossWithoutAgreedTime) }))
+	require.Positive(t, s.counters["sim_restore_late_expiries"])
+}

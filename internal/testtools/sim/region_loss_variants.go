@@ -21,6 +21,8 @@ const (
 	lossAtAnyRecord lossVariant = "any_record"
 	// lossOfDeposedLeader leaves only the disk of a deposed leader of shard 0.
 	lossOfDeposedLeader lossVariant = "deposed_leader"
+	// lossWithoutAgreedTime restarts the region while the others have wrong clocks, and repairs those once it is isolated.
+	lossWithoutAgreedTime lossVariant = "without_agreed_time"
 	// lossTwice loses the region again, before or just after its replay.
 	lossTwice lossVariant = "twice"
 	// lossTwiceWithOldBackup is lossTwice, and only the second restore gets the salvaged streams, which the first has discarded.
@@ -98,4 +100,20 @@ func (l *regionLoss) restoreFromSources(salvaged, deposed *backup.Archive) {
 		l.report.SummarizedPeriods = append(l.report.SummarizedPeriods, summarized...)
 	}
 	s.counters["sim_restore_ignored_copies"] += uint64(len(warnings))
+}
+
+// restartWithoutAgreedTime sets the other regions' clocks back, and then restarts the region.
+func (l *regionLoss) restartWithoutAgreedTime() {
+	for _, target := range l.s.nodes {
+		if target.id.Region() != l.region {
+			target.clockOffset = -time.Hour
+			l.s.clockMonitor.steppedNodes = append(l.s.clockMonitor.steppedNodes, target)
+		}
+	}
+	for _, target := range l.s.regions[l.region].nodes {
+		target.killProcess()
+		l.s.scheduleAfter(time.Second, target.startProcess)
+	}
+	l.s.runFor(2 * time.Second)
+	l.s.waitUntilRecovered()
 }

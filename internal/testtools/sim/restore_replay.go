@@ -229,13 +229,20 @@ func (l *regionLoss) isOverdueAtRestore(hold *replayedWrite) bool {
 	return deadline != nil && *deadline <= l.resumeTimestamp
 }
 
+// precedesAgreedTime reports whether the region may have lacked an agreed time at answerTime, although the clocks were repaired. It learns
+// of the repair only from the other regions, and so never if it is isolated by then.
+func (l *regionLoss) precedesAgreedTime(answerTime time.Duration) bool {
+	repairTime := l.s.clockMonitor.repairTime
+	return repairTime > 0 && min(answerTime, l.isolationTime) <= repairTime+maxTimeError
+}
+
 // getAllowedDelay returns how late docs/guarantees.md#clocks lets hold expire. That is the lead of its date, if a majority of wrong
-// clocks has caused one, and has no bound while no majority is right.
+// clocks has caused one, and has no bound while the region reaches no right majority.
 func (l *regionLoss) getAllowedDelay(hold *replayedWrite) time.Duration {
 	switch s, dated := l.s, hold.getDeadlineWrite(); {
 	case l.isOverdueAtRestore(hold):
 		return 0
-	case !s.hasRightClockMajority() || s.clockMonitor.repairTime > 0 && dated.answerTime <= s.clockMonitor.repairTime+maxTimeError:
+	case !s.hasRightClockMajority() || dated.answer.HoldDeadline == nil && l.precedesAgreedTime(dated.answerTime):
 		return unboundedDelay
 	case len(s.listWrongRegions()) > len(s.regions)/2:
 		return max(0, time.Unix(0, int64(dated.answer.Timestamp)).Sub(epoch)-dated.answerTime)
