@@ -18,7 +18,7 @@ func CallNode(ctx context.Context, endpoints *Endpoints, address string, call fu
 	if err != nil {
 		return fmt.Errorf("connect to %s: %w", address, err)
 	}
-	return errors.Join(call(ctx, pb.NewLedgerClient(plainErrorChannel{connection.channel})), connection.close())
+	return errors.Join(call(ctx, pb.NewLedgerClient(plainErrorChannel{connection})), connection.close())
 }
 
 // plainErrorChannel makes unary calls fail with a plainStatusError.

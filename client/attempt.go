@@ -9,7 +9,8 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 )
 
-// minTransferSize is the number of bytes per attempt timeout that shows a large response on its way.
+// minTransferSize is the number of bytes per attempt timeout that shows a large response on its way, if one has begun. Otherwise
+// they are results of the stream, which a proxy may get from another node.
 const minTransferSize = 16 << 10
 
 // startUnaryAttempt returns the context of one attempt on target, and the function that ends the attempt. The node works on it for at most
@@ -22,7 +23,7 @@ func (c *Client) startUnaryAttempt(ctx context.Context, current *call, target *n
 		defer cancel()
 		for size := target.connection.receivedSize.Load(); timing.WaitFor(attemptContext, timeout); {
 			previousSize := size
-			if size = target.connection.receivedSize.Load(); size-previousSize < minTransferSize {
+			if size = target.connection.receivedSize.Load(); size-previousSize < minTransferSize || target.connection.transferCount.Load() == 0 {
 				return
 			}
 		}

@@ -31,7 +31,7 @@ func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*no
 	listed := status.GetNodes()
 	isKnown := func(entry *pb.NodeAddress) bool {
 		known := nodesByName[entry.GetName()]
-		return known != nil && (known.isDirect || known.address == entry.GetGrpcAddress())
+		return known != nil && (known.isDirect.Load() || known.address == entry.GetGrpcAddress())
 	}
 	c.discoveryMutex.Lock()
 	defer c.discoveryMutex.Unlock()
@@ -42,7 +42,7 @@ func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*no
 	isListed := map[*node]bool{}
 	for _, entry := range listed {
 		current := nodesByName[entry.GetName()]
-		hasMoved := current != nil && current.isDirect && current.address != entry.GetGrpcAddress()
+		hasMoved := current != nil && current.isDirect.Load() && current.address != entry.GetGrpcAddress()
 		if (current == nil || hasMoved) && len(c.getNodes()) < maxNodeCount {
 			if added, err := c.addNode(entry.GetName(), entry.GetGrpcAddress(), entry.GetGateway()); err == nil {
 				current, nodesByName[added.name] = added, added
@@ -50,7 +50,8 @@ func (c *Client) discoverNodes(status *pb.NodeStatus, nodesByName map[string]*no
 			}
 		}
 		if current != nil {
-			isListed[current], current.isDirect = true, current.isDirect || current.address == entry.GetGrpcAddress()
+			isListed[current] = true
+			current.isDirect.CompareAndSwap(false, current.address == entry.GetGrpcAddress())
 		}
 	}
 	// A node that has moved keeps serving at its old address until it restarts.

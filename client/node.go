@@ -41,9 +41,10 @@ type node struct {
 	selected   signal
 	// isRemoved means that the node has left the cluster and its connection is closed.
 	isRemoved atomic.Bool
-	// wasListed means that a status has named the node, and isDirect that it had the client's address. Only discoverNodes uses them.
-	wasListed, isDirect bool
-	hasWork             signal
+	// wasListed means that a status has named the node, and isDirect that it had the client's address. Only discoverNodes sets them.
+	wasListed bool
+	isDirect  atomic.Bool
+	hasWork   signal
 	nodeAdvice
 	lastPoll atomic.Pointer[readinessPoll]
 	// failure is why the node takes no operations, or nil. It changes under mutex.
@@ -69,6 +70,7 @@ type node struct {
 	streamStart  time.Time
 	cancelStream context.CancelFunc
 	silenceState
+	reconnectState
 }
 
 func newNode(client *Client, index int, name string, connection *connection) *node {
@@ -151,6 +153,7 @@ func (n *node) takeUnsent(buffer []attempt, now time.Time) (attempts []attempt, 
 	n.hasSentWrite, n.hasUnsentWrite = n.hasSentWrite || n.hasUnsentWrite, false
 	if needsProbe, n.isProbeUnsent = n.isProbeUnsent, false; needsProbe {
 		n.probeTime = now
+		n.connection.markProbe()
 	}
 	return buffer, needsProbe
 }
@@ -190,6 +193,7 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.endSilence()
+	n.stopReconnectLocked()
 	if n.isProbeActive = false; n.roundTrip == 0 {
 		n.roundTrip = min(time.Since(n.streamStart), maxRoundTrip)
 	} else if len(results) == 0 && n.isGateway { // The first answer may have waited behind the handshakes of many clients.
@@ -247,6 +251,7 @@ func (n *node) handleStreamStart() {
 func (n *node) handleStreamEnd(failure *attemptError) {
 	n.mutex.Lock()
 	n.streamStart, n.cancelStream = time.Time{}, nil
+	n.stopReconnectLocked()
 	previous := n.failure.Load()
 	if previous != n.unselected {
 		n.failure.Store(failure)

@@ -30,7 +30,7 @@ func newSeededGatewayClient(gatewayCount, seed int, now time.Time) *Client {
 	c := &Client{options: Options{SilenceTimeout: DefaultSilenceTimeout, AttemptTimeout: DefaultAttemptTimeout, DisableLeaderRouting: true}}
 	nodes := make([]*node, gatewayCount)
 	for index := range nodes {
-		nodes[index] = newNode(c, index, "us-gateway", new(connection))
+		nodes[index] = newNode(c, index, "us-gateway", newUnconnected())
 		nodes[index].isGateway = true
 	}
 	c.nodes.Store(&nodes)

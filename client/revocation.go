@@ -57,7 +57,7 @@ func (c *Client) addRevocations(serialNumbers []string) {
 	})
 	for _, target := range c.getNodes() {
 		if serialNumber := target.connection.serialNumber.Load(); serialNumber != nil && slices.Contains(added, *serialNumber) {
-			target.connection.resetSocket()
+			target.connection.resetSockets()
 		}
 	}
 }

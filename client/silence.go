@@ -23,8 +23,8 @@ type silenceState struct {
 	isProbeUnsent, isProbeActive bool
 	// probeTime is when the last probe was sent.
 	probeTime time.Time
-	// receivedSize is that of the connection at the last tick.
-	receivedSize uint64
+	// precedingSize is that of the connection at the last tick.
+	precedingSize uint64
 	// roundTrip is the shortest time in which a probe on the stream was answered, and zero before the first.
 	roundTrip time.Duration
 }
@@ -75,9 +75,9 @@ func (n *node) isProbeDueLocked(timeout time.Duration) bool {
 func (n *node) checkSilence() {
 	n.mutex.Lock()
 	// The answer to a probe can queue behind a large response.
-	previousSize := n.receivedSize
-	n.receivedSize = n.connection.receivedSize.Load()
-	isReceiving := n.receivedSize != previousSize && n.isResponsive()
+	previousSize := n.precedingSize
+	n.precedingSize = n.connection.precedingSize.Load()
+	isReceiving := n.precedingSize != previousSize && n.isResponsive()
 	if isReceiving || n.streamStart.IsZero() || n.isIdleLocked() && !n.isProbeActive {
 		n.silence, n.writeSilence, n.probeSilence = 0, 0, 0
 		n.mutex.Unlock()
@@ -94,11 +94,14 @@ func (n *node) checkSilence() {
 	if isStalled || isSilent && n.roundTrip != 0 && n.failure.Load() != n.unselected {
 		n.failure.Store(n.silent)
 	}
+	if isSilent {
+		n.startReconnectLocked(timeout)
+	}
 	n.mutex.Unlock()
 
 	switch {
 	case needsReset:
-		n.connection.resetSocket()
+		n.connection.resetSockets()
 	case isSilent && n.client.hasResponsiveNode():
 		n.abandonWork(n.silent)
 	case isStalled: // A unary call may be a long audit, so it has until the silence timeout.

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"io"
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +14,8 @@ import (
 // newResponsiveNode returns the only node of a client that has no goroutine or socket.
 func newResponsiveNode() *node {
 	c := &Client{options: Options{SilenceTimeout: DefaultSilenceTimeout, AttemptTimeout: DefaultAttemptTimeout}}
-	n := newNode(c, 0, "us-1", new(connection))
+	n := newNode(c, 0, "us-1", newUnconnected())
+	n.isDirect.Store(true)
 	c.nodes.Store(&[]*node{n})
 	n.SetSelected(true)
 	n.handleStreamStart()
@@ -30,7 +29,7 @@ func TestNodeThatSendsALargeResponseIsNotSilent(t *testing.T) {
 	defer n.watchUnaryCall(new(call), func() {})()
 	for _, bytesPerTick := range []uint64{1500, 0} {
 		for range 2 * DefaultSilenceTimeout / tickInterval {
-			n.connection.receivedSize.Add(bytesPerTick)
+			n.connection.precedingSize.Add(bytesPerTick)
 			n.checkSilence()
 		}
 		require.Equal(t, bytesPerTick > 0, n.isResponsive())
@@ -42,6 +41,7 @@ func TestUnaryAttemptOutlastsItsTimeoutOnlyDuringATransfer(t *testing.T) {
 		n := newResponsiveNode()
 		ctx, endAttempt := n.client.startUnaryAttempt(t.Context(), new(call), n, time.Second)
 		defer endAttempt()
+		n.connection.transferCount.Add(1)
 		for range 10 {
 			time.Sleep(700 * time.Millisecond)
 			n.connection.receivedSize.Add(minTransferSize)
@@ -91,23 +91,17 @@ func TestLateResultsOfABulkCloseTheWindow(t *testing.T) {
 	}
 }
 
-func TestConnectionCountsTheReceivedBytes(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	c := new(connection)
-	socket, err := c.dialSocket(t.Context(), listener.Addr().String())
-	require.NoError(t, err)
-	defer socket.Close()
-	accepted, err := listener.Accept()
-	require.NoError(t, err)
-	defer accepted.Close()
-	buffer := make([]byte, 100)
-	_, err = accepted.Write(buffer)
-	require.NoError(t, err)
-	_, err = io.ReadFull(socket, buffer)
-	require.NoError(t, err)
-	require.EqualValues(t, len(buffer), c.receivedSize.Load())
+func TestOtherTrafficDoesNotProlongAUnaryAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newResponsiveNode()
+		ctx, endAttempt := n.client.startUnaryAttempt(t.Context(), new(call), n, time.Second)
+		defer endAttempt()
+		for range 2 {
+			time.Sleep(700 * time.Millisecond)
+			n.connection.receivedSize.Add(minTransferSize)
+		}
+		require.ErrorIs(t, ctx.Err(), context.Canceled)
+	})
 }
 
 func TestDeferredReadWaitsForAResultOrItsExpiry(t *testing.T) {

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/timing"
+)
+
+// reconnectMemory is how long a replaced channel delays the next replacement.
+const reconnectMemory = 4 * connectTimeout
+
+// reconnectState leaves a silent node behind a load balancer, where the client has no other node to move its work to. A second channel to the
+// same address replaces the first only once it has answered a probe, so a silent node without a load balancer gets no operation twice. It is
+// guarded by node.mutex.
+type reconnectState struct {
+	// cancelReconnect is nil unless a second channel is being sought.
+	cancelReconnect context.CancelFunc
+	// reconnectDelay is added to the silence timeout. It doubles with each replacement, since a slow upload also looks like silence.
+	reconnectDelay time.Duration
+	reconnectTime  time.Time
+}
+
+// startReconnectLocked takes a node that has been silent for at least timeout.
+func (n *node) startReconnectLocked(timeout time.Duration) {
+	if time.Since(n.reconnectTime) > reconnectMemory {
+		n.reconnectDelay = 0
+	}
+	if n.cancelReconnect != nil || n.isDirect.Load() || n.silence < timeout+n.reconnectDelay || n.client.hasResponsiveNode() {
+		return
+	}
+	ctx, cancel := context.WithCancel(n.client.lifetime)
+	n.cancelReconnect = cancel
+	n.client.goroutines.Go(func() { n.reconnect(ctx, timeout) })
+}
+
+func (n *node) stopReconnectLocked() {
+	if n.cancelReconnect != nil {
+		n.cancelReconnect()
+		n.cancelReconnect = nil
+	}
+}
+
+// reconnect probes new channels until ctx ends. The load balancer may give one of them the silent node again.
+func (n *node) reconnect(ctx context.Context, timeout time.Duration) {
+	for probeTimeout := timeout; ctx.Err() == nil; probeTimeout = min(2*probeTimeout, connectTimeout) {
+		next, err := n.connection.newChannel()
+		if err != nil {
+			return
+		}
+		if probeChannel(ctx, next, probeTimeout) == nil && n.commitReconnect(ctx, timeout) {
+			n.abandonWork(n.silent)
+			n.connection.replaceChannel(next)
+			return
+		}
+		_ = next.close() // It fails only if the channel is closed already.
+		timing.WaitFor(ctx, drawBackoff(int(probeTimeout/timeout), maxBackoff))
+	}
+}
+
+// commitReconnect reports whether the node is still silent.
+func (n *node) commitReconnect(ctx context.Context, timeout time.Duration) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if ctx.Err() != nil {
+		return false
+	}
+	n.reconnectDelay, n.reconnectTime = min(max(2*n.reconnectDelay, timeout/2), connectTimeout), time.Now()
+	return true
+}
+
+func probeChannel(ctx context.Context, target *channel, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	stream, err := pb.NewLedgerClient(target).Execute(ctx, grpc.ForceCodecV2(streamCodec{}))
+	if err != nil {
+		return err
+	}
+	_ = stream.SendMsg(encodedBatch{}) // Recv returns the status.
+	_, err = stream.Recv()
+	return err
+}
