@@ -44,12 +44,7 @@ func (l *Log) HasFreeStep() bool {
 func (l *Log) StartFreeStep() {
 	size := min(l.prefix.freeableSize, max(l.prefix.freedSize, l.prefix.initialSize)+removalStepSize)
 	l.prefix.freedSize, l.prefix.isScheduled = size, true
-	l.scheduler.Schedule(LaneHistory, func() error {
-		if err := l.laneFile.PunchHole(0, size); !errors.Is(err, errors.ErrUnsupported) {
-			return err
-		}
-		return nil
-	}, func() { l.prefix.isScheduled = false })
+	l.scheduler.Schedule(LaneHistory, func() error { return ignoreUnsupported(l.laneFile.PunchHole(0, size)) }, func() { l.prefix.isScheduled = false })
 }
 
 // OpenSuffix returns an empty log in the file of l that begins at start, the GetStart of another replica. Both logs stay usable,

@@ -252,7 +252,7 @@ func (file *osFile) WriteAt(data []byte, offset int64) (written int, err error) 
 	for piece := range slices.Chunk(data, writebackSize) {
 		count, err := file.File.WriteAt(piece, offset+int64(written))
 		if err == nil {
-			err = file.WriteBack(offset+int64(written), int64(count))
+			err = ignoreUnsupported(file.WriteBack(offset+int64(written), int64(count)))
 		}
 		if written += count; err != nil {
 			return written, err
@@ -303,4 +303,13 @@ func (file *osFile) closeHandle() error {
 		file.mapping = nil
 	}
 	return errors.Join(err, file.File.Close())
+}
+
+// ignoreUnsupported takes the error of a system call that no guarantee depends on. It drops those by which a kernel, a sandbox or a file system
+// declines the call, and keeps those of the disk, which the next sync might not report again.
+func ignoreUnsupported(err error) error {
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ESPIPE) {
+		return nil
+	}
+	return err
 }
