@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,9 +30,11 @@ func TestAmbiguousFileOpensNothing(t *testing.T) {
 
 		"truncated amount":              {text: plainHeader + "us.a,USD,12", expectedError: "line 2, column 3: the line has no line break, so the file may be truncated"},
 		"truncated amount with a count": {text: plainHeader + "us.a,USD,12", count: new(1), expectedError: "--expect-total"},
-		"truncated after another cell":  {text: addColumn("frozen") + "us.a,USD,12,no", expectedError: "line 2, column 4: the line has no line break"},
-		"truncated after the header":    {text: "id,currency,opening_balance", expectedError: "line 1, column 3: the line has no line break"},
-		"truncated first export":        {text: plainHeader + "us.a,USD,12" + joinedExport, expectedError: "line 2, column 3: the line has no line break"},
+		"truncated before a complete export": {
+			text: plainHeader + "us.a,USD,12\uFEFF" + plainHeader + `us.b,USD,"1"`, expectedError: "line 2, column 3: the line has no line break",
+		},
+		"truncated after the header": {text: "id,currency,opening_balance", expectedError: "line 1, column 3: the line has no line break"},
+		"truncated first export":     {text: plainHeader + "us.a,USD,12" + joinedExport, expectedError: "line 2, column 3: the line has no line break"},
 		"truncated ID": {
 			text: "currency,opening_balance,id\nUSD,12,us.a", totals: []string{"USD=12"}, expectedError: "line 2, column 3: id is \"us.a\" and has no line break",
 		},
@@ -46,7 +49,8 @@ func TestAmbiguousFileOpensNothing(t *testing.T) {
 		"header with an unclosed quote":       {text: addColumn(`"note`) + "us.a,USD,1\n", expectedError: "line 1: the header is not valid CSV"},
 		"upper-case account above the header": {text: "US.A,USD,1\n" + plainHeader, expectedError: "before the account on line 1"},
 
-		"upper-case metadata column": {text: addColumn("METADATA.OPENED") + "us.a,USD,1,x\n", expectedError: `"metadata.opened" or "metadata.OPENED"`},
+		"upper-case metadata column":  {text: addColumn("METADATA.OPENED") + "us.a,USD,1,x\n", expectedError: `"metadata.opened" or "metadata.OPENED"`},
+		"capitalized metadata column": {text: addColumn("Metadata.Opened") + "us.a,USD,1,x\n", expectedError: `"metadata.opened" or "metadata.Opened"`},
 		"metadata column in two cases": {
 			text: addColumn("metadata.opened,metadata.OPENED") + "us.a,USD,1,x,y\n", expectedError: `the column "metadata.OPENED" twice`,
 		},
@@ -72,4 +76,33 @@ func TestOptionsResolveAmbiguities(t *testing.T) {
 	_, err = Run(t.Context(), options)
 	require.NoError(t, err)
 	require.Equal(t, 2, ledger.countAccounts())
+}
+
+func TestCompleteLastCellNeedsNoLineBreak(t *testing.T) {
+	for _, text := range []string{
+		plainHeader + `us.a,USD,"12"`,
+		"id,opening_balance,currency\nus.a,12,USD",
+		addColumn("frozen") + "us.a,USD,12,no",
+		addColumn("reference") + `us.a,USD,12,"Carol, Ltd"`,
+		addColumn("metadata") + `us.a,USD,12,"{""a"":""b""}"`,
+		addColumn("note") + "us.a,USD,12,ignored",
+	} {
+		options, ledger := newImportOptions(t, text)
+		options.IgnoredColumns = []string{"note"}
+		_, err := Run(t.Context(), options)
+		require.NoError(t, err, text)
+		require.Equal(t, 1, ledger.countAccounts())
+	}
+}
+
+func TestUpperCaseMetadataPrefix(t *testing.T) {
+	for header, expectedKey := range map[string]string{
+		"ID,CURRENCY,OPENING_BALANCE,METADATA.TIER":       "tier",
+		"id,currency,opening_balance,METADATA.tier":       "tier",
+		"ID,CURRENCY,OPENING_BALANCE,METADATA.customerId": "customerId",
+	} {
+		rows, err := readAll(strings.NewReader(header + "\nus.a,USD,1,x\n"))
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{expectedKey: "x"}, rows[0].Metadata)
+	}
 }

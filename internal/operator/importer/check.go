@@ -144,8 +144,10 @@ func (i *importer) reportAmbiguities(reader *Reader, defects *errorList) {
 	if err := reader.splitAmounts.firstError; err != nil {
 		defects.add(err)
 	}
-	line := reader.lines.unterminatedLine
-	if line != 0 && !slices.ContainsFunc(defects.listed, func(err *RowError) bool { return err.Line == line }) {
+	for _, line := range reader.lines.unterminatedLines {
+		if slices.ContainsFunc(defects.listed, func(err *RowError) bool { return err.Line == line }) {
+			continue
+		}
 		defects.add(&RowError{line, len(reader.header.names), errors.New("the line has no line break, so the file may be truncated; " +
 			"pass the exporting system's totals with --expect-total, or add the line break if the file is complete")})
 	}

@@ -36,6 +36,8 @@ type header struct {
 	unnamedIndexes []int
 	// unknownNames lists the columns that are neither imported nor ignored.
 	unknownNames []string
+	// isUpperCase means that no name has a lower-case letter, so the case of a metadata key says nothing.
+	isUpperCase bool
 }
 
 // normalizeName makes "Opening Balance", "opening-balance" and "openingBalance" equal. It keeps symbols, because
@@ -55,6 +57,7 @@ func collapseSpaces(name string) string { return strings.Join(strings.Fields(nam
 // parseHeader also returns how many of the required columns cells has, so that the caller can tell a defective header from a title.
 func parseHeader(cells, ignoredColumns []string) (h *header, matchCount int, err error) {
 	h = &header{metadataKeys: make([]string, len(cells))}
+	h.isUpperCase = !slices.ContainsFunc(cells, func(cell string) bool { return cell != strings.ToUpper(cell) })
 	for column := range h.cellIndexes {
 		h.cellIndexes[column] = -1
 	}
@@ -101,9 +104,11 @@ func (h *header) addColumn(cell string, ignoredColumns []string) error {
 	case slices.ContainsFunc(h.names[:index], isMatch):
 		return fmt.Errorf("the header has the column %q twice, apart from case; delete or rename one", name)
 	default:
-		// A key is stored as it is written. An upper-case prefix suggests that the whole header's case was changed.
-		_, key, _ := strings.Cut(strings.TrimSpace(cell), ".")
-		if !strings.HasPrefix(name, metadataPrefix) && key != strings.ToLower(key) {
+		// A key is stored as it is written, unless a change of case that has affected the prefix may have affected it too.
+		prefix, key, _ := strings.Cut(strings.TrimSpace(cell), ".")
+		if h.isUpperCase {
+			key = strings.ToLower(key)
+		} else if prefix+"." != metadataPrefix && key != strings.ToLower(key) && (prefix != strings.ToUpper(prefix) || key == strings.ToUpper(key)) {
 			return fmt.Errorf("the column %q is ambiguous, because metadata keys are case-sensitive; rename it to %q or %q",
 				name, normalized, metadataPrefix+key)
 		}
@@ -112,10 +117,10 @@ func (h *header) addColumn(cell string, ignoredColumns []string) error {
 	return nil
 }
 
-// mayBeTruncated reports whether value, in the cell at index, may be a prefix of another valid value with the same control totals.
+// mayBeTruncated reports whether value, in the unquoted cell at index, may be a prefix of a valid value with another meaning.
 func (h *header) mayBeTruncated(index int, value string) bool {
 	switch index {
-	case h.cellIndexes[idColumn], h.cellIndexes[referenceColumn], h.cellIndexes[rightsRegionsColumn]:
+	case h.cellIndexes[idColumn], h.cellIndexes[balanceColumn], h.cellIndexes[referenceColumn], h.cellIndexes[rightsRegionsColumn]:
 		return true
 	case h.cellIndexes[frozenColumn], h.cellIndexes[metadataColumn]:
 		return isBlank(value)

@@ -21,9 +21,11 @@ type lineScanner struct {
 	scanner *bufio.Scanner
 	// lineNumber is that of the last line returned, from 1.
 	lineNumber int
-	// unterminatedLine is the number of the last line so far at which the input, or a file that is joined in it, ended without a
-	// line break, or 0.
-	unterminatedLine int
+	// unterminatedLines has the numbers of the lines at which the input, or a file that is joined in it, ended without a line break.
+	// Reader removes those that are complete.
+	unterminatedLines []int
+	// endsWithQuote describes the last of them.
+	endsWithQuote bool
 	// remainder, unless it is nil, is a suffix of the last line that readLine returns next.
 	remainder []byte
 }
@@ -41,9 +43,24 @@ func (s *lineScanner) splitLine(data []byte, atEOF bool) (advance int, line []by
 		return end + 1, data[:end], nil
 	}
 	if atEOF && end < 0 && len(data) > 0 {
-		s.unterminatedLine = s.lineNumber + 1
+		s.markUnterminated(s.lineNumber+1, data)
 	}
 	return bufio.ScanLines(data, atEOF)
+}
+
+func (s *lineScanner) markUnterminated(lineNumber int, text []byte) {
+	s.removeUnterminated(lineNumber)
+	s.unterminatedLines, s.endsWithQuote = append(s.unterminatedLines, lineNumber), bytes.HasSuffix(text, []byte{'"'})
+}
+
+func (s *lineScanner) isUnterminated(lineNumber int) bool {
+	return len(s.unterminatedLines) > 0 && s.unterminatedLines[len(s.unterminatedLines)-1] == lineNumber
+}
+
+func (s *lineScanner) removeUnterminated(lineNumber int) {
+	if s.isUnterminated(lineNumber) {
+		s.unterminatedLines = s.unterminatedLines[:len(s.unterminatedLines)-1]
+	}
 }
 
 // readLine returns the next line without its line break, or io.EOF. The line is valid until the next call.
@@ -97,7 +114,8 @@ func (r *sectionReader) appendLine() error {
 		}
 		if r.quoteCount%2 == 0 {
 			if r.lines.remainder = after; !isLineStart || len(before) > 0 {
-				r.lines.unterminatedLine, r.markLine = r.lines.lineNumber, r.lines.lineNumber
+				r.markLine = r.lines.lineNumber
+				r.lines.markUnterminated(r.markLine, before)
 			}
 			return io.EOF
 		}

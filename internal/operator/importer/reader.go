@@ -185,10 +185,18 @@ func (r *Reader) getCellLine(index int) int {
 	return r.recordsOffset + line
 }
 
-// checkLastCell rejects a row without a line break if control totals could not detect that its last cell is truncated.
+// checkLastCell takes a valid row. If that has no line break, and its last cell may be truncated, only control totals can decide an amount,
+// and nothing any other value. A closing quote ends a cell as a line break does.
 func (r *Reader) checkLastCell(cells []string) error {
 	last := len(cells) - 1
-	if line := r.getCellLine(last); line == r.lines.unterminatedLine && r.header.mayBeTruncated(last, cells[last]) {
+	line := r.getCellLine(last)
+	if !r.lines.isUnterminated(line) {
+		return nil
+	}
+	switch {
+	case r.lines.endsWithQuote || !r.header.mayBeTruncated(last, cells[last]):
+		r.lines.removeUnterminated(line)
+	case last != r.header.cellIndexes[balanceColumn]:
 		return &RowError{line, last + 1, fmt.Errorf(
 			"%s is %q and has no line break, so it may be truncated, which no total detects; if it is complete, add the line break",
 			r.header.names[last], cells[last])}
