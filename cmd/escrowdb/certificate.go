@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -19,10 +20,7 @@ func newCertificateCommand() *cobra.Command {
 	command.AddCommand(
 		newLocalCertificateCommand(&cobra.Command{Use: "list", Short: "List the certificates in credentials/", Args: cobra.NoArgs},
 			listCertificates),
-		newLocalCertificateCommand(&cobra.Command{
-			Use: "reissue NODE", Short: "Write a new key and certificate for a node, with credentials/ca-key.pem",
-			Args: requireArgumentCount(1),
-		}, reissueCertificate),
+		newReissueCommand(),
 		newCredentialCommand(&cobra.Command{
 			Use:   "revoke SERIAL_NUMBER",
 			Short: "Make every node, and each client with an updated endpoints file, refuse a certificate",
@@ -31,6 +29,17 @@ func newCertificateCommand() *cobra.Command {
 		}, revokeCertificate),
 	)
 	return command
+}
+
+func newReissueCommand() *cobra.Command {
+	var loadBalancers []string
+	command := &cobra.Command{
+		Use: "reissue NODE", Short: "Write a new key and certificate for a node, with credentials/ca-key.pem", Args: requireArgumentCount(1),
+	}
+	registerLoadBalancerFlag(command, &loadBalancers)
+	return newLocalCertificateCommand(command, func(_ *cobra.Command, cluster *config.Cluster, directory string, arguments []string) error {
+		return reissueCertificate(command.OutOrStdout(), cluster, directory, arguments[0], loadBalancers)
+	})
 }
 
 // newLocalCertificateCommand completes a command that works on the files that init wrote.
@@ -61,11 +70,13 @@ func listCertificates(command *cobra.Command, cluster *config.Cluster, directory
 	return new(apiFlags).printOutput(command.OutOrStdout(), nil, table)
 }
 
-func reissueCertificate(command *cobra.Command, cluster *config.Cluster, directory string, arguments []string) error {
-	name, output := arguments[0], command.OutOrStdout()
+func reissueCertificate(output io.Writer, cluster *config.Cluster, directory, name string, loadBalancers []string) error {
 	id, found := cluster.FindNode(name)
 	if !found {
 		return fmt.Errorf("NODE is %q, expected a node of the configuration, such as %q", name, cluster.GetNode(0).Name)
+	}
+	if err := credentials.AddLoadBalancers(directory, loadBalancers); err != nil {
+		return err
 	}
 	previous, previousErr := credentials.ReadCertificate(directory, name)
 	path, err := credentials.Issue(directory, cluster.GetNode(id))

@@ -11,6 +11,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/credentials"
+	"woodhaven.example/escrowdb/internal/operator/provision"
 	"woodhaven.example/escrowdb/internal/testtools/devcluster"
 )
 
@@ -125,7 +126,7 @@ func (f *newNodeFlags) publishNode(ctx context.Context, s *adminSession, region 
 	node.APITLS = node.IsServing() && slices.ContainsFunc(next.Regions[region].Nodes,
 		func(peer config.Node) bool { return peer.IsServing() && peer.APITLS })
 	next.Regions[region].Nodes = append(next.Regions[region].Nodes, node)
-	if err := next.Validate(); err != nil {
+	if err := cmp.Or(next.Validate(), provision.CheckZones(&next.Regions[region], len(next.Regions[region].Nodes)-1)); err != nil {
 		return err
 	}
 	if _, err := credentials.Issue(credentials.GetDirectory(f.configPath), &node); err != nil {

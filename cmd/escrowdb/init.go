@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"woodhaven.example/escrowdb/client"
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -18,7 +19,7 @@ import (
 func newInitCommand() *cobra.Command {
 	var (
 		hostsPath, outputDirectory string
-		hostFlags                  []string
+		hostFlags, loadBalancers   []string
 		shardCount                 int
 		archive                    archiveFlags
 	)
@@ -47,7 +48,7 @@ A gateway has no replicas, and counts for none of that. It batches the requests 
 			if err := archive.editCluster(cluster); err != nil {
 				return err
 			}
-			if err := writeClusterFiles(outputDirectory, cluster); err != nil {
+			if err := writeClusterFiles(outputDirectory, cluster, loadBalancers); err != nil {
 				return err
 			}
 			return printInitSummary(command.OutOrStdout(), outputDirectory, cluster)
@@ -59,19 +60,28 @@ A gateway has no replicas, and counts for none of that. It batches the requests 
 	flags.StringVar(&outputDirectory, "output-dir", "cluster", "directory to write to")
 	flags.IntVar(&shardCount, "shards", 0,
 		"shards per region, which cannot change later (default: a third of the nodes in the largest region without its gateways, at least 4)")
+	registerLoadBalancerFlag(command, &loadBalancers)
 	archive.registerFlags(command)
 	command.MarkFlagsOneRequired("hosts", "host")
 	command.MarkFlagsMutuallyExclusive("hosts", "host")
 	return command
 }
 
+func registerLoadBalancerFlag(command *cobra.Command, hosts *[]string) {
+	command.Flags().StringSliceVar(hosts, "load-balancer", nil,
+		"DNS name or IP address of a TCP load balancer, which this and all later node certificates then name; repeatable")
+}
+
 func readHosts(path string, hostFlags []string) ([]provision.Host, error) {
 	if path != "" {
 		content, err := os.ReadFile(path)
+		if err == nil {
+			content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("--hosts: %w", err)
 		}
-		hosts, err := provision.ParseHosts(strings.TrimPrefix(string(content), "\ufeff"))
+		hosts, err := provision.ParseHosts(string(content))
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -87,12 +97,12 @@ func readHosts(path string, hostFlags []string) ([]provision.Host, error) {
 	return hosts, nil
 }
 
-func writeClusterFiles(directory string, cluster *config.Cluster) error {
+func writeClusterFiles(directory string, cluster *config.Cluster, loadBalancers []string) error {
 	if err := provision.CheckAbsent(provision.GetConfigPath(directory), provision.GetEndpointsPath(directory),
 		provision.GetApplicationEndpointsPath(directory)); err != nil {
 		return fmt.Errorf("%w; use another --output-dir", err)
 	}
-	token, err := provision.Write(directory, cluster)
+	token, err := provision.Write(directory, cluster, loadBalancers...)
 	if err != nil {
 		return err
 	}

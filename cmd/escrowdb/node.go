@@ -29,10 +29,11 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node --config FILE --name NAME --data-dir D",
 		Short: "Run one node of a cluster",
 		Long: `Run one node of a cluster that "escrowdb init" configured. Credentials are read from credentials/ beside the
-configuration file. Logs go to standard error as JSON. SIGTERM hands over leadership and stops the node.
+configuration file. If that is read-only, the node keeps its changes in D/config-copy/.
+Logs go to standard error as JSON. SIGTERM hands over leadership and stops the node.
 
 Run it once with --format on every node of a new cluster. Never format a replacement disk: a node with an empty
-data directory rejoins by itself. A gateway stores nothing, and needs no --format.
+data directory rejoins by itself. A gateway stores no ledger, and needs no --format.
 
 If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there.`,
 		Args: cobra.NoArgs,
@@ -40,18 +41,21 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 			if delay := options.RecreationDelay; delay != 0 && delay < recreation.MinDelay {
 				return fmt.Errorf("--recreate-after is %v, expected 0 or at least %v", delay, recreation.MinDelay)
 			}
-			if options.Cluster, err = config.LoadAccepted(configPath, time.Now()); err != nil {
-				return err
-			}
 			if isSameFile(options.DataDirectory, filepath.Dir(configPath)) {
 				return fmt.Errorf("--data-dir %s contains the configuration file, expected a directory for the node's data only",
 					options.DataDirectory)
+			}
+			if options.ConfigPath, options.ConfigCopy, err = selectConfigFile(configPath, options.DataDirectory); err != nil {
+				return err
+			}
+			if options.Cluster, err = config.LoadAccepted(options.ConfigPath, time.Now()); err != nil {
+				return err
 			}
 			options.Logger = slog.New(slog.NewJSONHandler(rawio.WrapOutput(command.ErrOrStderr()), nil)).With("node", options.Name)
 			if format {
 				return formatDataDirectory(options)
 			}
-			options.ConfigPath, options.CredentialsDirectory = configPath, credentials.GetDirectory(configPath)
+			options.CredentialsDirectory = credentials.GetDirectory(configPath)
 			options.ProfileDirectory = os.Getenv("ESCROWDB_PPROF_DIRECTORY")
 			if options.ProfileAddress == "" {
 				runtime.MemProfileRate = 0 // The samples' stack traces take 1% of a saturated node's CPU.
@@ -77,6 +81,15 @@ If ESCROWDB_PPROF_DIRECTORY is set, SIGUSR1 writes a 10-second CPU profile there
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
+}
+
+// selectConfigFile returns the path at which the node keeps its configuration.
+func selectConfigFile(installedPath, dataDirectory string) (string, *node.ConfigCopy, error) {
+	configCopy, err := node.OpenConfigCopy(installedPath, dataDirectory)
+	if configCopy == nil {
+		return installedPath, nil, err
+	}
+	return configCopy.Path, configCopy, nil
 }
 
 const alreadyFormattedAdvice = `An earlier --format, or a start without --format, initialized --data-dir %s.

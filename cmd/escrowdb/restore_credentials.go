@@ -107,7 +107,11 @@ func (r *restoreCommand) writeNewCredentials() error {
 	if err := r.copyArchiveKey(); err != nil {
 		return err
 	}
-	adminToken, err := provision.ReplaceCredentials(r.OutputDirectory, r.Cluster)
+	loadBalancers, err := credentials.ReadLoadBalancers(r.keys.credentialsDirectory)
+	if err != nil {
+		return err
+	}
+	adminToken, err := provision.ReplaceCredentials(r.OutputDirectory, r.Cluster, loadBalancers...)
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,13 @@ Run it as the node's user, with the node's credentials for the object store. It 
 }
 
 func (r *restoreNodeCommand) serveRestore(ctx context.Context) (err error) {
+	r.keys.credentialsDirectory = credentials.GetDirectory(r.ConfigPath)
+	var configCopy *node.ConfigCopy
+	if r.ConfigPath, configCopy, err = selectConfigFile(r.ConfigPath, r.DataDirectory); err != nil {
+		return err
+	} else if configCopy != nil {
+		r.SaveConfigCopy = configCopy.SaveTo
+	}
 	if r.Cluster, err = config.LoadAccepted(r.ConfigPath, time.Now()); err != nil {
 		return err
 	}
@@ -65,7 +72,6 @@ func (r *restoreNodeCommand) serveRestore(ctx context.Context) (err error) {
 	if err := r.resolveDataDirectory(); err != nil {
 		return err
 	}
-	r.keys.credentialsDirectory = credentials.GetDirectory(r.ConfigPath)
 	sources, err := r.keys.openSources(r.Cluster, r.sourcePaths)
 	if err == nil {
 		r.Cluster, err = mergeRevocations(r.Cluster, sources)

@@ -45,4 +45,12 @@ func TestMemorySizeIsTheLeastLimit(t *testing.T) {
 
 	writeFile("cgroup/system.slice/memory.max", "1073741824\n")
 	requireSize(1 << 30)
+
+	writeFile("proc/7/cgroup", "4:memory:/docker/abc\n")
+	writeFile("cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n")
+	requireSize(4 << 30)
+
+	// A container sees its own cgroup as the root.
+	writeFile("cgroup/memory/memory.limit_in_bytes", "268435456\n")
+	requireSize(256 << 20)
 }

@@ -37,9 +37,11 @@ const (
 // reloader holds the running configuration, which the file, the API or a peer may change. It merges every
 // change, and keeps the file up to date.
 type reloader struct {
-	path   string
-	node   config.NodeID
-	logger *slog.Logger
+	path string
+	// configCopy is nil unless path is its Path.
+	configCopy *ConfigCopy
+	node       config.NodeID
+	logger     *slog.Logger
 	// subscribers are called with each new configuration, before current changes.
 	subscribers []func(cluster *config.Cluster)
 	current     atomic.Pointer[config.Cluster]
@@ -83,7 +85,8 @@ func (r *reloader) watchFile(ctx context.Context) {
 func (r *reloader) reloadFile() {
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
-	if content, err := rawio.ReadFile(r.path); err == nil && r.current.Load() == r.lastCluster && bytes.Equal(content, r.lastContent) {
+	copyErr := r.refreshCopy()
+	if content, err := rawio.ReadFile(r.path); err == nil && copyErr == nil && r.current.Load() == r.lastCluster && bytes.Equal(content, r.lastContent) {
 		return
 	}
 	directory, err := lockConfigDirectory(r.path, lockTimeout)
@@ -98,7 +101,22 @@ func (r *reloader) reloadFile() {
 		defer directory.Close()
 		err = r.synchronizeFile()
 	}
-	r.setAlarm(err)
+	if copyErr != nil {
+		r.lastCluster = nil // The poll that succeeds must end the alarm.
+	}
+	r.setAlarm(cmp.Or(copyErr, err))
+}
+
+// refreshCopy returns an error whose text does not vary between attempts.
+func (r *reloader) refreshCopy() error {
+	if r.configCopy == nil {
+		return nil
+	}
+	err := r.configCopy.refreshFiles(r.current.Load())
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return fmt.Errorf("cannot copy %s to %s: %w", r.configCopy.InstalledPath, r.path, errno)
+	}
+	return err
 }
 
 // lockConfigDirectory excludes the other processes that share the file at path, such as the host's witness, until the result is closed.
@@ -137,7 +155,7 @@ func (r *reloader) synchronizeFile() error {
 		err = r.reconcileFile(content, next, current)
 	}
 	switch running := r.current.Load(); {
-	case err == nil && r.alarm.Load() != nil:
+	case err == nil && (r.alarm.Load() != nil || r.configCopy != nil):
 		err = config.ClearRejections(r.path)
 	// lastCluster is nil after a write of the file, or its failure.
 	case err != nil && content != nil && r.lastCluster != nil:

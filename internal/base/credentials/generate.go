@@ -76,7 +76,7 @@ func Generate(directory string, cluster *config.Cluster) error {
 	return config.WriteFile(filepath.Join(directory, caCertificateFile), authority.certificatePEM)
 }
 
-func newNodeTemplate(node *config.Node) *x509.Certificate {
+func newNodeTemplate(node *config.Node, loadBalancers []string) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node.Name},
 		DNSNames:    []string{getPeerServerName(node.Name)},
@@ -89,6 +89,9 @@ func newNodeTemplate(node *config.Node) *x509.Certificate {
 		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)
 		}
+	}
+	if !node.Witness {
+		hosts = append(hosts, loadBalancers...)
 	}
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {

@@ -26,7 +26,11 @@ func Issue(directory string, node *config.Node) (path string, err error) {
 }
 
 func writeNodeCertificate(directory string, node *config.Node, authority *keyPair) error {
-	issued, err := issueCertificate(newNodeTemplate(node), authority)
+	loadBalancers, err := ReadLoadBalancers(directory)
+	if err != nil {
+		return err
+	}
+	issued, err := issueCertificate(newNodeTemplate(node, loadBalancers), authority)
 	if err != nil {
 		return fmt.Errorf("issue the certificate of node %q: %w", node.Name, err)
 	}

@@ -29,6 +29,8 @@ type RestoreWorker struct {
 	Node       config.NodeID
 	// DataDirectory need not exist. The worker's files, and in the end the old disk, are in directories beside it.
 	DataDirectory string
+	// SaveConfigCopy is set if ConfigPath lies in DataDirectory. It stores the configuration in the directory that replaces that.
+	SaveConfigCopy func(dataDirectory string, cluster *config.Cluster) error
 	// Sources has the backups and salvaged disks on this machine.
 	Sources []*backup.Archive
 	// SalvageDisk copies DataDirectory and its quarantined disks into new archives, and returns those that are not empty. warnings say what is lost.
@@ -143,8 +145,14 @@ func (w *RestoreWorker) installDisk(fence *config.Cluster) error {
 	if err := fence.Save(w.ConfigPath); err != nil {
 		return err
 	}
+	builtDirectory := filepath.Join(w.getWorkDirectory(), fence.GetNode(w.Node).Name)
+	if w.SaveConfigCopy != nil {
+		if err := w.SaveConfigCopy(builtDirectory, fence); err != nil {
+			return err
+		}
+	}
 	fencedDirectory := fmt.Sprintf("%s.fenced-%s", w.DataDirectory, time.Now().UTC().Format("20060102T150405.000"))
-	if hasOld, err := replaceDirectory(w.DataDirectory, filepath.Join(w.getWorkDirectory(), fence.GetNode(w.Node).Name), fencedDirectory); err != nil {
+	if hasOld, err := replaceDirectory(w.DataDirectory, builtDirectory, fencedDirectory); err != nil {
 		return err
 	} else if hasOld {
 		w.Logger.Printf("The fenced disk is in %s.", fencedDirectory)

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/hostname"
 )
 
 // The default ports, all below the ephemeral ranges of common systems.
@@ -35,10 +37,13 @@ type Host struct {
 	PeerPort, HTTPPort, GRPCPort uint16
 }
 
+// lineBreakPattern matches the mandatory line breaks of Unicode. Each would otherwise separate fields, or continue a comment.
+var lineBreakPattern = regexp.MustCompile(`\r\n|[\n\v\f\r\x{85}\x{2028}\x{2029}]`)
+
 // ParseHosts parses one host per line with ParseHost. It skips blank lines, and comments that start with #.
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
-	for index, line := range strings.Split(text, "\n") {
+	for index, line := range lineBreakPattern.Split(text, -1) {
 		if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) == "" {
 			continue
 		}
@@ -62,6 +67,15 @@ func ParseHost(text string) (Host, error) {
 	if _, _, err := net.SplitHostPort(host.Address); err == nil {
 		return Host{}, fmt.Errorf("address is %q, expected no port: use peer_port=, http_port= and grpc_port=", host.Address)
 	}
+	address, err := hostname.Normalize(host.Address)
+	if err != nil {
+		return Host{}, fmt.Errorf("address is %q, %w", host.Address, err)
+	}
+	// A final dot keeps a resolver from trying its search domains.
+	if strings.HasSuffix(host.Address, ".") && address != "localhost" {
+		address += "."
+	}
+	host.Address = address
 	if slices.Contains(fields[2:], "witness") {
 		host.Witness, host.PeerPort = true, DefaultWitnessPort
 	}
@@ -125,6 +139,17 @@ func NewCluster(hosts []Host, shardCount int) (*config.Cluster, error) {
 		region.Nodes = append(region.Nodes, host.newNode(name))
 		lastHosts[host.Region] = host
 	}
+	for _, node := range cluster.IterateNodes() {
+		if first := cluster.GetNode(0); config.IsLoopback(node.PeerAddress) != config.IsLoopback(first.PeerAddress) {
+			return nil, fmt.Errorf("%s is at %s and %s at %s, expected loopback addresses for all nodes or for none, since each must reach the other",
+				first.Name, first.PeerAddress, node.Name, node.PeerAddress)
+		}
+	}
+	for index := range cluster.Regions {
+		if err := CheckZones(&cluster.Regions[index], 0); err != nil {
+			return nil, err
+		}
+	}
 	usedAddresses := map[string]bool{}
 	for _, node := range cluster.IterateNodes() {
 		usedAddresses[node.PeerAddress], usedAddresses[node.HTTPAddress], usedAddresses[node.GRPCAddress] = true, true, true
@@ -153,7 +178,7 @@ func (h Host) newNode(defaultName string) config.Node {
 		node.APITLS = h.TLS
 	}
 	if node.Zone == "" {
-		node.Zone = h.Address
+		node.Zone = strings.TrimSuffix(h.Address, ".")
 		if config.IsLoopback(node.PeerAddress) {
 			node.Zone = node.Name
 		}

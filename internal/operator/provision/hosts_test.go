@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,12 +44,55 @@ func TestParseHostsNamesTheInvalidField(t *testing.T) {
 	for text, expected := range map[string]string{
 		"\nus":                 `line 2: host is "us"`,
 		"us a:7000":            `address is "a:7000"`,
+		"us 010.0.0.1":         `without leading zeros`,
+		"us 10.1":              `four numbers`,
+		"us 0.0.0.0":           `the address of one host`,
+		"us https://a/":        `address is "https://a/"`,
+		"us a\r\r\nus":         `line 3: host is "us"`,
 		"us a rack=1":          `option is "rack=1"`,
 		"us a zone=":           `option is "zone="`,
 		"us a peer_port=65536": `peer_port is "65536"`,
 	} {
 		_, err := ParseHosts(text)
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestHostsAcceptAnyLineEnding(t *testing.T) {
+	expected, err := ParseHosts(hostsText)
+	require.NoError(t, err)
+	for _, ending := range []string{"\r", "\r\n", "\r\r\n", "\u0085", "\u2028"} {
+		hosts, err := ParseHosts(strings.ReplaceAll(hostsText, "\n", ending))
+		require.NoError(t, err)
+		require.Equal(t, expected, hosts, "%q", ending)
+	}
+}
+
+func TestHostsNeedThreeIndependentReplicas(t *testing.T) {
+	for lines, expectedError := range map[string]string{
+		"us db1.example\nus DB1.Example. peer_port=1 http_port=2 grpc_port=3":                              "in 2 zones",
+		"us 10.0.0.1\nus ::ffff:10.0.0.1 peer_port=1 http_port=2 grpc_port=3":                              "in 2 zones",
+		"us 2001:db8::1\nus [2001:DB8:0::01] peer_port=1 http_port=2 grpc_port=3":                          "in 2 zones",
+		"us db1 zone=a\nus DB1. zone=b":                                                                    "both on the host db1",
+		"us db1 zone=a\nus db1":                                                                            "both on the host db1",
+		"us db1 zone=us-east-1a\nus db2 zone=US_East_01A":                                                  "expected one spelling",
+		"us db1 zone=a\nus db2 zone=\"a\u200b\"":                                                           "expected one spelling",
+		"us LOCALHOST\nus 127.0.0.2":                                                                       "loopback addresses for all nodes or for none",
+		"us 10.0.1.11\nus 10.0.11.1":                                                                       "",
+		"us 10.0.1.1\nus 10.1.0.1":                                                                         "",
+		"us db1 zone=rack1\nus db2 zone=rack10\nus db1 zone=x gateway peer_port=1 http_port=2 grpc_port=3": "",
+	} {
+		hosts, err := ParseHosts(lines + "\nus other.example")
+		require.NoError(t, err)
+		cluster, err := NewCluster(hosts, 0)
+		if err == nil {
+			err = ValidateNew(cluster)
+		}
+		if expectedError == "" {
+			require.NoError(t, err, lines)
+		} else {
+			require.ErrorContains(t, err, expectedError, lines)
+		}
 	}
 }
 

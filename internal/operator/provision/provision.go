@@ -23,8 +23,8 @@ var ErrClusterExists = errors.New("refusing to overwrite an existing cluster")
 func GetConfigPath(directory string) string { return filepath.Join(directory, "cluster.json") }
 
 // Write assigns cluster a unique ID and one API token per scope, writes cluster.json and credentials/ into
-// directory, and returns the admin token. It adds no nodes: see NewWitness.
-func Write(directory string, cluster *config.Cluster) (adminToken string, err error) {
+// directory, and returns the admin token. It adds no nodes: see NewWitness. The certificates also name loadBalancers.
+func Write(directory string, cluster *config.Cluster, loadBalancers ...string) (adminToken string, err error) {
 	configPath := GetConfigPath(directory)
 	credentialsDirectory := credentials.GetDirectory(configPath)
 	if err := CheckAbsent(configPath, credentialsDirectory); err != nil {
@@ -42,7 +42,7 @@ func Write(directory string, cluster *config.Cluster) (adminToken string, err er
 	if err := os.Mkdir(credentialsDirectory, 0o700); err != nil {
 		return "", err
 	}
-	if err := writeFiles(directory, cluster); err != nil {
+	if err := writeFiles(directory, cluster, loadBalancers); err != nil {
 		return "", errors.Join(err, os.RemoveAll(credentialsDirectory))
 	}
 	return ReadToken(directory, config.ScopeAdmin)
@@ -60,8 +60,8 @@ func ValidateNew(cluster *config.Cluster) error {
 
 // ReplaceCredentials is Write for a cluster of which every region has just been restored. It adds new tokens to cluster,
 // and makes it require the new certificate authority.
-func ReplaceCredentials(directory string, cluster *config.Cluster) (adminToken string, err error) {
-	if err := writeFiles(directory, cluster); err != nil {
+func ReplaceCredentials(directory string, cluster *config.Cluster, loadBalancers ...string) (adminToken string, err error) {
+	if err := writeFiles(directory, cluster, loadBalancers); err != nil {
 		return "", err
 	}
 	authorityPEM, err := credentials.ReadCACertificate(credentials.GetDirectory(GetConfigPath(directory)))
@@ -78,8 +78,11 @@ func ReplaceCredentials(directory string, cluster *config.Cluster) (adminToken s
 }
 
 // writeFiles writes cluster.json last, so its presence implies complete credentials.
-func writeFiles(directory string, cluster *config.Cluster) error {
+func writeFiles(directory string, cluster *config.Cluster, loadBalancers []string) error {
 	configPath := GetConfigPath(directory)
+	if err := credentials.AddLoadBalancers(credentials.GetDirectory(configPath), loadBalancers); err != nil {
+		return err
+	}
 	if err := credentials.Generate(credentials.GetDirectory(configPath), cluster); err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type deployment struct {
 	endpoints  *client.Endpoints
 	httpClient *http.Client
 	processes  map[string]*exec.Cmd
+	// prepareNode, if set, changes the command of each node before it starts.
+	prepareNode func(command *exec.Cmd)
 }
 
 var deployedNodes = []string{"us-1", "us-2", "us-3", "us-witness"}
@@ -72,6 +74,9 @@ func (d *deployment) startNode(node string) {
 	defer logFile.Close()
 	command := newCommand(d.t, strings.Fields(formatNodeCommand(node))...)
 	command.Dir, command.Stdout, command.Stderr = d.directory, logFile, logFile
+	if d.prepareNode != nil {
+		d.prepareNode(command)
+	}
 	require.NoError(d.t, command.Start())
 	d.processes[node] = command
 }
@@ -107,7 +112,7 @@ func (d *deployment) waitUntilReady() {
 	}
 }
 
-func startDeployment(t *testing.T) *deployment {
+func startDeployment(t *testing.T, initFlags ...string) *deployment {
 	directory, err := os.MkdirTemp(workDirectory, "deployment-")
 	require.NoError(t, err)
 	d := &deployment{t: t, directory: directory, processes: map[string]*exec.Cmd{}}
@@ -118,7 +123,7 @@ func startDeployment(t *testing.T) *deployment {
 	})
 	hosts := strings.Repeat("us 127.0.0.1 tls peer_port=%d http_port=%d grpc_port=%d\n", 3) + "us 127.0.0.1 witness peer_port=%d\n"
 	require.NoError(t, os.WriteFile(d.getPath("hosts.txt"), fmt.Appendf(nil, hosts, porttest.ListFreePorts(t, 10)...), 0o600))
-	d.requireCLI("init --hosts hosts.txt --output-dir cluster")
+	d.requireCLI("init --hosts hosts.txt --output-dir cluster " + strings.Join(initFlags, " "))
 	for _, node := range deployedNodes {
 		for _, path := range []string{"cluster.json", "credentials/ca.pem", "credentials/nodes/" + node + ".pem"} {
 			d.installFile(node, path)
