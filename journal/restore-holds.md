@@ -77,6 +77,11 @@ isolated when the simulator repaired them. So it never had an agreed time, no an
 The check had assumed that a repair reaches every region within 1 s. It now accepts a late expiry after a repair only for a hold without a `hold_deadline`, which is stricter,
 and only if the hold or the isolation came within that second. A scenario with this order of events failed in 9 of 12 seeds before, and in none after.
 
+With only clock faults, kills, long partitions and restores, 6 of the first 223 seeds then ended with a capture or adjustment that had no final answer in the isolated region.
+Four were a defect. A leader without an agreed time allows for the least lag of its dates behind the wall clock, and that lag was negative while the clock was behind. Once the clock
+was corrected, every hold of that leader counted as overdue until the heal, also a new one. The lag is now at least 0. In one seed the region's own clock was ahead, which the
+simulated operator now corrects. In the last, a hold of 2 s stays overdue for over 30 s after a restart in isolation. The guarantee allows that, but the workload cannot wait for the heal, so the seed still fails.
+
 ## The rules at b49466a
 
 No record has the expiries, so `escrowdb replay` ends by reconciling each hold that no void or final capture has closed:

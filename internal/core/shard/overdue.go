@@ -23,7 +23,8 @@ func (l *Leader) updateClockLag() {
 		l.clockLag = clockLag{}
 		return
 	}
-	duration := l.turn.WallTime.GetRegionTime(l.turn.Now) - time.Duration(reading.Timestamp)
+	// A wall clock that is behind the dates would make every hold overdue once it is corrected.
+	duration := max(0, l.turn.WallTime.GetRegionTime(l.turn.Now)-time.Duration(reading.Timestamp))
 	if !l.clockLag.isKnown {
 		l.clockLag = clockLag{isKnown: true, startOffset: l.ledger.History.GetOwnLength(), duration: duration}
 	}

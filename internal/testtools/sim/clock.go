@@ -19,6 +19,8 @@ const (
 	maxTimeError = time.Second
 	// restartServiceTime lets a region that restarts in a partition take payments before the heal.
 	restartServiceTime = 3 * time.Second
+	// noAgreedTimeText is part of the retryable error for a hold that is overdue by its region's clock.
+	noAgreedTimeText = "the regions agree on no time"
 )
 
 func (i *injector) stepClocks(nodes []*node) {
@@ -133,7 +135,7 @@ func (s *simulation) hasRightClockMajority() bool {
 // adjustment of a hold that is overdue by its region's clock cannot be decided. It fails the run if the hold is not overdue. Otherwise the client
 // voids the hold, which decides that write, so all other promises are verified while the clocks stay wrong.
 func (s *simulation) resolveOverdueHold(response *wire.Response) {
-	if s.client.isLoading || !strings.Contains(response.GetMessage(), "the regions agree on no time") || s.hasRightClockMajority() {
+	if s.client.isLoading || !strings.Contains(response.GetMessage(), noAgreedTimeText) || s.hasRightClockMajority() {
 		return
 	}
 	holdID := strings.Split(response.GetMessage(), `"`)[1]

@@ -82,3 +82,17 @@ func TestCaptureIsDecidedWithoutAMajorityOfRightClocks(t *testing.T) {
 	require.Contains(t, []string{"none", "Unavailable"}, outcome)
 	knownbugs.ExpectFailure(t, "capture-needs-right-clocks", func(t require.TestingT) { require.Equal(t, "none", outcome) })
 }
+
+func TestCorrectingAClockThatIsBehindBlocksNoCapture(t *testing.T) {
+	t.Parallel()
+	r := startClockRun(t, 3)
+	r.setBlockedCount(regionSA, 1)
+	addClockOffset(r.regions[regionSA].nodes, -largeClockError)
+	r.runFor(time.Second)
+	earlierHold := r.createHold(regionSA, time.Hour)
+	addClockOffset(r.regions[regionSA].nodes, largeClockError)
+	r.runFor(time.Second)
+	for _, holdID := range []string{earlierHold, r.createHold(regionSA, time.Hour)} {
+		r.requireWrite(regionSA, pb.Reason_none, `{"capture_hold": {"account_id": "us.payer", "hold_id": %q, "id": %q, "amount": 10}}`, holdID, r.newID(regionSA))
+	}
+}

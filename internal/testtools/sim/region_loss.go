@@ -211,6 +211,19 @@ func (l *regionLoss) salvageShard(archive *backup.Archive, shard int) {
 	}
 }
 
+// repairIsolatedClocks acts as the operator if result is the error of an overdue hold. An isolated region whose clock is ahead returns that
+// until it is corrected itself, however right the other regions are.
+func (l *regionLoss) repairIsolatedClocks(result *pb.Result) {
+	if l.isolationTime == 0 || l.lossTime != 0 || !strings.Contains(result.GetError().GetMessage(), noAgreedTimeText) {
+		return
+	}
+	for _, target := range l.s.regions[l.region].nodes {
+		if target.clockOffset > 0 {
+			target.clockOffset, l.s.clockMonitor.repairTime = 0, l.s.now
+		}
+	}
+}
+
 // executeWrites retries writes until none has a retryable error.
 func (l *regionLoss) executeWrites(region int, writes []*replayedWrite) []*pb.Result {
 	var operations []*pb.Operation
@@ -223,6 +236,7 @@ func (l *regionLoss) executeWrites(region int, writes []*replayedWrite) []*pb.Re
 		if index < 0 {
 			return results
 		}
+		l.repairIsolatedClocks(results[index])
 		if l.s.now > deadline {
 			failRun("{%v} has no final answer after %v: {%v}", operations[index], recoveryTimeout, results[index])
 		}
