@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -22,6 +23,8 @@ const (
 	stackHeadroomFactor = 8
 	maxStackHeadroom    = 256 << 20
 	gcAdjustInterval    = 200 * time.Millisecond
+	// The collector keeps the runtime's resident memory below cgroupLimitPercent of a cgroup's limit, at which the kernel would kill the node.
+	cgroupLimitPercent = 90
 )
 
 // configureGC sets the collector's pacing until ctx ends, unless GOGC is set. The caller keeps the returned ballast
@@ -32,6 +35,9 @@ func configureGC(ctx context.Context) (ballast []byte) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" { // A ballast would count against the limit.
 		ballast = reserveHeap()
+		if limit := readCgroupMemoryLimit(procMountPoint, cgroupMountPoint); limit != math.MaxInt64 {
+			debug.SetMemoryLimit(int64(len(ballast)) + limit/100*cgroupLimitPercent)
+		}
 	}
 	debug.SetGCPercent(minGCPercent)
 	go adjustGCPercent(ctx)

@@ -73,6 +73,10 @@ func TestRestoreOnNodes(t *testing.T) {
 	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
 	accountID, archived := c.loseTwoDisksAfterRestorePoints(t)
 	c.leaveRejectedEdit(t, "us-1")
+	// us-2 keeps its configuration in its data directory, as after a start with a read-only file.
+	copyPath := filepath.Join(c.directory, "us-2", "config-copy", "cluster.json")
+	require.NoError(t, os.Mkdir(filepath.Dir(copyPath), 0o700))
+	require.NoError(t, os.Link(devcluster.GetNodeConfigPath(c.directory, "us-2"), copyPath))
 	waitForWorkers := c.startRestoreWorkers(t, "us-1", "us-2", "us-witness")
 
 	// No failure needs a restart of the workers.
@@ -95,6 +99,7 @@ func TestRestoreOnNodes(t *testing.T) {
 	require.Contains(t, output, "2 of 2 shards start from a restore point")
 	require.NotContains(t, string(c.fetchAnswer(t, "status --region eu")), "incompatible peers")
 	waitForWorkers()
+	require.FileExists(t, copyPath)
 	c.requireSuccess(t, "open", "us", "--accept-data-loss")
 	c.requireConfirmed(t, archived)
 	c.requireBalances(t, map[string]int64{accountID: 120})
