@@ -26,6 +26,9 @@ allows. `72d9fb2` accepted it with a notice, and opened 12. Now it needs `--expe
 No total covers a cut in the last row's ID, reference or metadata, or before its `frozen`, so such a row needs the line break.
 A cut exactly at a line break is still detected only by totals.
 
+That rule first rejected every last row without a line break. But a quoted cell, a currency, a value of `frozen`, a JSON object and an ignored column are no prefix of another value,
+so such a row is now accepted. The exception is text that is cut exactly between two doubled quotes.
+
 A byte order mark inside a line ends a joined export under the same rule, and the next header must follow it directly. With
 titles allowed there, `12<U+FEFF>50` was the amount 12 and the title "50".
 
@@ -35,7 +38,7 @@ titles allowed there, `12<U+FEFF>50` was the amount 12 and the title "50".
 | --- | --- | --- |
 | `dr_cr` and `post_no_debit` were ignored with a notice, so a restricted debit balance became spendable money. | A longer list of suspicious words: both names were missing from the first. | Every unknown column is an error, which prints the flags to pass. The list is deleted. |
 | `UDS` opened an account that no USD account can pay. | Taking `--expect-total UDS=…` as the declaration, since the export that has the typo also computes the totals. | `--allow-currency`. |
-| An upper-cased header changed the stored key to `OPENED`, while `--ignore-column` and all other names ignored case. | Lower-casing keys, which alters `customerId` and makes a repeated import conflict. | A key is stored as written after a lower-case `metadata.`. Otherwise, upper case in it is an error, and so are two keys that differ only in case. |
+| An upper-cased header changed the stored key to `OPENED`, while `--ignore-column` and all other names ignored case. | Lower-casing keys, which alters `customerId` and makes a repeated import conflict. | A key is stored as written after a lower-case `metadata.`. A header without any lower-case letter has lost the case, and gives lower-case keys. Otherwise a key whose case may have changed with the prefix is an error, and so are two keys that differ only in case. |
 | A header cell with a quoted line break was rejected, since the header was sought line by line. | One CSV parser for titles and header: a title with a stray quote would consume the header. | A header may also start at any earlier line with an odd number of quotes. |
 
 ## No checkpoint
