@@ -84,7 +84,6 @@ func TestCaptureIsDecidedWithoutAMajorityOfRightClocks(t *testing.T) {
 }
 
 func TestCorrectingAClockThatIsBehindBlocksNoCapture(t *testing.T) {
-	t.Parallel()
 	r := startClockRun(t, 3)
 	r.setBlockedCount(regionSA, 1)
 	addClockOffset(r.regions[regionSA].nodes, -largeClockError)
@@ -93,6 +92,6 @@ func TestCorrectingAClockThatIsBehindBlocksNoCapture(t *testing.T) {
 	addClockOffset(r.regions[regionSA].nodes, largeClockError)
 	r.runFor(time.Second)
 	for _, holdID := range []string{earlierHold, r.createHold(regionSA, time.Hour)} {
-		r.requireWrite(regionSA, pb.Reason_none, `{"capture_hold": {"account_id": "us.payer", "hold_id": %q, "id": %q, "amount": 10}}`, holdID, r.newID(regionSA))
+		require.Equal(t, "none", r.getOutcome(regionSA, formatCapture(holdID, r.newID(regionSA))))
 	}
 }
