@@ -20,15 +20,15 @@ Three more faults of this kind came from reading the code:
   a handshake and a repeat, and would never finish a slow upload. The SDK instead probes a second connection, and changes only if that answers first. Each change doubles the
   wait for the next within 12 s. It never does this at an address that it knows to be a node's.
 
-The slowest of 100 deposits a second, in ms, beside 100 reads of the feed a second. These are single runs of `TestClientLeavesADeadNodeBehindAProxy`, without health checks, on a heavily loaded machine.
-The faulty node has the stream, and may also lead the shard. No call failed.
+The slowest of 100 deposits a second, in ms, beside 100 reads of the feed a second. Each cell has two runs of `TestClientLeavesADeadNodeBehindAProxy`, without health checks, on a heavily loaded machine.
+The faulty node has the stream, and may also lead the shard. An HTTP/2 proxy may give the new stream the same node again. No call failed.
 
 | Proxy | Pause | Reload | Pause after the reload | Kill |
 | --- | --- | --- | --- | --- |
-| HAProxy 2.6, TCP | 241 | 11 | 339 | 173 |
-| HAProxy 2.6, HTTP/2 | 327 | 14 | 539 | 158 |
-| nginx 1.22, TCP | 242 | 15 | 358 | 38 |
-| nginx 1.22, HTTP/2 | 521 | 169 | 986 | 131 |
+| HAProxy 2.6, TCP | 241, 250 | 11, 22 | 339, 341 | 173, 175 |
+| HAProxy 2.6, HTTP/2 | 327, 542 | 14, 23 | 539, 1,068 | 158, 187 |
+| nginx 1.22, TCP | 242, 256 | 15, 27 | 358, 340 | 38, 63 |
+| nginx 1.22, HTTP/2 | 521, 799 | 169, 117 | 986, 463 | 131, 238 |
 
 ## Names
 
@@ -57,7 +57,7 @@ busiest of three nodes, in MiB, during an import of 300,000 accounts. The limit 
 
 | Limit | Before | Now |
 | --- | --- | --- |
-| 180 MiB | 200, in 2.6 s | 160, in 3.7 s |
+| 180 MiB | 200, in 2.6 s | 160, in 3.7 s; at a later commit 172, in 4.0 s |
 | 256 MiB | 202, in 3.1 s | 208, in 3.8 s |
 | 512 MiB | 200, in 4.5 s | 201, in 4.1 s |
 

@@ -73,10 +73,10 @@ func TestRestoreOnNodes(t *testing.T) {
 	c.requireSuccess(t, "cluster", "archive", "--local-history", "16KiB")
 	accountID, archived := c.loseTwoDisksAfterRestorePoints(t)
 	c.leaveRejectedEdit(t, "us-1")
-	// us-2 keeps its configuration in its data directory, as after a start with a read-only file.
-	copyPath := filepath.Join(c.directory, "us-2", "config-copy", "cluster.json")
+	// The witness keeps its configuration in its data directory, as after a start with a read-only file.
+	copyPath := filepath.Join(c.directory, "us-witness", "config-copy", "cluster.json")
 	require.NoError(t, os.Mkdir(filepath.Dir(copyPath), 0o700))
-	require.NoError(t, os.Link(devcluster.GetNodeConfigPath(c.directory, "us-2"), copyPath))
+	require.NoError(t, os.Link(devcluster.GetNodeConfigPath(c.directory, "us-witness"), copyPath))
 	waitForWorkers := c.startRestoreWorkers(t, "us-1", "us-2", "us-witness")
 
 	// No failure needs a restart of the workers.
