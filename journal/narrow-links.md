@@ -20,7 +20,7 @@ Not built: a limit on the sender's window by delay. It would bound the queue, bu
 
 ## What went wrong
 
-- **A slowdown of 0.55 s counted as a narrow link** in the simulator, which costs a minute on a relay, or 3 s of lag. A lag now has to persist for another 0.2 s. The real runs below precede that.
+- **A slowdown of 0.55 s counted as a narrow link** in the simulator, which costs a minute on a relay, or 3 s of lag. A lag now has to persist for another 0.2 s. The table below precedes that. With it, one run had no timeout either, and p99s of 1,721 and 1,045 ms.
 - **A trial after 15 s** put the p99 of a 20 s run at 1.7 s. Each detection costs about 2 s of slow borrows.
 - **Draining only from a lag of 512 KiB** gave a worst lag of 6.2 s in the simulator, against 4.1 s, or 4.6 s with the confirmation. It now starts as soon as 3 s of the stream would make a net change.
 - **A return from a relay that was narrow too** resent the lag into the origin's full link, and the lag reached 10 s. Such a stream now drains at once.
@@ -37,6 +37,6 @@ Three regions and three shards on three cores of a loaded machine, at 8,000 tran
 
 The p99 is that of the first detection. In the simulator, from 3 s after the start, the worst lag is 0.2 s and the slowest borrow takes 269 ms.
 
-With both links of `ap` at 4 Mbit/s, nothing can relay. The lag was 13 s after 20 s, and growing. In the last run of 30 s it cycled between 0.3 and 5.2 s.
-**That case still delays other links.** `us` and `eu` get their net changes at different times, and each one's cuts depend on its own. So 62 of 881 borrows between those two timed out, and 377 of 868 in a run with a stall of 7 s
+With both links of `ap` at 4 Mbit/s, nothing can relay. The lag was 13 s after 20 s, and growing. In two runs of 30 s it cycled, with peaks of 4 to 5.2 s, and one of 7.5 s.
+**That case still delays other links.** `us` and `eu` get their net changes at different times, and each one's cuts depend on its own. So 62 of 881 and 142 of 864 borrows between those two timed out, and 377 of 868 in a run with a stall of 7 s
 that was not explained. None did before, when both lagged equally. The history stays incomplete for as long as the link is too narrow.
