@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -47,6 +48,9 @@ func (c *Cluster) GetSplitState(region int) SplitState {
 	return ""
 }
 
+// ErrGroupMoving is wrapped by the error of PlaceChildGroups while a replica moves, which the coordinator may have started and will then finish.
+var ErrGroupMoving = errors.New("is moving; if a command was interrupted, finish that with `escrowdb cluster rebalance`")
+
 // PlaceChildGroups modifies a result of NewRegionSuccessor: it places the child of each shard on the least loaded nodes that do not
 // host the parent, since a node can hold only one replica of the parent's group.
 func (c *Cluster) PlaceChildGroups(regionIndex int) error {
@@ -58,7 +62,7 @@ func (c *Cluster) PlaceChildGroups(regionIndex int) error {
 		return fmt.Errorf("a split would result in %d shards, the limit is %d", 2*shardCount, MaxShardCount)
 	}
 	if index := slices.IndexFunc(region.Groups, func(group Group) bool { return len(group.Departing) > 0 || region.HasDrainingTarget(group) }); index >= 0 {
-		return fmt.Errorf("%s of region %s is moving; finish that with `escrowdb cluster rebalance`", c.GetGroupTable(regionIndex).GetGroupName(index), region.Name)
+		return fmt.Errorf("%s of region %s %w", c.GetGroupTable(regionIndex).GetGroupName(index), region.Name, ErrGroupMoving)
 	}
 	if !c.addChildGroups(regionIndex, false) {
 		return fmt.Errorf("region %s has too few nodes: each shard needs %d active nodes in different zones that have no replica of it; "+

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,8 +39,8 @@ func SelectSplitTarget(cluster *config.Cluster) (int, error) {
 }
 
 // PlanChildGroups returns the configuration that places the children in the first region that lacks them for targetCount, or nil if none does.
-// It fails if any region has too few nodes.
-func PlanChildGroups(cluster *config.Cluster, targetCount int) (next *config.Cluster, region int, _ error) {
+// It fails if any region has too few nodes, and with config.ErrGroupMoving if each remaining region has a move.
+func PlanChildGroups(cluster *config.Cluster, targetCount int) (next *config.Cluster, region int, moveErr error) {
 	if targetCount != cluster.ShardCount && targetCount != 2*cluster.ShardCount {
 		return nil, 0, fmt.Errorf("--shards is %d, expected %d: a split doubles the shards", targetCount, 2*cluster.ShardCount)
 	}
@@ -48,11 +49,19 @@ func PlanChildGroups(cluster *config.Cluster, targetCount int) (next *config.Clu
 			return nil, 0, fmt.Errorf("region %s has not finished the split into %d shards; repeat that one first", cluster.Regions[index].Name, cluster.ShardCount)
 		}
 		if cluster.CountRegionShards(index) < targetCount && !cluster.HasChildGroups(index) {
-			next, region = cluster.NewRegionSuccessor(index), index
-			if err := next.PlaceChildGroups(index); err != nil {
+			placed := cluster.NewRegionSuccessor(index)
+			switch err := placed.PlaceChildGroups(index); {
+			case err == nil:
+				next, region = placed, index
+			case errors.Is(err, config.ErrGroupMoving):
+				moveErr = err
+			default:
 				return nil, 0, err
 			}
 		}
+	}
+	if next == nil {
+		return nil, 0, moveErr
 	}
 	return next, region, nil
 }
@@ -139,16 +148,20 @@ func (o *Operator) SplitShards(ctx context.Context, targetCount int, skipsCommit
 }
 
 func (o *Operator) placeChildGroups(ctx context.Context, targetCount int) error {
-	for {
-		next, region, err := PlanChildGroups(o.Cluster, targetCount)
-		if next == nil {
-			return err
+	return o.waitUntil(ctx, func() (string, error) {
+		for {
+			next, region, err := PlanChildGroups(o.Cluster, targetCount)
+			if errors.Is(err, config.ErrGroupMoving) {
+				return err.Error(), o.fetchConfigurations(ctx)
+			} else if next == nil {
+				return "", err
+			}
+			o.logger.Printf("[1/4] Placing shards %d to %d in region %s", targetCount/2, targetCount-1, next.Regions[region].Name)
+			if err := o.Apply(ctx, next); err != nil {
+				return "", err
+			}
 		}
-		o.logger.Printf("[1/4] Placing shards %d to %d in region %s", targetCount/2, targetCount-1, next.Regions[region].Name)
-		if err := o.Apply(ctx, next); err != nil {
-			return err
-		}
-	}
+	})
 }
 
 func (o *Operator) findUnmetCommitCondition(ctx context.Context, targetCount int) (string, error) {
