@@ -153,7 +153,7 @@ var scenarioBugs = []plantedBug{
 }
 
 var plantedBugs = []plantedBug{
-	{"group_number_as_index", "kill", []substitution{
+	{"group_number_as_index", "kill,split_shards", []substitution{
 		{"core/replica/split.go", "index := h.GetGroupIndex(number)", "index := int(number)"},
 	}},
 	{"marker_omits_added_region", "kill", []substitution{
