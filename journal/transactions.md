@@ -79,11 +79,13 @@ of half of them is constant unless a snapshot splits a transaction. 24 seeds und
 - In a cut-off region, each payer of a chain of remainders at first waited up to 1.5 s for the unreachable regions, so two exceeded the default timeout. The simulator's retries hid that, and an end-to-end test showed it. The wait
   now counts from the transaction's arrival.
 - The time to a yield at first counted from the first reservation. A chain of shortfalls, each with its own barrier, could then restart although it was advancing. It now counts from the last answer.
+- An attempt at first ended with its call. In one of about 200 seeds, two shortfalls in a chain together took more than the 2 s of each call, and every retry started over. An attempt whose reservation has waited
+  for another region now gets 2 s for its next step, and the retry joins it. From the same state, that transaction then ended in its third call.
 - A read with `allow_pending_credits`, and the feed, skip the credit barrier, so they could lack the confirmed part of a later payer. 104 seeds missed that, and a restore test found it. Both now wait for
   a round if there is a reservation, and the simulator follows a transaction with such reads more often.
 
 ## Limits
 
 - A freeze does not wait for a transaction that has already reserved the account's money.
-- Each payer of a chain of remainders that falls short waits for its own barrier, one after the other. A long chain needs a longer `Request-Timeout`.
+- Each payer of a chain of remainders that falls short waits for its own barrier, one after the other. A long chain may need a retry.
 - The audit's `payment_count` counts a transaction once for each payer that it has debited.

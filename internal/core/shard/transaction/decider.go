@@ -17,6 +17,10 @@ const (
 	// An attempt that holds reservations, and has had no answer for one to two times firstYieldDelay, releases them until the pending ones
 	// are answered. This ends every deadlock, also one between regions. The delay exceeds an uncontended borrow, and doubles each time.
 	firstYieldDelay = 400 * time.Millisecond
+	// A reservation that has waited for another region gives the next step stepTimeout, also beyond the caller's deadline, but not beyond
+	// maxAttemptDuration. Several such steps can exceed the timeout of every call, so a retry must find their results.
+	stepTimeout        = 2 * time.Second
+	maxAttemptDuration = time.Minute
 )
 
 // DeciderOptions connects a Decider to the other parts of a shard's leader.
@@ -233,6 +237,9 @@ func (d *Decider) receiveReservation(a *attempt, p *payer, response *wire.Respon
 	if response.Code != wire.Code_OK {
 		d.endWithoutDecision(a, response)
 		return
+	}
+	if response.CrossRegion {
+		operation.Deadline = max(operation.Deadline, min(d.Now+stepTimeout, a.startTime+maxAttemptDuration))
 	}
 	if p.state, p.amount = payerReserved, response.Reservation.GetAmount(); p.amount == 0 {
 		d.forgetReservation(p)

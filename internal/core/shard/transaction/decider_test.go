@@ -24,6 +24,8 @@ type deciderFixture struct {
 	requests  map[string]*wire.Request
 	callbacks map[string]func(*wire.Response)
 	decision  *transaction.Decision
+	// lastDeadline is that of the last call.
+	lastDeadline time.Duration
 }
 
 func startDecider(t *testing.T) *deciderFixture {
@@ -46,7 +48,8 @@ func startDecider(t *testing.T) *deciderFixture {
 	return f
 }
 
-func (f *deciderFixture) recordCall(request *wire.Request, _ time.Duration, done func(*wire.Response)) {
+func (f *deciderFixture) recordCall(request *wire.Request, deadline time.Duration, done func(*wire.Response)) {
+	f.lastDeadline = deadline
 	if f.calls = append(f.calls, fmt.Sprint(request.Operation, " ", request.Account, " ", request.Amount)); request.Operation == wire.Operation_RESERVE {
 		f.requests[request.Account], f.callbacks[request.Account] = request, done
 	}
@@ -101,4 +104,14 @@ func TestDeciderKeepsItsReservationsWhileAnswersArrive(t *testing.T) {
 	require.Equal(t, []string{"RESERVE us.b 6"}, f.takeCalls())
 	require.EqualValues(t, 2*399, f.requests["us.b"].Terms.Reservation.AgeMs)
 	require.NotNil(t, f.decision)
+}
+
+func TestDeciderOutlastsItsCallerOnlyAfterAWaitForAnotherRegion(t *testing.T) {
+	for _, crossRegion := range []bool{false, true} {
+		f := startDecider(t)
+		f.advanceTime(time.Second)
+		f.callbacks["us.a"](&wire.Response{CrossRegion: crossRegion, Reservation: &wire.ReservationOutcome{Amount: 4}})
+		require.Equal(t, []string{"RESERVE us.b 6"}, f.takeCalls())
+		require.Equal(t, crossRegion, f.lastDeadline > f.Now)
+	}
 }
