@@ -35,7 +35,9 @@ func TestRequestsThatOvertakeACredit(t *testing.T) {
 			t.Parallel()
 			spec, err := workload.Load("circular")
 			require.NoError(t, err)
-			r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 10, Rate: 1, NodeCount: 6, ShardCount: shardCount}, func(*scenario) {})
+			// Without a hub, the delay of one link holds the credit. A leader would leave a delayed hub.
+			r := startScriptedRun(t, Options{Seed: 1, Workload: spec, AccountCount: 10, Rate: 1, NodeCount: 6, ShardCount: shardCount},
+				func(s *scenario) { s.tuning.MaxDirectNodeCount = 6 })
 			home := r.regions[regionUS]
 			var accountIDs [shardCount]string
 			var leaders [shardCount]*node
