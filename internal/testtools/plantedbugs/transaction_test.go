@@ -37,6 +37,9 @@ func init() {
 		plantedBug{"decision_precedes_reservation", "", []substitution{
 			{"core/shard/transaction/decider.go", "d.ObservedClock = max(d.ObservedClock, response.Reservation.GetClock())", ""},
 		}},
+		plantedBug{"remainder_skips_yielded_payer", "", []substitution{
+			{"core/shard/transaction/decider.go", "&& !p.hasAmounts })", "&& p.state != payerReserved })"},
+		}},
 		plantedBug{"remainder_keeps_stale_amount", "", []substitution{
 			{"core/shard/transaction/decider.go", "p.state == payerReserved && p.demand != demand {", "p.state == payerReserved && p.demand != demand && false {"},
 		}},

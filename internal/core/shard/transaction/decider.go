@@ -80,6 +80,8 @@ type payer struct {
 	// reservationID is 0 unless the shard of the payer may have a reservation.
 	reservationID     uint64
 	rightsUnreachable bool
+	// hasAmounts means that the payer and all whose remainders it pays are reserved. advanceAttempt updates it before those that follow.
+	hasAmounts bool
 	// survivor is the answer to the replay of a part that is in effect already.
 	survivor *wire.Response
 }
@@ -160,19 +162,19 @@ func (a *attempt) checkAccounts(missingID string) (refusal pb.Reason, legIndex i
 	return pb.Reason_none, 0
 }
 
-func (a *attempt) isUnreserved(accountID string) bool {
-	return slices.ContainsFunc(a.payers, func(p payer) bool { return p.accountID == accountID && p.state != payerReserved })
+func (a *attempt) lacksAmounts(accountID string) bool {
+	return slices.ContainsFunc(a.payers, func(p payer) bool { return p.accountID == accountID && !p.hasAmounts })
 }
 
 func (a *attempt) hasPendingPayer() bool {
 	return slices.ContainsFunc(a.payers, func(p payer) bool { return p.state == payerPending })
 }
 
-// computeDemand returns what p must reserve, unless that depends on a payer without a reservation.
+// computeDemand returns what p must reserve, unless that depends, directly or through other payers, on one without a reservation.
 func (a *attempt) computeDemand(p *payer) (demand legs.Demand, isKnown bool) {
 	list := a.Transaction.Legs
 	if a.operation.Replay == nil {
-		return legs.ComputeDemand(list, p.accountID), legs.FindDependency(list, p.accountID, a.isUnreserved) < 0
+		return legs.ComputeDemand(list, p.accountID), legs.FindDependency(list, p.accountID, a.lacksAmounts) < 0
 	}
 	// No summary counts a first part without an amount, so only the other parts can tell whether it was lost.
 	_, sum := legs.ListPayees(list, p.accountID)
@@ -198,10 +200,10 @@ func (d *Decider) advanceAttempt(a *attempt) {
 		case !a.isYielding:
 			d.requestReservation(a, p, demand)
 		}
-		if isKnown && p.state == payerReserved && a.operation.Replay == nil {
+		if p.hasAmounts = isKnown && p.state == payerReserved; p.hasAmounts && a.operation.Replay == nil {
 			legs.DistributeAmount(a.Transaction.Legs, p.accountID, p.amount)
 		}
-		isComplete = isComplete && isKnown && p.state == payerReserved
+		isComplete = isComplete && p.hasAmounts
 	}
 	if isComplete && !d.finishSurvivingReplay(a) {
 		a.Transaction.RightsUnreachable = a.operation.Terms.Transaction.RightsUnreachable || slices.ContainsFunc(a.payers, func(p payer) bool { return p.rightsUnreachable })

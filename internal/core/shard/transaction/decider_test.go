@@ -16,7 +16,7 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// deciderFixture has one transaction: us.a pays up to 10, us.b the remainder, and us.c pays 1.
+// deciderFixture has one transaction, whose first payer is us.a.
 type deciderFixture struct {
 	*transaction.Decider
 	// calls describes those since the last takeCalls. requests and callbacks have each payer's last reservation.
@@ -28,7 +28,16 @@ type deciderFixture struct {
 	lastDeadline time.Duration
 }
 
+// startDecider starts a transaction in which us.a pays up to 10, us.b the remainder, and us.c pays 1.
 func startDecider(t *testing.T) *deciderFixture {
+	f := startDeciderWithLegs(t, []*pb.LegOutcome{
+		{From: "us.a", To: "us.x", RequestedAmount: 10, UpTo: true}, {From: "us.b", To: "us.x", RemainderOf: new(uint32(0))}, {From: "us.c", To: "us.x", RequestedAmount: 1},
+	})
+	require.Equal(t, []string{"RESERVE us.a 10", "RESERVE us.c 1"}, f.takeCalls())
+	return f
+}
+
+func startDeciderWithLegs(t *testing.T, list []*pb.LegOutcome) *deciderFixture {
 	f, turn := &deciderFixture{requests: map[string]*wire.Request{}, callbacks: map[string]func(*wire.Response){}}, shardtest.NewFixture(t, 2, 1).Turn
 	f.Decider = transaction.NewDecider(transaction.DeciderOptions{
 		Environment: transaction.Environment{Clock: &turn.Clock, Topology: &turn.Topology, Counters: turn.Counters, CallShard: f.recordCall},
@@ -37,14 +46,10 @@ func startDecider(t *testing.T) *deciderFixture {
 			return true
 		},
 	})
-	list := []*pb.LegOutcome{
-		{From: "us.a", To: "us.x", RequestedAmount: 10, UpTo: true}, {From: "us.b", To: "us.x", RemainderOf: new(uint32(0))}, {From: "us.c", To: "us.x", RequestedAmount: 1},
-	}
 	f.StartAttempt(&call.Operation{
 		Request:        &wire.Request{Account: "us.a", PaymentId: "us.t", Terms: &wire.Terms{Transaction: &pb.Transaction{Legs: list}}},
 		ResolvedPayees: make([]ledger.Payee, len(legs.ListAccounts(list))),
 	}, "")
-	require.Equal(t, []string{"RESERVE us.a 10", "RESERVE us.c 1"}, f.takeCalls())
 	return f
 }
 
