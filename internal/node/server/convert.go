@@ -35,6 +35,8 @@ type Converter struct {
 	ownOrigin token.Origin
 	// running, if set, has the successors of cluster. A restore of another region changes the meaning of its tokens.
 	running *atomic.Pointer[config.Cluster]
+	// isGateway means that the node goes on serving after a restore of its own region.
+	isGateway bool
 }
 
 // NewConverter returns the Converter for a node of the region with the given index.

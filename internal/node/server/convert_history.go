@@ -216,5 +216,5 @@ func (c *Converter) getPublicRestoreCount(count uint32) uint32 {
 	if len(c.cluster.Regions) == 1 {
 		return count
 	}
-	return count + uint32(c.cluster.GetHistoryID()/1000)
+	return count + uint32(c.getServedCluster().GetHistoryID()/1000)
 }

@@ -26,6 +26,14 @@ func (c *Converter) getRunningCluster() *config.Cluster {
 	return c.cluster
 }
 
+// getServedCluster returns the configuration whose restores of this region precede the node's answers; see getTokenOrigin.
+func (c *Converter) getServedCluster() *config.Cluster {
+	if c.isGateway {
+		return c.getRunningCluster()
+	}
+	return c.cluster
+}
+
 // ValidateToken returns an error that names field, unless text has only consistency tokens of this cluster.
 func (c *Converter) ValidateToken(field, text string) error {
 	if text == "" {
@@ -120,10 +128,10 @@ func (c *Converter) parseSentToken(request *wire.Request, buffer *tokenBuffer) t
 	return merged
 }
 
-// getTokenOrigin returns the origin of the writes of region that this node can answer with. A restore of its own region fences the
-// node, so whatever it still answers then precedes that.
+// getTokenOrigin returns the origin of the writes of region that this node can answer with. A restore of its own region fences any
+// node but a gateway, so whatever it still answers then precedes that.
 func (c *Converter) getTokenOrigin(region int) token.Origin {
-	if region == c.region {
+	if region == c.region && !c.isGateway {
 		return c.ownOrigin
 	}
 	return c.getRunningCluster().GetTokenOrigin(region)
@@ -172,7 +180,7 @@ func (c *Converter) formatReadToken(request *wire.Request, state *wire.Position)
 	merged, shardCount := c.parseSentToken(request, &buffer), c.getRunningCluster().ShardCount
 	shard := uint16(ids.GetShard(request.Account, shardCount))
 	merged = merged.AddPosition(token.Position{
-		Origin: c.ownOrigin, ShardCount: uint16(shardCount), Shard: shard, PayeeShard: shard,
+		Origin: c.getTokenOrigin(c.region), ShardCount: uint16(shardCount), Shard: shard, PayeeShard: shard,
 		Timestamp: state.GetLatestTimestamp(), ArrivalCount: state.GetArrivalCount(),
 	})
 	for region, timestamp := range state.GetCut() {

@@ -19,7 +19,7 @@ const tokenHashSize, hasHistoryIDBit = 8, 0x80
 
 func (c *Converter) formatToken(payload []byte, scope string) string {
 	data := []byte{byte(c.region)}
-	if historyID := c.cluster.GetHistoryID(); historyID != 0 {
+	if historyID := c.getServedCluster().GetHistoryID(); historyID != 0 {
 		data = binary.AppendUvarint([]byte{byte(c.region) | hasHistoryIDBit}, historyID)
 	}
 	data = append(data, payload...)
@@ -44,7 +44,7 @@ func (c *Converter) parseToken(field, text, scope string) (payload []byte, err e
 		payload = payload[max(0, size):]
 	}
 	// The hash of a discarded history covers a restore count that the configuration may lack.
-	if historyID != c.cluster.GetHistoryID() {
+	if historyID != c.getServedCluster().GetHistoryID() {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s was issued before a restore of all regions; discard what it gave, and start again without it", field)
 	}
 	if text != c.formatToken(payload, scope) {
@@ -63,11 +63,11 @@ func addRestoreCount(scope string, restoreCount uint64) string {
 
 // formatListingToken returns the page token of a listing of an account's postings.
 func (c *Converter) formatListingToken(payload []byte, scope string) string {
-	return c.formatToken(payload, addRestoreCount(scope, c.cluster.Regions[c.region].Restore.Count))
+	return c.formatToken(payload, addRestoreCount(scope, c.getServedCluster().Regions[c.region].Restore.Count))
 }
 
 func (c *Converter) parseListingToken(text, scope string) ([]byte, error) {
-	region := &c.cluster.Regions[c.region]
+	region := &c.getServedCluster().Regions[c.region]
 	payload, err := c.parseToken("page_token", text, addRestoreCount(scope, region.Restore.Count))
 	for count := uint64(0); err != nil && count < region.Restore.Count; count++ {
 		if _, err := c.parseToken("page_token", text, addRestoreCount(scope, count)); err == nil {

@@ -88,7 +88,7 @@ func Start(o Options, httpListener, grpcListener net.Listener) (*Server, error) 
 	service.slowRequests.logger = o.Logger
 	service.metrics.stalls = o.Stalls
 	service.cluster.Store(o.Cluster)
-	service.converter.running = &service.cluster
+	service.converter.running, service.converter.isGateway = &service.cluster, o.Cluster.IsGateway(o.Node)
 	service.reportClient.Store(newReportClient(o.NodeTLS))
 	service.announceReload()
 	grpcRouter := newGRPCRouter(service)

@@ -109,5 +109,7 @@ func TestRunningGatewayFollowsARestore(t *testing.T) {
 	cluster.requireSuccess(t, "open", "us", "--accept-data-loss", "--accept-unreplayed")
 	_, err = ledger.Withdraw(t.Context(), accountID, 30)
 	require.NoError(t, err)
+	_, err = ledger.GetAccount(t.Context(), accountID)
+	require.NoError(t, err, "the read has the consistency token of the withdrawal")
 	cluster.requireBalances(t, map[string]int64{accountID: 70})
 }
