@@ -2954,6 +2954,9 @@ type RegionMessage struct {
 	// Cluster version 6. An answer is its query, and says that no such hold is left.
 	ExpiryQueries []*ExpiryQuery `protobuf:"bytes,30,rep,name=expiry_queries,json=expiryQueries,proto3" json:"expiry_queries,omitempty"`
 	ExpiryAnswers []*ExpiryQuery `protobuf:"bytes,31,rep,name=expiry_answers,json=expiryAnswers,proto3" json:"expiry_answers,omitempty"`
+	// Cluster version 6. An answer is its check with only the accounts that have no such posting.
+	AccountChecks  []*AccountCheck `protobuf:"bytes,40,rep,name=account_checks,json=accountChecks,proto3" json:"account_checks,omitempty"`
+	AccountAnswers []*AccountCheck `protobuf:"bytes,41,rep,name=account_answers,json=accountAnswers,proto3" json:"account_answers,omitempty"`
 	// That of from_region, or 0 for the initial one. Cluster version 6.
 	ShardCount    uint32 `protobuf:"varint,200,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3109,11 +3112,87 @@ func (x *RegionMessage) GetExpiryAnswers() []*ExpiryQuery {
 	return nil
 }
 
+func (x *RegionMessage) GetAccountChecks() []*AccountCheck {
+	if x != nil {
+		return x.AccountChecks
+	}
+	return nil
+}
+
+func (x *RegionMessage) GetAccountAnswers() []*AccountCheck {
+	if x != nil {
+		return x.AccountAnswers
+	}
+	return nil
+}
+
 func (x *RegionMessage) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
 	}
 	return 0
+}
+
+// AccountCheck accompanies a barrier's nonce. It asks which accounts have no posting of the receiver after seen_timestamp.
+type AccountCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Absent in an answer.
+	SeenTimestamp uint64   `protobuf:"fixed64,2,opt,name=seen_timestamp,json=seenTimestamp,proto3" json:"seen_timestamp,omitempty"`
+	Accounts      []uint32 `protobuf:"varint,3,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountCheck) Reset() {
+	*x = AccountCheck{}
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountCheck) ProtoMessage() {}
+
+func (x *AccountCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountCheck.ProtoReflect.Descriptor instead.
+func (*AccountCheck) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *AccountCheck) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *AccountCheck) GetSeenTimestamp() uint64 {
+	if x != nil {
+		return x.SeenTimestamp
+	}
+	return 0
+}
+
+func (x *AccountCheck) GetAccounts() []uint32 {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
 }
 
 // ExpiryQuery asks the receiver to expire an account's overdue holds with a deadline up to cutoff, ahead of its paced expiry.
@@ -3129,7 +3208,7 @@ type ExpiryQuery struct {
 
 func (x *ExpiryQuery) Reset() {
 	*x = ExpiryQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3220,7 @@ func (x *ExpiryQuery) String() string {
 func (*ExpiryQuery) ProtoMessage() {}
 
 func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[30]
+	mi := &file_internal_wire_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3233,7 @@ func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryQuery.ProtoReflect.Descriptor instead.
 func (*ExpiryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExpiryQuery) GetAccount() uint32 {
@@ -3190,7 +3269,7 @@ type BalanceQuery struct {
 
 func (x *BalanceQuery) Reset() {
 	*x = BalanceQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3281,7 @@ func (x *BalanceQuery) String() string {
 func (*BalanceQuery) ProtoMessage() {}
 
 func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[31]
+	mi := &file_internal_wire_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3294,7 @@ func (x *BalanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceQuery.ProtoReflect.Descriptor instead.
 func (*BalanceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BalanceQuery) GetId() uint64 {
@@ -3252,7 +3331,7 @@ type BalanceAnswer struct {
 
 func (x *BalanceAnswer) Reset() {
 	*x = BalanceAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3343,7 @@ func (x *BalanceAnswer) String() string {
 func (*BalanceAnswer) ProtoMessage() {}
 
 func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[32]
+	mi := &file_internal_wire_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3356,7 @@ func (x *BalanceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceAnswer.ProtoReflect.Descriptor instead.
 func (*BalanceAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BalanceAnswer) GetId() uint64 {
@@ -3348,7 +3427,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3439,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[33]
+	mi := &file_internal_wire_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3452,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -3524,7 +3603,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3615,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[34]
+	mi := &file_internal_wire_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3628,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CatchUpStatus) GetOrigin() uint32 {
@@ -3634,7 +3713,7 @@ type BackfillGrant struct {
 
 func (x *BackfillGrant) Reset() {
 	*x = BackfillGrant{}
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3725,7 @@ func (x *BackfillGrant) String() string {
 func (*BackfillGrant) ProtoMessage() {}
 
 func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[35]
+	mi := &file_internal_wire_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3738,7 @@ func (x *BackfillGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillGrant.ProtoReflect.Descriptor instead.
 func (*BackfillGrant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BackfillGrant) GetShard() uint32 {
@@ -3721,7 +3800,7 @@ type StreamBatch struct {
 
 func (x *StreamBatch) Reset() {
 	*x = StreamBatch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3812,7 @@ func (x *StreamBatch) String() string {
 func (*StreamBatch) ProtoMessage() {}
 
 func (x *StreamBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[36]
+	mi := &file_internal_wire_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3825,7 @@ func (x *StreamBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatch.ProtoReflect.Descriptor instead.
 func (*StreamBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamBatch) GetOrigin() uint32 {
@@ -3811,7 +3890,7 @@ type BarrierAnswer struct {
 
 func (x *BarrierAnswer) Reset() {
 	*x = BarrierAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3902,7 @@ func (x *BarrierAnswer) String() string {
 func (*BarrierAnswer) ProtoMessage() {}
 
 func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[37]
+	mi := &file_internal_wire_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3915,7 @@ func (x *BarrierAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierAnswer.ProtoReflect.Descriptor instead.
 func (*BarrierAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BarrierAnswer) GetNonce() uint64 {
@@ -3874,7 +3953,7 @@ type BorrowRequest struct {
 
 func (x *BorrowRequest) Reset() {
 	*x = BorrowRequest{}
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3965,7 @@ func (x *BorrowRequest) String() string {
 func (*BorrowRequest) ProtoMessage() {}
 
 func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[38]
+	mi := &file_internal_wire_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +3978,7 @@ func (x *BorrowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowRequest.ProtoReflect.Descriptor instead.
 func (*BorrowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BorrowRequest) GetAccount() uint32 {
@@ -3942,7 +4021,7 @@ type WitnessQuery struct {
 
 func (x *WitnessQuery) Reset() {
 	*x = WitnessQuery{}
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4033,7 @@ func (x *WitnessQuery) String() string {
 func (*WitnessQuery) ProtoMessage() {}
 
 func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[39]
+	mi := &file_internal_wire_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4046,7 @@ func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
 func (*WitnessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WitnessQuery) GetNonce() uint64 {
@@ -3999,7 +4078,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4090,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[40]
+	mi := &file_internal_wire_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4103,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WitnessAnswer) GetNonce() uint64 {
@@ -4071,7 +4150,7 @@ type RollbackNotice struct {
 
 func (x *RollbackNotice) Reset() {
 	*x = RollbackNotice{}
-	mi := &file_internal_wire_peer_proto_msgTypes[41]
+	mi := &file_internal_wire_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4162,7 @@ func (x *RollbackNotice) String() string {
 func (*RollbackNotice) ProtoMessage() {}
 
 func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[41]
+	mi := &file_internal_wire_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4175,7 @@ func (x *RollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackNotice.ProtoReflect.Descriptor instead.
 func (*RollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RollbackNotice) GetNonce() uint64 {
@@ -4139,7 +4218,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[42]
+	mi := &file_internal_wire_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +4230,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[42]
+	mi := &file_internal_wire_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +4243,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Coverage) GetCut() uint64 {
@@ -4201,7 +4280,7 @@ type SplitReadiness struct {
 
 func (x *SplitReadiness) Reset() {
 	*x = SplitReadiness{}
-	mi := &file_internal_wire_peer_proto_msgTypes[43]
+	mi := &file_internal_wire_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4292,7 @@ func (x *SplitReadiness) String() string {
 func (*SplitReadiness) ProtoMessage() {}
 
 func (x *SplitReadiness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[43]
+	mi := &file_internal_wire_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4305,7 @@ func (x *SplitReadiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReadiness.ProtoReflect.Descriptor instead.
 func (*SplitReadiness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SplitReadiness) GetMembershipVersion() uint64 {
@@ -4526,7 +4605,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06marker\x18\x03 \x01(\v2\x12.escrowdb.wire.CutR\x06marker\"H\n" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\x8b\a\n" +
+	"\x04cuts\x18\x02 \x03(\v2\x12.escrowdb.wire.CutR\x04cuts\"\x95\b\n" +
 	"\rRegionMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_region\x18\x02 \x01(\rR\n" +
@@ -4546,9 +4625,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0fbalance_queries\x18\x15 \x03(\v2\x1b.escrowdb.wire.BalanceQueryR\x0ebalanceQueries\x12E\n" +
 	"\x0fbalance_answers\x18\x16 \x03(\v2\x1c.escrowdb.wire.BalanceAnswerR\x0ebalanceAnswers\x12A\n" +
 	"\x0eexpiry_queries\x18\x1e \x03(\v2\x1a.escrowdb.wire.ExpiryQueryR\rexpiryQueries\x12A\n" +
-	"\x0eexpiry_answers\x18\x1f \x03(\v2\x1a.escrowdb.wire.ExpiryQueryR\rexpiryAnswers\x12 \n" +
+	"\x0eexpiry_answers\x18\x1f \x03(\v2\x1a.escrowdb.wire.ExpiryQueryR\rexpiryAnswers\x12B\n" +
+	"\x0eaccount_checks\x18( \x03(\v2\x1b.escrowdb.wire.AccountCheckR\raccountChecks\x12D\n" +
+	"\x0faccount_answers\x18) \x03(\v2\x1b.escrowdb.wire.AccountCheckR\x0eaccountAnswers\x12 \n" +
 	"\vshard_count\x18\xc8\x01 \x01(\rR\n" +
-	"shardCountJ\x04\b\x0f\x10\x10\"W\n" +
+	"shardCountJ\x04\b\x0f\x10\x10\"g\n" +
+	"\fAccountCheck\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12%\n" +
+	"\x0eseen_timestamp\x18\x02 \x01(\x06R\rseenTimestamp\x12\x1a\n" +
+	"\baccounts\x18\x03 \x03(\rR\baccounts\"W\n" +
 	"\vExpiryQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x16\n" +
@@ -4662,7 +4747,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(MirrorChunk_Action)(0),       // 0: escrowdb.wire.MirrorChunk.Action
 	(*Envelope)(nil),              // 1: escrowdb.wire.Envelope
@@ -4695,43 +4780,44 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*StagedNetChangeReport)(nil), // 28: escrowdb.wire.StagedNetChangeReport
 	(*CutBatch)(nil),              // 29: escrowdb.wire.CutBatch
 	(*RegionMessage)(nil),         // 30: escrowdb.wire.RegionMessage
-	(*ExpiryQuery)(nil),           // 31: escrowdb.wire.ExpiryQuery
-	(*BalanceQuery)(nil),          // 32: escrowdb.wire.BalanceQuery
-	(*BalanceAnswer)(nil),         // 33: escrowdb.wire.BalanceAnswer
-	(*LinkStatus)(nil),            // 34: escrowdb.wire.LinkStatus
-	(*CatchUpStatus)(nil),         // 35: escrowdb.wire.CatchUpStatus
-	(*BackfillGrant)(nil),         // 36: escrowdb.wire.BackfillGrant
-	(*StreamBatch)(nil),           // 37: escrowdb.wire.StreamBatch
-	(*BarrierAnswer)(nil),         // 38: escrowdb.wire.BarrierAnswer
-	(*BorrowRequest)(nil),         // 39: escrowdb.wire.BorrowRequest
-	(*WitnessQuery)(nil),          // 40: escrowdb.wire.WitnessQuery
-	(*WitnessAnswer)(nil),         // 41: escrowdb.wire.WitnessAnswer
-	(*RollbackNotice)(nil),        // 42: escrowdb.wire.RollbackNotice
-	(*Coverage)(nil),              // 43: escrowdb.wire.Coverage
-	(*SplitReadiness)(nil),        // 44: escrowdb.wire.SplitReadiness
-	(*DiskPosition)(nil),          // 45: escrowdb.wire.DiskPosition
-	(*Lateness)(nil),              // 46: escrowdb.wire.Lateness
-	(*PulseAnswer)(nil),           // 47: escrowdb.wire.PulseAnswer
-	(*Pulse)(nil),                 // 48: escrowdb.wire.Pulse
-	(*RelayedLateness)(nil),       // 49: escrowdb.wire.RelayedLateness
-	(*PlacementSummary)(nil),      // 50: escrowdb.wire.PlacementSummary
-	(*Membership)(nil),            // 51: escrowdb.wire.Membership
-	(*NodeReport)(nil),            // 52: escrowdb.wire.NodeReport
-	(*PayeeRequest)(nil),          // 53: escrowdb.wire.PayeeRequest
-	(*PayeePage)(nil),             // 54: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 55: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 56: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 57: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 58: escrowdb.wire.Request
-	(*Response)(nil),              // 59: escrowdb.wire.Response
-	(*Cursor)(nil),                // 60: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 61: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 62: escrowdb.wire.WitnessRecord
+	(*AccountCheck)(nil),          // 31: escrowdb.wire.AccountCheck
+	(*ExpiryQuery)(nil),           // 32: escrowdb.wire.ExpiryQuery
+	(*BalanceQuery)(nil),          // 33: escrowdb.wire.BalanceQuery
+	(*BalanceAnswer)(nil),         // 34: escrowdb.wire.BalanceAnswer
+	(*LinkStatus)(nil),            // 35: escrowdb.wire.LinkStatus
+	(*CatchUpStatus)(nil),         // 36: escrowdb.wire.CatchUpStatus
+	(*BackfillGrant)(nil),         // 37: escrowdb.wire.BackfillGrant
+	(*StreamBatch)(nil),           // 38: escrowdb.wire.StreamBatch
+	(*BarrierAnswer)(nil),         // 39: escrowdb.wire.BarrierAnswer
+	(*BorrowRequest)(nil),         // 40: escrowdb.wire.BorrowRequest
+	(*WitnessQuery)(nil),          // 41: escrowdb.wire.WitnessQuery
+	(*WitnessAnswer)(nil),         // 42: escrowdb.wire.WitnessAnswer
+	(*RollbackNotice)(nil),        // 43: escrowdb.wire.RollbackNotice
+	(*Coverage)(nil),              // 44: escrowdb.wire.Coverage
+	(*SplitReadiness)(nil),        // 45: escrowdb.wire.SplitReadiness
+	(*DiskPosition)(nil),          // 46: escrowdb.wire.DiskPosition
+	(*Lateness)(nil),              // 47: escrowdb.wire.Lateness
+	(*PulseAnswer)(nil),           // 48: escrowdb.wire.PulseAnswer
+	(*Pulse)(nil),                 // 49: escrowdb.wire.Pulse
+	(*RelayedLateness)(nil),       // 50: escrowdb.wire.RelayedLateness
+	(*PlacementSummary)(nil),      // 51: escrowdb.wire.PlacementSummary
+	(*Membership)(nil),            // 52: escrowdb.wire.Membership
+	(*NodeReport)(nil),            // 53: escrowdb.wire.NodeReport
+	(*PayeeRequest)(nil),          // 54: escrowdb.wire.PayeeRequest
+	(*PayeePage)(nil),             // 55: escrowdb.wire.PayeePage
+	(*RaftEntry)(nil),             // 56: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 57: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 58: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 59: escrowdb.wire.Request
+	(*Response)(nil),              // 60: escrowdb.wire.Response
+	(*Cursor)(nil),                // 61: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 62: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 63: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	45, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
+	46, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
 	7,  // 1: escrowdb.wire.Envelope.clock:type_name -> escrowdb.wire.ClockExchange
-	46, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
+	47, // 2: escrowdb.wire.Envelope.lateness:type_name -> escrowdb.wire.Lateness
 	2,  // 3: escrowdb.wire.Envelope.gateway_report:type_name -> escrowdb.wire.GatewayReport
 	3,  // 4: escrowdb.wire.Envelope.withdrawal_lease:type_name -> escrowdb.wire.WithdrawalLease
 	10, // 5: escrowdb.wire.Envelope.raft_messages:type_name -> escrowdb.wire.RaftMessage
@@ -4744,79 +4830,81 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	26, // 12: escrowdb.wire.Envelope.credit_ends:type_name -> escrowdb.wire.CreditEnd
 	27, // 13: escrowdb.wire.Envelope.shard_reports:type_name -> escrowdb.wire.ShardReport
 	29, // 14: escrowdb.wire.Envelope.cut_batches:type_name -> escrowdb.wire.CutBatch
-	47, // 15: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
-	48, // 16: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
-	49, // 17: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
+	48, // 15: escrowdb.wire.Envelope.pulse_answers:type_name -> escrowdb.wire.PulseAnswer
+	49, // 16: escrowdb.wire.Envelope.pulses:type_name -> escrowdb.wire.Pulse
+	50, // 17: escrowdb.wire.Envelope.relayed_lateness:type_name -> escrowdb.wire.RelayedLateness
 	30, // 18: escrowdb.wire.Envelope.region_messages:type_name -> escrowdb.wire.RegionMessage
 	13, // 19: escrowdb.wire.Envelope.log_requests:type_name -> escrowdb.wire.LogChunk
 	13, // 20: escrowdb.wire.Envelope.log_chunks:type_name -> escrowdb.wire.LogChunk
-	40, // 21: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
-	41, // 22: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
-	42, // 23: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
+	41, // 21: escrowdb.wire.Envelope.witness_query:type_name -> escrowdb.wire.WitnessQuery
+	42, // 22: escrowdb.wire.Envelope.witness_answer:type_name -> escrowdb.wire.WitnessAnswer
+	43, // 23: escrowdb.wire.Envelope.rollback_notice:type_name -> escrowdb.wire.RollbackNotice
 	9,  // 24: escrowdb.wire.Envelope.fingerprints:type_name -> escrowdb.wire.Fingerprint
-	50, // 25: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
-	50, // 26: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
-	51, // 27: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
-	52, // 28: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
+	51, // 25: escrowdb.wire.Envelope.placement_request:type_name -> escrowdb.wire.PlacementSummary
+	51, // 26: escrowdb.wire.Envelope.placement_answer:type_name -> escrowdb.wire.PlacementSummary
+	52, // 27: escrowdb.wire.Envelope.membership_proposal:type_name -> escrowdb.wire.Membership
+	53, // 28: escrowdb.wire.Envelope.node_report:type_name -> escrowdb.wire.NodeReport
 	8,  // 29: escrowdb.wire.Envelope.fragment:type_name -> escrowdb.wire.Fragment
 	18, // 30: escrowdb.wire.Envelope.block_requests:type_name -> escrowdb.wire.BlockRange
 	18, // 31: escrowdb.wire.Envelope.block_replies:type_name -> escrowdb.wire.BlockRange
 	14, // 32: escrowdb.wire.Envelope.segment_uploads:type_name -> escrowdb.wire.SegmentUpload
-	36, // 33: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
-	53, // 34: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
-	54, // 35: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
+	37, // 33: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
+	54, // 34: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
+	55, // 35: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
 	6,  // 36: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
 	5,  // 37: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
 	4,  // 38: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	55, // 39: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	56, // 40: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	56, // 39: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	57, // 40: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
 	12, // 41: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
 	11, // 42: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	57, // 43: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	58, // 43: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
 	17, // 44: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	57, // 45: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	58, // 45: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
 	16, // 46: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
 	15, // 47: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
 	0,  // 48: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	58, // 49: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	59, // 49: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
 	20, // 50: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	59, // 51: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	60, // 51: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
 	20, // 52: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	60, // 53: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	60, // 54: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	61, // 55: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	61, // 53: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	61, // 54: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	62, // 55: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
 	28, // 56: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	44, // 57: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
-	61, // 58: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	61, // 59: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	34, // 60: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	37, // 61: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	38, // 62: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	39, // 63: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	45, // 57: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
+	62, // 58: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	62, // 59: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	35, // 60: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	38, // 61: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	39, // 62: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	40, // 63: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
 	19, // 64: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
 	21, // 65: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	32, // 66: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	33, // 67: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	31, // 68: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
-	31, // 69: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
-	37, // 70: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	60, // 71: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	35, // 72: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	43, // 73: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
-	60, // 74: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	60, // 75: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	60, // 76: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	60, // 77: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	35, // 78: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	60, // 79: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	45, // 80: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	62, // 81: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	62, // 82: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	33, // 66: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	34, // 67: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	32, // 68: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
+	32, // 69: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
+	31, // 70: escrowdb.wire.RegionMessage.account_checks:type_name -> escrowdb.wire.AccountCheck
+	31, // 71: escrowdb.wire.RegionMessage.account_answers:type_name -> escrowdb.wire.AccountCheck
+	38, // 72: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	61, // 73: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	36, // 74: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	44, // 75: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	61, // 76: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	61, // 77: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	61, // 78: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	61, // 79: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	36, // 80: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	61, // 81: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	46, // 82: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	63, // 83: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	63, // 84: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -4830,14 +4918,14 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_request_proto_init()
 	file_internal_wire_state_proto_init()
 	file_internal_wire_peer_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_wire_peer_proto_msgTypes[41].OneofWrappers = []any{}
+	file_internal_wire_peer_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

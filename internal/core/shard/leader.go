@@ -295,6 +295,14 @@ func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
 	for _, answer := range message.BalanceAnswers {
 		l.borrower.ReceiveBalanceAnswer(peer, answer)
 	}
+	if checks := message.AccountChecks; len(checks) > 0 {
+		l.creditBarrier.AwaitRound(l.turn.Now+link.UnreachableTimeout, func() {
+			l.borrower.ReceiveAccountChecks(peer, checks)
+		})
+	}
+	for _, answer := range message.AccountAnswers {
+		l.borrower.ReceiveAccountAnswer(peer, answer)
+	}
 	for _, query := range message.ExpiryQueries {
 		l.group.Read(func() { l.serveExpiryQuery(peer, query) })
 	}

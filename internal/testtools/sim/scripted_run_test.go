@@ -164,7 +164,7 @@ func (r *scriptedRun) countMessage(sent message) {
 			continue
 		}
 		part.BarrierNonce, part.BarrierAnswer, part.BorrowRequests, part.SeenTimestamp = 0, nil, nil, 0
-		part.BalanceQueries, part.BalanceAnswers = nil, nil
+		part.BalanceQueries, part.BalanceAnswers, part.AccountChecks, part.AccountAnswers = nil, nil, nil, nil
 		r.rightsBytes -= part.SizeVT()
 		for _, batch := range part.Batches {
 			r.countGrants(batch, to == (from+1)%defaultRegionCount)

@@ -50,8 +50,10 @@ type Barrier struct {
 	sendTime              time.Duration
 	// ticketCount counts the tickets for the next barrier.
 	ticketCount int
-	peers       []barrierPeer
-	waiters     waitqueue.Queue[ownerWaiter]
+	// accounts are those that the next barrier checks.
+	accounts []uint32
+	peers    []barrierPeer
+	waiters  waitqueue.Queue[ownerWaiter]
 }
 
 type barrierPeer struct {
@@ -64,9 +66,10 @@ type barrierPeer struct {
 	unsentNonce  uint64
 	unsentAnswer *wire.BarrierAnswer
 	messageTime  time.Duration
-	// unsentBalanceQueries and unsentBalanceAnswers wait with them.
-	unsentBalanceQueries []*wire.BalanceQuery
-	unsentBalanceAnswers []*wire.BalanceAnswer
+	// The next four fields wait with them.
+	unsentBalanceQueries             []*wire.BalanceQuery
+	unsentBalanceAnswers             []*wire.BalanceAnswer
+	unsentChecks, unsentCheckAnswers []*wire.AccountCheck
 	// unsentRequests wait likewise, until requestDeadline. They account for the peer's grants up to seenTimestamp.
 	unsentRequests                   []*wire.BorrowRequest
 	seenTimestamp                    cut.Timestamp
@@ -77,6 +80,8 @@ type barrierPeer struct {
 type Ticket struct {
 	nonce uint64
 	time  time.Duration
+	// hasPassed is set by Progress.GetTicket.
+	hasPassed bool
 }
 
 // GetTime returns when the request began to wait.
@@ -164,14 +169,19 @@ func (b *Barrier) Flush() {
 		peer := &b.peers[region]
 		if isStarting && region != b.turn.Region && b.links.GetState(region) != link.Unreachable {
 			peer.unsentNonce = b.lastNonce
+			b.queueCheck(region)
 		}
-		hasUnsent := peer.unsentNonce != 0 || peer.unsentAnswer != nil || len(peer.unsentBalanceQueries)+len(peer.unsentBalanceAnswers) > 0
+		hasUnsent := peer.unsentNonce != 0 || peer.unsentAnswer != nil ||
+			len(peer.unsentBalanceQueries)+len(peer.unsentBalanceAnswers)+len(peer.unsentCheckAnswers) > 0
 		if hasUnsent && b.turn.Now >= peer.messageTime {
 			b.links.GetMessage(region)
 		}
 		if len(peer.unsentRequests) > 0 && b.turn.Now >= peer.requestDeadline {
 			b.links.GetMessage(region)
 		}
+	}
+	if isStarting {
+		b.accounts = nil
 	}
 }
 
@@ -217,6 +227,8 @@ func (b *Barrier) attachToMessage(hop int, message *wire.RegionMessage) {
 	message.BarrierNonce, message.BarrierAnswer, peer.unsentNonce, peer.unsentAnswer = peer.unsentNonce, peer.unsentAnswer, 0, nil
 	message.BalanceQueries, peer.unsentBalanceQueries = peer.unsentBalanceQueries, nil
 	message.BalanceAnswers, peer.unsentBalanceAnswers = peer.unsentBalanceAnswers, nil
+	message.AccountChecks, peer.unsentChecks = peer.unsentChecks, nil
+	message.AccountAnswers, peer.unsentCheckAnswers = peer.unsentCheckAnswers, nil
 	if len(peer.unsentRequests) > 0 {
 		message.BorrowRequests, message.SeenTimestamp, peer.unsentRequests = peer.unsentRequests, peer.seenTimestamp, nil
 	}
@@ -260,7 +272,7 @@ func (b *Barrier) IsCovered(ticket Ticket, peer int) bool {
 
 func (b *Barrier) getPeerState(ticket Ticket, peer int) peerState {
 	switch {
-	case peer == b.turn.Region || b.peers[peer].coveredNonce >= ticket.nonce:
+	case peer == b.turn.Region || ticket.hasPassed || b.peers[peer].coveredNonce >= ticket.nonce:
 		return peerCovered
 	case b.links.IsUnreachable(peer, ticket.time):
 		return peerUnreachable

@@ -108,6 +108,8 @@ type Borrower struct {
 	// debitCount is the number of debits that were ever queued.
 	debitCount uint64
 	bounds     balanceBounds
+	// streamSamples is in ascending order.
+	streamSamples []streamSample
 }
 
 type debitID struct{ accountID, paymentID string }
@@ -135,6 +137,7 @@ type debitQueue struct {
 	// grantDeadline is grantTimeout after the last grant.
 	grantDeadline time.Duration
 	expired       expiredDebits
+	progress      barrier.Progress
 	// drawdowns is in the order of their barriers.
 	drawdowns []*drawdown
 	// queries is in order of sending.
@@ -333,6 +336,7 @@ func (b *Borrower) MarkAllDue(isCatchingUp bool) {
 	}
 	b.reviewTime = b.turn.Now + reviewInterval
 	b.expireLogs()
+	b.sampleStream()
 	b.resumeQueues(isCatchingUp)
 	b.queues = slices.DeleteFunc(b.queues, func(queue *debitQueue) bool {
 		queue.expired.dropBefore(b.turn.Now - priorityLifetime)
@@ -421,10 +425,10 @@ func (b *Borrower) decideRefusal(debit *waitingDebit, reachable int64) (refusal 
 		return refusal, false
 	}
 	// The drawdown only rises, so a barrier that can no longer justify a refusal is not waited for.
-	if reachable < debit.amount && b.barrier.IsPending(debit.ticket) && b.getDrawdown(debit) >= debit.amount-reachable {
+	if reachable < debit.amount && b.barrier.IsPending(debit.getTicket()) && b.getDrawdown(debit) >= debit.amount-reachable {
 		b.renewTicket(debit)
 	}
-	for !b.barrier.IsPending(debit.ticket) {
+	for !b.barrier.IsPending(debit.getTicket()) {
 		refusal, shortfall := b.findRefusal(debit)
 		if refusal == pb.Reason_none {
 			debit.drawdown = nil
@@ -451,7 +455,7 @@ func (b *Borrower) findRefusal(debit *waitingDebit) (refusal pb.Reason, shortfal
 	for region := range b.turn.RegionCount {
 		share := b.ledger.Accounts.GetShare(debit.queue.key, region)
 		balance = money.AddSaturating(balance, share)
-		if !b.barrier.IsCovered(debit.ticket, region) {
+		if !b.barrier.IsCovered(debit.getTicket(), region) {
 			allCovered = false
 		} else if region == b.turn.Region || !b.links.IsUnreachable(region, debit.ticket.GetTime()) {
 			reachable = money.AddSaturating(reachable, share)

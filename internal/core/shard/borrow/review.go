@@ -189,5 +189,6 @@ func (b *Borrower) reviewDebit(debit *waitingDebit, pass *review) {
 	}
 	if isPending && (debit.state == debitUncovered || b.turn.Now-debit.ticket.GetTime() >= contentionDelay) {
 		b.barrier.RequestBarrier(debit.ticket)
+		b.barrier.RequestCheck(debit.ticket, queue.key, &queue.progress)
 	}
 }
