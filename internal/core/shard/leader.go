@@ -176,6 +176,7 @@ func (l *Leader) observeApplied() {
 	if l.cuts.observeApplied() {
 		l.pollBarrier()
 		l.reviewDebits()
+		l.barrier.StartRequested()
 		l.replication.SendBatches()
 		l.coverage.reportToAwaitingPeers()
 	}

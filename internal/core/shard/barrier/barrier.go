@@ -157,20 +157,30 @@ func (b *Barrier) RequestBarrier(ticket Ticket) {
 // RepeatBarrier asks for a barrier, because the messages of the last one may be lost.
 func (b *Barrier) RepeatBarrier() { b.isRequested = true }
 
+// StartRequested starts a barrier if one is requested. The leader calls it before it sends batches, so that the nonce does not miss them.
+func (b *Barrier) StartRequested() {
+	if !b.isRequested {
+		return
+	}
+	b.isRequested, b.sendTime, b.ticketCount = false, b.turn.Now, 0
+	b.lastNonce++
+	b.turn.Counters["barriers"]++
+	for region := range b.peers {
+		if region != b.turn.Region && b.links.GetState(region) != link.Unreachable {
+			b.peers[region].unsentNonce = b.lastNonce
+			b.queueCheck(region)
+		}
+	}
+	b.accounts = nil
+}
+
 // Flush starts a barrier if one is due, and opens the messages for what cannot wait for a batch.
 func (b *Barrier) Flush() {
-	isStarting := b.isRequested && (b.ticketCount >= barrierTicketCount || b.turn.Now-b.sendTime >= barrierInterval)
-	if isStarting {
-		b.isRequested, b.sendTime, b.ticketCount = false, b.turn.Now, 0
-		b.lastNonce++
-		b.turn.Counters["barriers"]++
+	if b.ticketCount >= barrierTicketCount || b.turn.Now-b.sendTime >= barrierInterval {
+		b.StartRequested()
 	}
 	for region := range b.peers {
 		peer := &b.peers[region]
-		if isStarting && region != b.turn.Region && b.links.GetState(region) != link.Unreachable {
-			peer.unsentNonce = b.lastNonce
-			b.queueCheck(region)
-		}
 		hasUnsent := peer.unsentNonce != 0 || peer.unsentAnswer != nil ||
 			len(peer.unsentBalanceQueries)+len(peer.unsentBalanceAnswers)+len(peer.unsentCheckAnswers) > 0
 		if hasUnsent && b.turn.Now >= peer.messageTime {
@@ -179,9 +189,6 @@ func (b *Barrier) Flush() {
 		if len(peer.unsentRequests) > 0 && b.turn.Now >= peer.requestDeadline {
 			b.links.GetMessage(region)
 		}
-	}
-	if isStarting {
-		b.accounts = nil
 	}
 }
 
