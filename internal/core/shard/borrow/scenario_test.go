@@ -25,6 +25,9 @@ const accountID = "us.alice"
 //	grant from=REGION amount=N                    commits a grant to us in that region, without replicating it
 //	answer from=REGION nonce=N                    delivers a barrier answer
 //	request from=REGION amount=N [age=DURATION]   delivers a borrow request for a debit of that age
+//	check from=REGION                             delivers that region's account check
+//	unchanged from=REGION nonce=N                 delivers the answer to an account check
+//	count-visits                                  prints the number of visits to waiting debits since its last use
 //	defer-watches                                 makes watches wait for pass-round
 //	pass-round                                    puts the requested watches into effect
 //	credit id=ID amount=N                         adds to the local share, as a pending credit does
@@ -37,6 +40,7 @@ func TestScenarios(t *testing.T) {
 			Commands: map[string]func(){
 				"withdraw": l.startWithdrawal, "grant": l.commitRemoteGrant, "answer": l.receiveAnswer, "request": l.receiveRequest,
 				"defer-watches": func() { l.defersWatches = true }, "pass-round": l.passRound, "credit": l.commitDeposit,
+				"check": l.receiveCheck, "unchanged": l.receiveCheckAnswer, "count-visits": l.logVisitCount,
 			},
 		}
 	})
@@ -141,6 +145,25 @@ func (l *testLeader) receiveAnswer() {
 	peer := l.GetRegion("from")
 	answer := &wire.BarrierAnswer{Nonce: l.GetRandomID("nonce"), Timestamp: l.Ledgers[peer].History.GetLatest(peer)}
 	require.True(l.T, l.barrier.ReceiveAnswer(peer, answer))
+}
+
+func (l *testLeader) listAccountKeys() []uint32 {
+	return []uint32{uint32(l.GetAccountKey(l.Ledger, accountID))}
+}
+
+func (l *testLeader) receiveCheck() {
+	peer := l.GetRegion("from")
+	seen := l.Ledgers[peer].History.GetCut().Vector[l.Turn.Region]
+	l.borrower.ReceiveAccountChecks(peer, []*wire.AccountCheck{{Nonce: 1, SeenTimestamp: seen, Accounts: l.listAccountKeys()}})
+}
+
+func (l *testLeader) receiveCheckAnswer() {
+	l.borrower.ReceiveAccountAnswer(l.GetRegion("from"), &wire.AccountCheck{Nonce: l.GetRandomID("nonce"), Accounts: l.listAccountKeys()})
+}
+
+func (l *testLeader) logVisitCount() {
+	l.LogEventf("visits=%d", l.Turn.Counters["debit_visits"])
+	l.Turn.Counters["debit_visits"] = 0
 }
 
 func (l *testLeader) receiveRequest() {

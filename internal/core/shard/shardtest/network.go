@@ -81,6 +81,9 @@ func (s *Scenario) Send(to config.NodeID, _ bool, payload []byte) {
 		if message.BarrierNonce != 0 {
 			s.LogEventf("to %s: barrier nonce=%d", receiver, s.getAlias(message.BarrierNonce))
 		}
+		for _, answer := range message.AccountAnswers {
+			s.LogEventf("to %s: unchanged accounts=%d", receiver, len(answer.Accounts))
+		}
 		for _, request := range message.BorrowRequests {
 			s.LogEventf("to %s: borrow amount=%d", receiver, request.Amount)
 		}
