@@ -176,7 +176,7 @@ func (l *Leader) observeApplied() {
 	if l.cuts.observeApplied() {
 		l.pollBarrier()
 		l.reviewDebits()
-		l.barrier.StartRequested()
+		l.barrier.PrepareBatches()
 		l.replication.SendBatches()
 		l.coverage.reportToAwaitingPeers()
 	}

@@ -8,8 +8,12 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// maxCheckedAccounts bounds the accounts of one barrier. The others wait for its cuts.
-const maxCheckedAccounts = 1024
+const (
+	// maxCheckedAccounts bounds the accounts of one barrier. The others wait for its cuts.
+	maxCheckedAccounts = 1024
+	// While the barrier of an account's last check is pending, the next check needs checkTicketCount further requests, which pay for its bytes.
+	checkTicketCount = 3 * barrierTicketCount
+)
 
 // Progress lets a barrier pass for one account before the cuts that cover its answers, which take two cut intervals
 // and the slowest link (journal/refusal-latency.md).
@@ -19,9 +23,14 @@ const maxCheckedAccounts = 1024
 type Progress struct {
 	// requestedNonce is that of the last barrier that names the account, and passedNonce the lowest of answeredNonces.
 	requestedNonce, passedNonce uint64
+	// ticketCount counts the requests since that check.
+	ticketCount int
 	// answeredNonces is indexed by peer.
 	answeredNonces []uint64
 }
+
+// CountRequest takes each request that starts to wait on the account.
+func (p *Progress) CountRequest() { p.ticketCount++ }
 
 // GetTicket returns ticket for a request that needs only the postings of the account.
 func (p *Progress) GetTicket(ticket Ticket) Ticket {
@@ -31,8 +40,11 @@ func (p *Progress) GetTicket(ticket Ticket) Ticket {
 
 // RequestCheck makes the barrier of ticket name the account with key, unless it has started.
 func (b *Barrier) RequestCheck(ticket Ticket, key postings.AccountKey, progress *Progress) {
-	if !b.HasStarted(ticket) && progress.requestedNonce < ticket.nonce && len(b.accounts) < maxCheckedAccounts && b.turn.ClusterVersion >= version.V6 {
-		progress.requestedNonce, b.accounts = ticket.nonce, append(b.accounts, uint32(key))
+	if b.HasStarted(ticket) || progress.requestedNonce == ticket.nonce || len(b.accounts) >= maxCheckedAccounts || b.turn.ClusterVersion < version.V6 {
+		return
+	}
+	if progress.ticketCount >= checkTicketCount || progress.requestedNonce <= max(progress.passedNonce, b.GetLastPassedTicket().nonce) {
+		progress.requestedNonce, progress.ticketCount, b.accounts = ticket.nonce, 0, append(b.accounts, uint32(key))
 	}
 }
 

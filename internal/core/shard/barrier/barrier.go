@@ -157,8 +157,14 @@ func (b *Barrier) RequestBarrier(ticket Ticket) {
 // RepeatBarrier asks for a barrier, because the messages of the last one may be lost.
 func (b *Barrier) RepeatBarrier() { b.isRequested = true }
 
-// StartRequested starts a barrier if one is requested. The leader calls it before it sends batches, so that the nonce does not miss them.
-func (b *Barrier) StartRequested() {
+// PrepareBatches must precede the batches of a cut. If the next batches follow most of a barrierInterval later, a requested barrier starts with these.
+func (b *Barrier) PrepareBatches() {
+	if b.turn.Tuning.CutInterval >= barrierInterval/2 {
+		b.startRequested()
+	}
+}
+
+func (b *Barrier) startRequested() {
 	if !b.isRequested {
 		return
 	}
@@ -177,7 +183,7 @@ func (b *Barrier) StartRequested() {
 // Flush starts a barrier if one is due, and opens the messages for what cannot wait for a batch.
 func (b *Barrier) Flush() {
 	if b.ticketCount >= barrierTicketCount || b.turn.Now-b.sendTime >= barrierInterval {
-		b.StartRequested()
+		b.startRequested()
 	}
 	for region := range b.peers {
 		peer := &b.peers[region]

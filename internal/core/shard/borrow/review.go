@@ -48,6 +48,7 @@ type review struct {
 func (q *debitQueue) appendDebit(debit *waitingDebit) {
 	q.isUnsorted = q.isUnsorted || len(q.debits) > 0 && debit.priority < q.debits[len(q.debits)-1].priority
 	q.debits = append(q.debits, debit)
+	q.progress.CountRequest()
 	q.arrivalCount++
 	q.newCount++
 }
