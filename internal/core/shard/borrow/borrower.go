@@ -504,6 +504,7 @@ func (b *Borrower) sendRequests(queue *debitQueue, view *rights.View, shortfall 
 
 // RepeatRequests makes the next review of each queue repeat its request to donor and its balance query, which may be lost.
 func (b *Borrower) RepeatRequests(donor int) {
+	b.suspension.queues.ResumeAll(b.turn.Now, b.resumeQueue)
 	for _, queue := range b.queues {
 		if queue.requests != nil {
 			queue.requests[donor] = sentRequest{}
