@@ -37,3 +37,25 @@ and up to 14% afterwards (one run each). The shares on time of those runs show o
 
 - A small debit behind 16 that the share does not cover waits for the next complete review: at most a quarter of the time in which the queue's length arrives, or 16 µs per waiting debit.
 - A borrow request and a balance query still read the whole queue, a few times per 25 ms at most.
+
+## Many short queues
+
+On real one-core machines at 180,000/s, the busiest leaders spent 9.3% of their process on reviews, 2.6% on the router's sweep, 2.7% on waiting reads, and 2.2% on observing postings.
+Most waiting debits of `peak` are alone in their queue, and every cut, barrier answer and 25 ms reviewed all queues.
+
+The table has the CPU time of all 30 nodes in the simulator's profile, per payment: `peak` at 30,000/s for 6 s, with two shards and the one-core tuning. The machine was heavily loaded,
+and a sample is 0.06 µs, so the ranges are wide: two profiles before, and three after. Applying entries took 14 to 15 µs in all of them. No real machine was measured.
+
+| Change | Part | Before, µs | After |
+| --- | --- | --- | --- |
+| A queue is suspended until a posting on its account, its barrier, its next timeout, or a fault | `Borrower.Flush` and `MarkAllDue` | 2.8 to 2.9 | 1.1 to 1.6 |
+| | Visits per debit | 21.8 | 5.4 |
+| Each block of 64 calls has the time of its first timeout, and a sweep skips the others | `Router.Tick` | 0.2 to 0.4 | Up to 0.06 |
+| One queue of waiting reads per round | `PollWaiters` | 1.3 to 1.9 | 1.4 to 1.9 |
+| A filter of 1 KiB before the maps of queues and logs | `ObserveActivity` | 0.2 to 0.3 | 0.2 to 0.3 |
+
+- **Wrong guess: `PollWaiters` is a scan.** Nine tenths of it are the answers to the reads that it resumes. The filter's gain is below the noise too.
+- The router keeps its slots instead of a `waitqueue.Queue`, since a reply removes its call by index.
+- The suspended queues are in one `waitqueue.Queue`. A passed barrier or a timeout still reads all its entries, of 56 bytes each, but no queue, debit or account.
+- While a peer is unreachable or stalled, a region is closed, holds are overdue, or a net change is applied, every queue is reviewed as before. So is an account that other regions keep debiting.
+- `Rebalance`, at 2 to 3 µs, is unchanged. Its work is already per posting, and mostly cache misses.
