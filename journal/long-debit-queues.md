@@ -59,3 +59,7 @@ and a sample is 0.06 µs, so the ranges are wide: two profiles before, and three
 - The suspended queues are in one `waitqueue.Queue`. A passed barrier or a timeout still reads all its entries, of 56 bytes each, but no queue, debit or account.
 - While a peer is unreachable or stalled, a region is closed, holds are overdue, or a net change is applied, every queue is reviewed as before. So is an account that other regions keep debiting.
 - `Rebalance`, at 2 to 3 µs, is unchanged. Its work is already per posting, and mostly cache misses.
+
+With real processes, `dry-payer`-like traffic at 20,000/s, nine nodes on three cores and the data on tmpfs, this and the [account checks](refusal-latency.md) raised `on_time_share` from 0.929, 0.937 and 0.933
+to 0.947, 0.947 and 0.945, alternating. The CPU time per payment was 86 to 93 µs before and 75 to 93 after, which is noise. The builds also differ by other work of that day.
+A first pair on the machine's shared disk had 0.878 and 0.537, the second with the alarm for a stalled disk.

@@ -250,9 +250,15 @@ func TestNewLeaderHasTheNetChangeReadyAndResumesATransfer(t *testing.T) {
 	r.isolateRegion(regionAP)
 	r.runLoad(2 * testPartitionDuration)
 	r.unblockLinks()
-	leader := r.waitForCounterIncrease("net_bytes_received")
-	for leader.id.Region() != regionAP || leader.process.host.GetCounters()["net_bytes_received"] < 20<<10 {
-		leader = r.waitForCounterIncrease("net_bytes_received")
+	var leader *node
+	for leader == nil {
+		// Another region's node may be returned for the same poll.
+		require.NotNil(t, r.waitForCounterIncrease("net_bytes_received"))
+		for _, target := range r.regions[regionAP].servers {
+			if target.process.host.GetCounters()["net_bytes_received"] >= 20<<10 {
+				leader = target
+			}
+		}
 	}
 	r.runFor(20 * time.Millisecond)
 	leader.cutPower()
