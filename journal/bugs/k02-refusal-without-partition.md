@@ -11,7 +11,7 @@ but is stalled gets `UNAVAILABLE` after 1.5 s, even if another peer is silent. T
 
 A first version sent `UNAVAILABLE` at once when followers answered. That also happens for a moment at every heal, so it now takes 1.5 s of answers.
 
-A later tester stalled all disks of a peer and still got the refusal (`stalled-peer-disks-cause-refusal`), since a stalled node ignored every message.
+A later test stalled all disks of a peer and still got the refusal (`stalled-peer-disks-cause-refusal`), since a stalled node ignored every message.
 It now acknowledges statuses and relays messages, which need no disk (`TestPeerWithStalledDisksCausesNoRefusal`).
 
 **What remains.** A region whose processes are all down cannot be told from a partition, where the refusal is allowed. The reproduction's second

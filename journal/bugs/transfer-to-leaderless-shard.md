@@ -7,7 +7,7 @@
 **Fix.** From cluster version 5, a source commits a round's list before it answers, if the list has a new account. The next leader starts from the stored list. An
 account stays in it for up to 2 s after its watch, so one that is read continuously causes few commands.
 
-The first version stored the whole list with each new account, which a tester saw triple the disk writes at 4,000 refusals/s in a partition. It now stores only the new
+The first version stored the whole list with each new account, which tripled the disk writes at 4,000 refusals/s in a partition. It now stores only the new
 ones, and the whole list at most once a second. In `TestSourceStoresOnlyTheNewKeysOfALongWatchList`, the replicas apply 128 bytes per waiting debit instead of 1,340.
 
 **Not built.** A lease on watches would make linearizability depend on a timer.
