@@ -253,17 +253,13 @@ func TestOperationsFollowTheShardLeader(t *testing.T) {
 
 func TestStreamStaysWithinTheServerLimit(t *testing.T) {
 	const limit = 4 * client.MaxBatchOperations
-	var receivedCount atomic.Int64
-	stalled := &clienttest.Node{HandleOperation: func(*batch, *operation) *result {
-		receivedCount.Add(1)
-		return nil
-	}}
+	stalled := &clienttest.Node{HandleOperation: func(*batch, *operation) *result { return nil }}
 	ledger := openClient(t, client.Options{AttemptTimeout: testTimeout}, stalled)
 	ledger.Submit(t.Context(), newDeposits(limit+10), client.SubmitOptions{}, func(int, *result, error) {})
-	waitUntil(t, func() bool { return receivedCount.Load() >= limit })
+	waitUntil(t, func() bool { return stalled.GetMaxUnansweredCount() >= limit })
 	probeCount := stalled.GetProbeCount()
 	waitUntil(t, func() bool { return stalled.GetProbeCount() > probeCount+1 })
-	require.EqualValues(t, limit, receivedCount.Load())
+	require.Equal(t, limit, stalled.GetMaxUnansweredCount())
 
 	ledger = openClient(t, client.Options{AttemptTimeout: testTimeout}, &clienttest.Node{HandleOperation: clienttest.Confirm})
 	_, errs := submitAndWait(t.Context(), ledger, newDeposits(limit+10), client.SubmitOptions{})

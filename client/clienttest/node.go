@@ -44,6 +44,9 @@ type Node struct {
 	probeCount  atomic.Int64
 	streamCount atomic.Int32
 	goroutines  sync.WaitGroup
+
+	mutex              sync.Mutex
+	maxUnansweredCount int
 }
 
 // StartNodes serves nodes as the given region until the test ends, and returns their endpoints.
@@ -91,6 +94,19 @@ func (n *Node) GetProbeCount() int64 { return n.probeCount.Load() }
 // GetStreamCount returns the number of open Execute streams.
 func (n *Node) GetStreamCount() int { return int(n.streamCount.Load()) }
 
+// GetMaxUnansweredCount returns the largest number of operations that the node has left unanswered on one stream.
+func (n *Node) GetMaxUnansweredCount() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.maxUnansweredCount
+}
+
+func (n *Node) recordUnansweredCount(count int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.maxUnansweredCount = max(n.maxUnansweredCount, count)
+}
+
 func (n *Node) waitUntilResumed(ctx context.Context) {
 	if resumed := n.resumed.Load(); resumed != nil {
 		select {
@@ -133,7 +149,7 @@ func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 	}
 	s.node.streamCount.Add(1)
 	defer s.node.streamCount.Add(-1)
-	for {
+	for unansweredCount := 0; ; {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
@@ -149,6 +165,8 @@ func (s *service) Execute(stream pb.Ledger_ExecuteServer) error {
 				results.Results = append(results.Results, result)
 			}
 		}
+		unansweredCount += len(batch.GetOperations()) - len(results.Results)
+		s.node.recordUnansweredCount(unansweredCount)
 		isProbe := len(batch.GetOperations()) == 0
 		if !isProbe && len(results.Results) == 0 {
 			continue

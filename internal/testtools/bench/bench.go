@@ -92,6 +92,8 @@ type Options struct {
 	BatchInterval time.Duration
 	// AcceptsPace replaces BatchInterval by the SDK's default, which each node chooses.
 	AcceptsPace bool
+	// SilenceTimeout is that of the SDK. 0 selects its default.
+	SilenceTimeout time.Duration
 	// DisableLeaderRouting makes the SDK spread operations over all nodes of a region.
 	DisableLeaderRouting bool
 	// Part divides the run among several processes.

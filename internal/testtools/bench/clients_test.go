@@ -48,6 +48,8 @@ func TestEveryClientHasItsOwnConnection(t *testing.T) {
 			options.Interface, options.ClientOptions, options.Observer = test.api, test.clients, observer
 			options.ClientCount, options.Exclusive = clientCount, true
 			options.IgnoreHealth = test.api == InterfaceJSON // A readinessPoller has a connection too.
+			// At this timeout the SDK opens a second connection, since a fakeNode lists no address, like a node behind a load balancer.
+			options.SilenceTimeout = time.Minute
 			report, err := Run(t.Context(), options)
 			require.NoError(t, err)
 			require.Empty(t, report.Violations)

@@ -54,7 +54,7 @@ func dialRegion(options *Options, region string) (*client.Client, error) {
 	return client.New(options.Endpoints, client.Options{
 		Region: region, Timeout: attemptTimeout + responseGrace, AttemptTimeout: attemptTimeout, DisableConsistencyToken: true,
 		DisableLeaderRouting: options.DisableLeaderRouting || options.Part.isRemote(region),
-		BatchInterval:        batchInterval,
+		BatchInterval:        batchInterval, SilenceTimeout: options.SilenceTimeout,
 	})
 }
 
