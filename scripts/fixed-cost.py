@@ -12,8 +12,10 @@ import time
 import urllib.request
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import Any
 
 COLUMNS = ["segments", "local_data", "local_acks", "remote_data", "remote_acks", "client_data", "client_acks", "syncs", "turns", "wake_ups", "cpu_ms"]
+Status = dict[str, Any]
 
 
 def find_node_pids(data_directory: Path) -> dict[str, int]:
@@ -37,21 +39,22 @@ def count_segments(pids: set[int], client_ports: set[str]) -> dict[tuple[int, st
     return counts
 
 
-def get_status(url: str, token: str) -> dict:
+def get_status(url: str, token: str) -> Status:
     request = urllib.request.Request(f"{url}/v1/status", headers={"Authorization": f"Bearer {token}"})
     with urllib.request.urlopen(request) as response:
-        return json.load(response)
+        status: Status = json.load(response)
+    return status
 
 
-def count_work(pid: int, status: dict) -> Counter[str]:
+def count_work(pid: int, status: Status) -> Counter[str]:
     counters = status["counters"]
     work = Counter({"syncs": int(counters.get("syncs", 0)), "turns": int(counters["stage_turn_count"]), "cpu_ms": int(counters["cpu_microseconds"]) / 1000})
     for thread in Path(f"/proc/{pid}/task").iterdir():
-        work["wake_ups"] += int(re.search(r"^voluntary_ctxt_switches:\s+(\d+)", (thread / "status").read_text(), re.MULTILINE)[1])
+        work["wake_ups"] += int(re.findall(r"^voluntary_ctxt_switches:\s+(\d+)", (thread / "status").read_text(), re.MULTILINE)[0])
     return work
 
 
-def describe_role(status: dict) -> str:
+def describe_role(status: Status) -> str:
     roles = Counter(f"{replica['group'].split('-')[0]} {replica['role']}" for replica in status["replicas"])
     return ", ".join(role if count == 1 else f"{count} {role}s" for role, count in sorted(roles.items())) or "no replica"
 
@@ -62,7 +65,7 @@ def main() -> None:
     nodes = [node for region in endpoints["regions"].values() for node in region["nodes"] + region.get("gateways", [])]
     pids, client_ports = find_node_pids(data_directory), {node[interface].split(":")[-1] for node in nodes for interface in ("http", "grpc")}
 
-    def sample_nodes() -> dict[str, tuple[float, dict, Counter[str]]]:
+    def sample_nodes() -> dict[str, tuple[float, Status, Counter[str]]]:
         statuses = ((node["name"], get_status(node["http"], endpoints["token"])) for node in nodes)
         return {name: (time.monotonic(), status, count_work(pids[name], status)) for name, status in statuses}
 
@@ -76,8 +79,8 @@ def main() -> None:
         rates |= {column: count / (end_time - start_samples[name][0]) for column, count in (work - start_samples[name][2]).items()}
         rates_by_role[describe_role(status)].append(rates)
     print(f"{'role':60}nodes", *(f"{column:>11}" for column in COLUMNS))
-    for role, rates in sorted(rates_by_role.items()):
-        print(f"{role:60}{len(rates):5}", *(f"{statistics.median(rate.get(column, 0) for rate in rates):11.0f}" for column in COLUMNS))
+    for role, role_rates in sorted(rates_by_role.items()):
+        print(f"{role:60}{len(role_rates):5}", *(f"{statistics.median(rate.get(column, 0) for rate in role_rates):11.0f}" for column in COLUMNS))
 
 
 if __name__ == "__main__":

@@ -33,10 +33,10 @@ def draw_panel(left: int, top: int, rows: list[Row], regions: list[str], get_fra
     for region, color in zip(regions, COLORS):
         path, command = "", "M"
         for row in (row for row in rows if row["region"] == region):
-            fraction = get_fraction(row)
-            if fraction is not None:
-                path += f'{command}{left + PANEL_WIDTH * float(row["seconds"]) / duration:.1f} {top + PANEL_HEIGHT * (1 - fraction):.0f}'
-            command = "M" if fraction is None else "L"
+            row_fraction = get_fraction(row)
+            if row_fraction is not None:
+                path += f'{command}{left + PANEL_WIDTH * float(row["seconds"]) / duration:.1f} {top + PANEL_HEIGHT * (1 - row_fraction):.0f}'
+            command = "M" if row_fraction is None else "L"
         yield f'<path d="{path}" fill="none" stroke="{color}" stroke-width="1.2"/>'
 
 

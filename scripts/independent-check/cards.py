@@ -39,7 +39,7 @@ def retry_request(region: str | None, path: str, body: Json | None = None) -> Js
         node = random.choice(endpoints["regions"][region or random.choice(REGIONS)]["nodes"])
         connection = http.client.HTTPConnection(node["http"].removeprefix("http://"), timeout=3)
         try:
-            connection.request("POST" if body else "GET", "/v1/" + path, body and json.dumps(body), {"Authorization": "Bearer " + endpoints["token"]})
+            connection.request("POST" if body else "GET", "/v1/" + path, json.dumps(body) if body else None, {"Authorization": "Bearer " + endpoints["token"]})
             if (response := connection.getresponse()).status not in (429, 503, 504):
                 return json.loads(response.read())
         except (OSError, http.client.HTTPException):
@@ -117,7 +117,7 @@ class Client:
         if self.rng.random() < 0.2:
             retry = retry_request(None, path, body)
             fields = ("reason", "timestamp", "hold_deadline", "lifted_freeze_ids", "token_name")
-            require_equal("retry", *([response.get(field) for field in fields] for response in (retry, answer)), (path, body))
+            require_equal("retry", [retry.get(field) for field in fields], [answer.get(field) for field in fields], (path, body))
             require_equal("conflict", retry_request(None, path, body | {"reference": "other"}).get("code"), 6, (path, body))
         self.outcome_counts[f"{route.split('/')[-1]} {answer.get('reason') or 'confirmed'}"] += 1
         if answer.get("status") != "confirmed":

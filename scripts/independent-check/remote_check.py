@@ -59,8 +59,9 @@ def check_outcomes(history: History) -> None:
         elif write["kind"] in ("accounts", "deposits", "freezes", "unfreezes") or write["account"].endswith("-reserve"):
             require("always_confirmed", write["status"] == 200, write)
     for call in history.select_calls("lookup"):
-        if not (write := history.writes.get(call["path"].split("/")[-1])):
+        if (write_id := call["path"].split("/")[-1]) not in history.writes:
             continue
+        write = history.writes[write_id]
         expected = {field: write["response"][field] for field in ("id", "status", "reason")}
         if write["status"] == 200:
             expected |= {field: str(value) if field == "amount" else value for field, value in write["body"].items() if field in ("amount", "reference", "metadata")}
@@ -278,7 +279,7 @@ def count_entries(history: History, account: str, entries: list[Json]) -> Counte
 
 def collect_state(history: History, phase: str) -> dict[tuple[str, str, str], list[Json]]:
     """Returns the items that phase read, by label, region and path."""
-    state = defaultdict(list)
+    state: dict[tuple[str, str, str], list[Json]] = defaultdict(list)
     for call in history.select_calls("balances", "audit", "feed", "entries", "statement", "lookup", "hold", phase=phase):
         items = next((call["response"][field] for field in ("accounts", "changes", "entries") if field in call["response"]), [call["response"]])
         state[call["label"], call["region"], call["path"].split("?")[0]] += items

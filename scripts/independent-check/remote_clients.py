@@ -73,7 +73,7 @@ class RegionClients:
     def pay_in_ring(self) -> None:
         """Some transfers are sent to two regions at once."""
         payer, *payees = random.sample(self.ring, random.randint(2, 4))
-        body = {"id": mint_id(self.region), "payees": [{"to": payee, "amount": random.randint(1, 2500)} for payee in payees]}
+        body: Json = {"id": mint_id(self.region), "payees": [{"to": payee, "amount": random.randint(1, 2500)} for payee in payees]}
         with ThreadPoolExecutor() as pool:
             if random.random() < 0.2:
                 pool.submit(self.session.send_request, self.pick_region(), f"accounts/{payer}/transfers", body, label="write")

@@ -7,7 +7,7 @@ import contextlib
 import copy
 import io
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -144,7 +144,7 @@ def replace_field(container: Any, keys: list[str], value: Any) -> Any:
     return container
 
 
-def run_checks(history: History, checks: list[Callable[[History], None]]) -> None:
+def run_checks(history: History, checks: Sequence[Callable[[History], None]]) -> None:
     check_counts.clear()
     violation_counts.clear()
     with contextlib.redirect_stdout(io.StringIO()):

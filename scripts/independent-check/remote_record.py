@@ -20,19 +20,20 @@ import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from ledger_api import Json, format_past_time, format_replay_line
 from remote_clients import RegionClients, drop_foreign_changes, format_payment_path
 from remote_session import Session, list_answered_writes, load_calls
 
 
-def read_pages(session: Session, region: str, path: str, **options: str) -> None:
+def read_pages(session: Session, region: str, path: str, **options: Any) -> None:
     page_token = ""
     while page_token := session.retry_request(region, f"{path}page_size=500&page_token={page_token}", **options)["response"]["next_page_token"]:
         pass
 
 
-def read_feed(session: Session, region: str, cursor: str, **options: str) -> None:
+def read_feed(session: Session, region: str, cursor: str, **options: Any) -> None:
     page: Json = {"next_cursor": cursor, "has_more": True}
     while page.get("has_more"):
         page = session.retry_request(region, "changes?cursor=" + page["next_cursor"], reduce_response=drop_foreign_changes, **options)["response"]
