@@ -27,4 +27,4 @@ So the probes prolong the overload only where the path between the regions is li
 
 **Mitigated.** No probe now goes through a relay into a region that echoes no [UDP probe](../heal-pacing.md#what-a-heal-costs-besides-its-bytes), and a refusal waits for 1.5 s from the first echo. The dev cluster was not measured again.
 
-**Test.** `TestRelayProbesDoNotProlongTheOverloadOfASharedProxy` is expected to fail. After a stall of 5 s, its queue is empty after 8.6 s, against 6.7 s without probes, and 13 s before the mitigation.
+**Test.** `TestRelayProbesDoNotProlongTheOverloadOfASharedProxy` is expected to fail. After a stall of 5 s, its queue is empty after 8.6 s, against 6.7 s without probes, and 13 s before the mitigation. Over 23 seeds it took 8.3 to 8.6 s in 19, and 13 s in four. The test allows a tenth more than without probes, since a quarter was within that spread.

@@ -82,5 +82,5 @@ func TestRelayProbesDoNotProlongTheOverloadOfASharedProxy(t *testing.T) {
 	duration := p.measureDrainDuration(stallDuration)
 	t.Logf("the queue drains in %v, and in %v without probes", duration, baseline)
 	p.requireProgress(2 * time.Second)
-	knownbugs.ExpectFailure(t, "relay-probes-prolong-proxy-overload", func(t require.TestingT) { require.LessOrEqual(t, duration, baseline*5/4) })
+	knownbugs.ExpectFailure(t, "relay-probes-prolong-proxy-overload", func(t require.TestingT) { require.LessOrEqual(t, duration, baseline*11/10) })
 }

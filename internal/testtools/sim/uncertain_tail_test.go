@@ -37,10 +37,12 @@ func startLastFrameRun(t *testing.T) *lastFrameRun {
 	r.witness.killProcess()
 	opening := &wire.Request{Operation: wire.Operation_OPEN, Account: lastFrameAccount, Currency: "USD", TimeoutMs: 1000}
 	var response *wire.Response
-	r.leader.process.submitRequest(opening, func(answer *wire.Response) { response = answer })
-	r.runUntil(time.Second, func() bool { return response != nil })
+	r.leader.process.submitRequest(opening, func(answer *wire.Response) {
+		response = answer
+		r.scheduleAfter(0, func() { killProcesses(r.leader, r.follower) })
+	})
+	r.runFor(time.Second) // A message in flight would otherwise reach a restarted witness.
 	require.Equal(t, wire.Code_OK, response.GetCode())
-	killProcesses(r.leader, r.follower)
 	return r
 }
 
@@ -51,7 +53,10 @@ func (r *lastFrameRun) damageLastFrame(target *node, damage func(block []byte)) 
 	for _, name := range names {
 		content := target.disk.GetContent(name)
 		if offset := bytes.Index(content, []byte(lastFrameAccount)); offset >= 0 && strings.HasPrefix(name, "wal.") {
-			damage(content[offset-offset%walBlockSize:][:walBlockSize])
+			blocks := content[offset-offset%walBlockSize:]
+			require.True(r.t, bytes.Contains(blocks[walBlockSize:][:walBlockSize], fillerPattern),
+				"invalid fixture: another frame follows that of lastFrameAccount, as in about one schedule in 25")
+			damage(blocks[:walBlockSize])
 			return
 		}
 	}
