@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -129,7 +130,9 @@ func (s *ReadySums) runStep() (hasMore bool) {
 			if peer == origin || peer == s.turn.Region {
 				continue
 			}
-			if err := netchange.IgnoreUnknownOwnership(s.keepRangeReady(peer, origin, &budget)); err != nil {
+			if err := s.keepRangeReady(peer, origin, &budget); errors.Is(err, netchange.ErrOwnershipUnknown) {
+				continue // These sums wait for another region, so the replica does not count as rebuilding.
+			} else if err != nil {
 				s.turn.RecordFailure(archive.IgnoreMiss(err))
 				return false
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"woodhaven.example/escrowdb/internal/base/config"
@@ -174,7 +175,13 @@ func (o *splitOperator) findUnmetCondition() string {
 	if o == nil || o.targetCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the split into %d shards has not finished in %d regions", o.targetCount, len(o.s.regions)-o.countRegions(""))
+	var conditions []string
+	for region, settings := range o.s.cluster.Regions {
+		if state := o.s.cluster.GetSplitState(region); state != "" {
+			conditions = append(conditions, fmt.Sprintf("%s is %s (%s)", settings.Name, state, admin.FindUnmetCommitCondition(o.s.cluster, region, o.s.collectStatuses(region))))
+		}
+	}
+	return fmt.Sprintf("the split into %d shards has not finished: %s", o.targetCount, strings.Join(conditions, "; "))
 }
 
 // waitUntilFinished returns the duration of its wait.

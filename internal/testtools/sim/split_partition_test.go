@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/testtools/workload"
+)
+
+// startSplitWithInheritedGap splits three isolated regions, of which eu has a period of us only as a net change.
+func startSplitWithInheritedGap(t *testing.T) *scriptedRun {
+	spec, err := workload.Load("retail")
+	require.NoError(t, err)
+	r := startScriptedRun(t, Options{
+		Seed: 1, Workload: spec, AccountCount: 300, Rate: 200, RegionCount: 3, NodeCount: 3, ShardCount: 1, SplitsShards: true,
+	}, func(s *scenario) { s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 2<<10, time.Nanosecond })
+	split := r.operator.split
+	split.addNodes()
+	split.prepareSplit()
+	r.loadStart = r.now
+	r.runLoad(time.Second)
+	isolateRegions := func() {
+		for region := range r.regions {
+			r.isolateRegion(region)
+		}
+	}
+	isolateRegions()
+	r.runLoad(testPartitionDuration)
+	r.changeLinkBlocks(-2, regionUS, []int{regionEU})
+	for healTime := r.now; r.regions[regionEU].servers[0].process.host.GetCounters()["nets_applied"] == 0; r.runFor(catchUpPollInterval) {
+		require.Less(t, r.now-healTime, catchUpPollTimeout)
+	}
+	isolateRegions()
+	split.commitSplit()
+	split.waitUntilFinished()
+	require.True(t, r.regions[regionEU].servers[0].getStatus().GetReplicas()[0].GetLacksHistory())
+	return r
+}
+
+// The sums that eu would relay wait for a backfill. If its replicas counted as warming up meanwhile, no child would be ready, and the regions
+// that have split again would never send that backfill.
+func TestRegionThatLacksInheritedHistorySplitsAgain(t *testing.T) {
+	t.Parallel()
+	r := startSplitWithInheritedGap(t)
+	r.runLoad(time.Second)
+	split := r.operator.split
+	split.prepareSplit()
+	split.commitSplit()
+	split.waitUntilFinished()
+	r.unblockLinks()
+	r.client.waitForCalls()
+	r.resolveOutcomes()
+	r.finishRun()
+	r.waitForConvergence()
+}
