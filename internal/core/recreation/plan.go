@@ -159,7 +159,7 @@ func (p *planner) replaceReplica(group int, dead config.Replica) {
 	}
 	target := p.selectTarget(group, dead, source)
 	if target == "" || p.groupTable.IsShardGroup(group) && !p.region.Groups[group].IsRecreating &&
-		CountRecreatingGroups(p.region.Groups[:p.cluster.ShardCount]) >= maxCopyCount {
+		CountRecreatingGroups(p.region.Groups[:p.groupTable.ShardGroupCount]) >= maxCopyCount {
 		return
 	}
 	p.startRecreation(group, dead, target, leaderIndex, fmt.Sprintf("moves from %s to %s", dead.Node, target))

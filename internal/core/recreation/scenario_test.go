@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/recreation"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -34,6 +35,7 @@ type testRegion struct {
 //	slow|slower|busy NODE...           late for 20% or 60% of the time, or for 20% through the load
 //	large NODE...                      its replicas have 2 GiB
 //	drain NODE
+//	commit-split                       without children, as after a concurrent abort
 //	catch-up                           every group commits its target membership
 //	elect                              the coordinator has a new leader
 //	run|pause DURATION                 with or without ticks
@@ -72,6 +74,10 @@ func (r *testRegion) runCommand(t *testing.T, data *datadriven.TestData) string 
 		id, _ := r.cluster.FindNode(data.CmdArgs[0].Key)
 		r.cluster = r.cluster.NewRegionSuccessor(0)
 		r.cluster.GetNode(id).State = config.NodeDraining
+	case "commit-split":
+		r.cluster = r.cluster.NewSuccessor()
+		r.cluster.ClusterVersion = version.V6
+		r.cluster.CommitSplit(2 * r.cluster.ShardCount)
 	case "catch-up":
 		r.commitPlacement()
 	case "run", "pause":

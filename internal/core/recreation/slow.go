@@ -74,7 +74,7 @@ func (p *planner) canMoveForSpeed(group int) bool {
 		}
 	}
 	return 3*slowCount <= 2*nodeCount && len(placement.Departing) == 0 && p.isPlaced(group) &&
-		CountRecreatingGroups(p.region.Groups[:p.cluster.ShardCount]) < maxCopyCount-1
+		CountRecreatingGroups(p.region.Groups[:p.groupTable.ShardGroupCount]) < maxCopyCount-1
 }
 
 func (p *planner) moveSlowReplica(group int, slow []config.Replica, state *groupState) (hasMoved bool) {
