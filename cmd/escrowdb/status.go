@@ -89,10 +89,11 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 		}
 		var ledGroups []string
 		for _, replica := range result.status.GetReplicas() {
-			switch replica.GetRole() {
-			case "leader":
+			switch role := replica.GetRole(); {
+			case role == "leader":
 				ledGroups = append(ledGroups, replica.GetGroup())
-			case "follower":
+			case role == "follower":
+			case role == "learner" && result.status.GetSplitState() != "" && replica.GetLeader() == "": // A child has no leader until the split.
 			default:
 				problems.addRow(result.Name, fmt.Sprintf("replica of %s has the role %s", replica.GetGroup(), replica.GetRole()))
 			}

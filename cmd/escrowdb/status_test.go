@@ -18,3 +18,13 @@ func TestStatusNamesASlowNode(t *testing.T) {
 	require.Equal(t, 1, strings.Count(output.String(), "ready, slow"))
 	require.Regexp(t, `us-2 +the machine is slow: .* 48% of the time`, output.String())
 }
+
+func TestStatusListsNoProblemForThePreparedChildOfASplit(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, reportNodeStatuses(&output, new(apiFlags), []nodeStatusResult{{Name: "us-4", Reachable: true, status: &pb.NodeStatus{
+		Ready: true, SplitState: "preparing",
+		Replicas: []*pb.ReplicaStatus{{Group: "shard-0", Role: "learner", Leader: "us-1"}, {Group: "shard-3", Role: "learner"}},
+	}}}))
+	require.Contains(t, output.String(), "replica of shard-0 has the role learner")
+	require.NotContains(t, output.String(), "shard-3")
+}

@@ -15,7 +15,8 @@ import (
 )
 
 // SelectSplitTarget returns the shard count that a split without an explicit one leads to: that of a pending split, or else twice the present
-// one. The latter needs an idle node in each region, so that repeating a command whose split has ended meanwhile does not split again.
+// one. The latter needs an idle node for each node with shards, so that repeating a command whose split has ended meanwhile does not split
+// again on a region's spares.
 func SelectSplitTarget(cluster *config.Cluster) (int, error) {
 	isPending := false
 	for region := range cluster.Regions {
@@ -25,17 +26,27 @@ func SelectSplitTarget(cluster *config.Cluster) (int, error) {
 		isPending = isPending || cluster.HasChildGroups(region)
 	}
 	for index, region := range cluster.Regions {
-		placed := slices.Concat(cluster.PlaceGroups(index)...)
-		hasIdleNode := false
-		for nodeIndex, node := range region.Nodes {
-			hasIdleNode = hasIdleNode || node.CanHostReplicas() && node.State == "" && !slices.Contains(placed, config.NewNodeID(index, nodeIndex))
-		}
-		if !hasIdleNode && !isPending {
-			return 0, fmt.Errorf("the cluster has %d shards and no pending split, and region %s has no node without replicas; add nodes with "+
-				"`escrowdb cluster add --no-rebalance`, or pass --shards %d to split on the present ones", cluster.ShardCount, region.Name, 2*cluster.ShardCount)
+		if idleCount, shardNodeCount := countNodesByUse(cluster, index); idleCount < shardNodeCount && !isPending {
+			return 0, fmt.Errorf("the cluster has %d shards and no pending split, and region %s has %d nodes without replicas, expected as many as the %d "+
+				"that have shards; add nodes with `escrowdb cluster add --no-rebalance`, or pass --shards %d to split on the present ones",
+				cluster.ShardCount, region.Name, idleCount, shardNodeCount, 2*cluster.ShardCount)
 		}
 	}
 	return 2 * cluster.ShardCount, nil
+}
+
+// countNodesByUse counts a region's active nodes without any replica, and its nodes with a replica of a shard.
+func countNodesByUse(cluster *config.Cluster, region int) (idleCount, shardNodeCount int) {
+	placement, coordinator := cluster.PlaceGroups(region), cluster.GetGroupTable(region).GetCoordinatorGroup()
+	shardNodes := slices.Concat(placement[:coordinator]...)
+	for index, node := range cluster.Regions[region].Nodes {
+		if id := config.NewNodeID(region, index); slices.Contains(shardNodes, id) {
+			shardNodeCount++
+		} else if node.CanHostReplicas() && node.State == "" && !slices.Contains(placement[coordinator], id) {
+			idleCount++
+		}
+	}
+	return idleCount, shardNodeCount
 }
 
 // PlanChildGroups returns the configuration that places the children in the first region that lacks them for targetCount, or nil if none does.
@@ -84,7 +95,6 @@ func findSplitObstacle(cluster *config.Cluster, region int, statuses map[string]
 
 // FindUnmetCommitCondition returns why a region whose children are placed could not split at once, or "".
 func FindUnmetCommitCondition(cluster *config.Cluster, region int, statuses map[string]*pb.NodeStatus) string {
-	name, currentCounts := cluster.Regions[region].Name, map[string]int{}
 	for _, nodeName := range slices.Sorted(maps.Keys(statuses)) {
 		status := statuses[nodeName]
 		for _, peer := range status.GetPeers() {
@@ -93,11 +103,21 @@ func FindUnmetCommitCondition(cluster *config.Cluster, region int, statuses map[
 			}
 		}
 		for _, replica := range status.GetReplicas() {
-			if replica.GetRole() != "leader" || status.GetMembershipVersion() < cluster.Regions[region].Version {
-				continue
+			if replica.GetRole() == "leader" && replica.GetLacksHistory() {
+				return fmt.Sprintf("%s of region %s is still fetching history after a partition", replica.GetGroup(), cluster.Regions[region].Name)
 			}
-			if currentCounts[replica.GetGroup()] = int(replica.GetCurrentChildReplicaCount()); replica.GetLacksHistory() {
-				return fmt.Sprintf("%s of region %s is still fetching history after a partition", replica.GetGroup(), name)
+		}
+	}
+	return findLaggingChildren(cluster, region, statuses)
+}
+
+// findLaggingChildren returns how many replicas of a region's children have caught up, or "" if all have.
+func findLaggingChildren(cluster *config.Cluster, region int, statuses map[string]*pb.NodeStatus) string {
+	currentCounts := map[string]int{}
+	for _, nodeName := range slices.Sorted(maps.Keys(statuses)) {
+		for _, replica := range statuses[nodeName].GetReplicas() {
+			if replica.GetRole() == "leader" && statuses[nodeName].GetMembershipVersion() >= cluster.Regions[region].Version {
+				currentCounts[replica.GetGroup()] = int(replica.GetCurrentChildReplicaCount())
 			}
 		}
 	}
@@ -106,7 +126,7 @@ func FindUnmetCommitCondition(cluster *config.Cluster, region int, statuses map[
 		currentCount += count
 	}
 	if currentCount < totalCount {
-		return fmt.Sprintf("%d of %d new replicas of region %s have caught up", currentCount, totalCount, name)
+		return fmt.Sprintf("%d of %d new replicas of region %s have caught up", currentCount, totalCount, cluster.Regions[region].Name)
 	}
 	return ""
 }
@@ -190,7 +210,8 @@ func (o *Operator) waitForRegionSplit(ctx context.Context, region int) error {
 		if err := o.fetchConfigurations(ctx); err != nil || o.Cluster.GetSplitState(region) != config.SplitCommitted {
 			return "", err
 		}
-		return cmp.Or(FindUnmetCommitCondition(o.Cluster, region, o.FetchStatuses(ctx, region)), "the region is splitting"), nil
+		// Its links do not matter now, and are down while the other regions have split.
+		return cmp.Or(findLaggingChildren(o.Cluster, region, o.FetchStatuses(ctx, region)), "the region is splitting"), nil
 	})
 	if next := o.Cluster.NewRegionSuccessor(region); err == nil && next.BalanceLeaders(region) {
 		err = o.Apply(ctx, next)
