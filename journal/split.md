@@ -61,7 +61,7 @@ after the first node had the decision. Local payments of that second had a p99.9
 - **Memory is not halved.** Each half keeps the other's rows and index entries from before the split, inert. Keys are dense per shard, so dropping them needs a sparse table.
 - **A payment that waits for another region can take over 1 s.** Its borrow or barrier is volatile state of a term, and starts again once both regions have split.
 - A region is lost while a peer has a period from before its split only as a net change. Both halves then inherit the summary, and count its postings, so `restore` can fail its checks. The
-  command commits only while no shard lacks history, so it takes a partition right after the commit. No test covers it.
+  command commits only while no shard lacks history, so it takes a partition right after the commit. See [the bug](bugs/restore-counts-inherited-summary-twice.md).
 - A relay does not forward an inherited period that it has only as a net change. The receiver waits for the backfill.
 - The replicas of a child are not compared with the parent's by fingerprint until they have split.
 - A backup directory from before a split restores, but cannot be extended.

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
+	"woodhaven.example/escrowdb/internal/wire"
 )
 
 // startSplitWithInheritedGap splits three isolated regions, of which eu has a period of us only as a net change.
@@ -54,4 +57,45 @@ func TestRegionThatLacksInheritedHistorySplitsAgain(t *testing.T) {
 	r.resolveOutcomes()
 	r.finishRun()
 	r.waitForConvergence()
+}
+
+func TestRegionIsRestoredFromANetChangeOfBeforeASplit(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	r := startSplitWithInheritedGap(t)
+	r.client.waitForCalls()
+	for _, lost := range r.regions[regionUS].nodes {
+		lost.cutPower()
+	}
+	r.unblockLinks()
+	err := r.catchFailure(func() { r.restoreRegion(regionUS, nil) })
+	if err != nil {
+		require.ErrorContains(t, err, "differ from the net inflow")
+	}
+	knownbugs.ExpectFailure(t, "restore-counts-inherited-summary-twice", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestNetChangeOfBeforeASplitIsRelayed(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	r := startSplitWithInheritedGap(t)
+	r.client.waitForCalls()
+	readBalances := func(region int) (balances []string) {
+		for account := range r.getLastAccount() {
+			response := r.callNode(r.drawServer(region), &wire.Request{Operation: wire.Operation_GET_ACCOUNT, Account: r.traffic.workload.GetAccountID(account)})
+			require.Len(t, response.GetAccounts(), 1)
+			balances = append(balances, response.Accounts[0].Balance)
+		}
+		return balances
+	}
+	r.unblockLinks()
+	r.isolateRegion(regionUS)
+	r.runFor(convergenceLimit)
+	expected, relayed := readBalances(regionEU), readBalances(regionSA)
+	knownbugs.ExpectFailure(t, "inherited-summary-not-relayed", func(t require.TestingT) {
+		require.True(t, slices.Equal(expected, relayed), "the balances of eu and sa differ")
+	})
+	r.unblockLinks()
+	r.runFor(convergenceLimit)
+	require.Equal(t, readBalances(regionEU), readBalances(regionSA))
 }

@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
@@ -177,4 +178,44 @@ func TestSplitPausesPaymentsBriefly(t *testing.T) {
 			require.Less(t, maxLatency, 500*time.Millisecond)
 		})
 	}
+}
+
+func TestStoredPayeeTableOutlivesASplit(t *testing.T) {
+	t.Parallel()
+	spec, err := workload.Load("retail")
+	require.NoError(t, err)
+	run := startScriptedRun(t, Options{
+		Seed: 1, Workload: spec, AccountCount: 300, Rate: 200, RegionCount: 2, NodeCount: 3, ShardCount: 1, SplitsShards: true,
+	}, storeEveryPayee)
+	split, nodes := run.operator.split, run.regions[regionUS].nodes
+	added := nodes[len(nodes)-1]
+	split.addNodes()
+	split.startSplit(0)
+	split.waitUntilFinished()
+	run.runFor(5 * time.Second)
+	require.Positive(t, added.process.host.GetCounters()["payee_table_writes"])
+	added.cutPower()
+	added.startProcess()
+	run.loadStart = run.now
+	run.runLoad(time.Second)
+	require.EqualValues(t, 1, added.process.host.GetCounters()["payee_table_loads"])
+	run.finishRun()
+}
+
+func TestSplitHalvesTheAccountsOfAReplica(t *testing.T) {
+	t.Parallel()
+	const accountCount = 300
+	spec, err := workload.Load("retail")
+	require.NoError(t, err)
+	run := startScriptedRun(t, Options{
+		Seed: 1, Workload: spec, AccountCount: accountCount, RegionCount: 2, NodeCount: 3, ShardCount: 1, SplitsShards: true,
+	}, func(*scenario) {})
+	split := run.operator.split
+	split.addNodes()
+	split.startSplit(0)
+	split.waitUntilFinished()
+	run.runFor(5 * time.Second)
+	replica := run.regions[regionUS].servers[0].getStatus().GetReplicas()[0]
+	require.Positive(t, replica.GetAccountCount())
+	knownbugs.ExpectFailure(t, "split-keeps-foreign-rows", func(t require.TestingT) { require.Less(t, int(replica.GetAccountCount()), accountCount*2/3) })
 }

@@ -78,8 +78,16 @@ func (f *fetcher) replaceTable() {
 // adoptTable replaces the empty table. startKeys is from listStartKeys.
 func (f *fetcher) adoptTable(table *Table, startKeys []uint32, clock uint64) {
 	f.table = table
-	for shard := range f.cursors {
-		startKeys = startKeys[copy(f.cursors[shard].startKeys, startKeys):]
+	// The table may have been stored at another shard count. A cursor then takes the lowest keys of the stored ancestor or descendants.
+	stored := slices.Collect(slices.Chunk(startKeys, len(f.cursors[0].startKeys)))
+	for shard, progress := range f.cursors {
+		for relative := shard % len(stored); relative < len(stored); relative += len(f.cursors) {
+			for owner, key := range stored[relative] {
+				if relative < len(f.cursors) || key < progress.startKeys[owner] {
+					progress.startKeys[owner] = key
+				}
+			}
+		}
 	}
 	f.observeClock(clock)
 }

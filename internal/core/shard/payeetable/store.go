@@ -59,10 +59,11 @@ type tableWrite struct {
 	isScheduled bool
 }
 
-// formatIdentity differs between any two states of a node in which a key may name different accounts. A restore reuses the keys of lost openings.
+// formatIdentity differs between any two states of a node in which a key may name different accounts. A restore reuses the keys of lost openings,
+// and a split changes none.
 func formatIdentity(topology *turn.Topology) string {
 	restoreVersion := topology.Cluster.Regions[topology.Region].Restore.Version
-	return fmt.Sprintf("%s %d %d %d %d", topology.Cluster.ID, topology.Region, topology.RegionCount, topology.ShardCount, restoreVersion)
+	return fmt.Sprintf("%s %d %d %d %d", topology.Cluster.ID, topology.Region, topology.RegionCount, topology.InitialShardCount, restoreVersion)
 }
 
 // runOnLane passes the error of work to done, instead of stopping the node.
