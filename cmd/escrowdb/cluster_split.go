@@ -38,7 +38,7 @@ func newSplitShardsCommand() *cobra.Command {
 		}
 		return nil
 	})
-	command.Flags().IntVar(&targetCount, "shards", 0, "the `count` after the split, twice the present one; needed unless the nodes have been doubled")
+	command.Flags().IntVar(&targetCount, "shards", 0, "the `count` after the split, twice the present one; needed if few nodes are without replicas")
 	command.Flags().BoolVar(&skipsCommit, "prepare-only", false, "stop before the commit, once the new replicas have caught up")
 	command.Flags().BoolVar(&aborts, "abort", false, "delete the new replicas of a split that is not committed")
 	command.MarkFlagsMutuallyExclusive("abort", "prepare-only")

@@ -15,8 +15,8 @@ import (
 )
 
 // SelectSplitTarget returns the shard count that a split without an explicit one leads to: that of a pending split, or else twice the present
-// one. The latter needs an idle node for each node with shards, so that repeating a command whose split has ended meanwhile does not split
-// again on a region's spares.
+// one. The latter needs more idle nodes than a region keeps as spares, so that repeating a command whose split has ended meanwhile does not
+// split again. It needs only half as many as have shards, since the coordinator may have moved a slow node's replicas to added ones.
 func SelectSplitTarget(cluster *config.Cluster) (int, error) {
 	isPending := false
 	for region := range cluster.Regions {
@@ -26,8 +26,8 @@ func SelectSplitTarget(cluster *config.Cluster) (int, error) {
 		isPending = isPending || cluster.HasChildGroups(region)
 	}
 	for index, region := range cluster.Regions {
-		if idleCount, shardNodeCount := countNodesByUse(cluster, index); idleCount < shardNodeCount && !isPending {
-			return 0, fmt.Errorf("the cluster has %d shards and no pending split, and region %s has %d nodes without replicas, expected as many as the %d "+
+		if idleCount, shardNodeCount := countNodesByUse(cluster, index); 2*idleCount < shardNodeCount && !isPending {
+			return 0, fmt.Errorf("the cluster has %d shards and no pending split, and region %s has %d nodes without replicas, expected at least half of the %d "+
 				"that have shards; add nodes with `escrowdb cluster add --no-rebalance`, or pass --shards %d to split on the present ones",
 				cluster.ShardCount, region.Name, idleCount, shardNodeCount, 2*cluster.ShardCount)
 		}
