@@ -54,6 +54,7 @@ after the first node had the decision. Local payments of that second had a p99.9
 - The other half's rows miss its new postings, so their shares can be negative. Images rejected that, and a rebuild took their grants for those of a replaced region.
 - A restore ranked an empty replica, with term 0, as a backup. A child that was lost before its first entry showed that.
 - The added nodes are spares until the children are placed. In a rehearsal, the coordinator was moving a slow node's replica to one, and the command failed. It now waits for such a move.
+- A child counted as ready only once it had summed what a cut-off peer lacks. That sum could wait for an opening from a region that had already split, so the last region never did (`--split-shards --seed 244` at the time).
 - While two regions have different counts, they drop each other's messages, and a request was repeated only after 450 or 700 ms. A leader now repeats them at a peer's first status.
 
 ## What is missing

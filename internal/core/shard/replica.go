@@ -176,7 +176,7 @@ func (s *Replica) Tick() {
 	}
 	s.group.ChildNodes = s.listChildNodes()
 	s.group.SetStallExpected(s.sums.IsBusyWithNetChanges())
-	s.group.SetWarmingUp(s.sums.IsRebuilding() || s.services.Directory.IsFilling() || s.split.isAttached && (!s.IsReadyToLead() || !s.CanApply()))
+	s.group.SetWarmingUp(s.isWarmingUp())
 	if s.leader != nil {
 		s.leader.handleTick()
 	}

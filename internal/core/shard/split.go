@@ -51,6 +51,14 @@ func (s *Replica) ObserveShardCount() {
 	}
 }
 
+// isWarmingUp ignores the sums of an attached replica, which the split discards. They may wait for an opening from a region that has already split.
+func (s *Replica) isWarmingUp() bool {
+	if s.split.isAttached {
+		return s.services.Directory.IsFilling() || !s.IsReadyToLead() || !s.CanApply()
+	}
+	return s.services.Directory.IsFilling() || s.sums.IsRebuilding()
+}
+
 // listChildNodes returns the nodes of the child that the next split of this state creates, if it is placed.
 func (s *Replica) listChildNodes() []config.NodeID {
 	if child := s.shard + s.CountShards(); s.shard < s.CountShards() && s.turn.IsShardGroup(child) {
