@@ -48,6 +48,8 @@ On real processes, `TestSplitShardsUnderLoad` goes from 4 to 8 to 16 shards in t
 One dev cluster had two regions 80 ms apart, with six nodes each on four cores in all, and 100,000 accounts under `retail` at 2,000/s. The command took 3.7 s, and the last replica split 0.24 s
 after the first node had the decision. Local payments of that second had a p99.9 of 334 ms, and the slowest of all took 1,350 ms.
 
+About 220 seeds ran with `--split-shards` under all faults, not 10,000. Such a seed has twice the nodes and shards, and takes about four times the CPU time, and up to 3.5 GB.
+
 ## What failed
 
 - A cached rewind of the audit survived the split, and so did an overdue hold of the other half, which the leader then tried to void forever.
