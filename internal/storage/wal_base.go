@@ -26,13 +26,14 @@ func (p recordPosition) isBefore(other recordPosition) bool {
 
 // BeginBase selects the position for the next FinishBase of key.
 func (w *WAL) BeginBase(key uint32) {
-	if w.layout == taggedLayout {
+	// Only an earlier record of key keeps the frames from that position on.
+	if _, hasRecord := w.bases[key]; hasRecord && w.layout == taggedLayout {
 		w.basePositions[key] = recordPosition{w.getPendingSequence(), len(w.pending)}
 	}
 }
 
 // FinishBase appends a base record that supersedes only the records of key before BeginBase. It appends nothing and returns false if
-// key has had another base record since, or EnableSectorTags had not been called then.
+// key had no record then or has had another base record since, or if EnableSectorTags had not been called then.
 func (w *WAL) FinishBase(key uint32, record []byte) bool {
 	position, found := w.basePositions[key]
 	if found {

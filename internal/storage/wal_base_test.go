@@ -28,7 +28,9 @@ func TestDeferredBaseTakesEffectAtItsBeginning(t *testing.T) {
 				switch index, isBegun := beginIndexes[record.key]; random.IntN(5) {
 				case 0:
 					f.BeginBase(record.key)
-					beginIndexes[record.key] = len(history)
+					if slices.ContainsFunc(history, func(earlier walRecord) bool { return earlier.key == record.key }) {
+						beginIndexes[record.key] = len(history)
+					}
 				case 1:
 					require.Equal(t, isBegun, f.FinishBase(record.key, record.data))
 					if isBegun {
@@ -54,6 +56,7 @@ func TestDeferredBaseTakesEffectAtItsBeginning(t *testing.T) {
 
 func TestDeferredBaseNeedsSectorTags(t *testing.T) {
 	f := newUpgradingWALFixture(t, 1)
+	f.commitRecord(1, true, []byte("old base"))
 	f.BeginBase(1)
 	f.EnableSectorTags()
 	require.False(t, f.FinishBase(1, []byte("base")))
@@ -73,4 +76,18 @@ func TestSalvageWALKeepsRecordsFromDeferredBaseUpToLostFrame(t *testing.T) {
 	records, err := storage.SalvageWAL(f.fs)
 	require.NoError(t, err)
 	require.Equal(t, map[uint32][][]byte{1: {[]byte("new base"), []byte("before the lost frame")}}, records)
+}
+
+// A new replica can start a checkpoint before its first record, while nothing keeps the frames from being recycled.
+func TestDeferredBaseOfAKeyWithoutRecordsNeedsNoRecycledFrame(t *testing.T) {
+	f := newWALFixture(t)
+	f.BeginBase(1)
+	for range 200 {
+		f.commitRecord(2, true, make([]byte, blockSize))
+	}
+	if !f.FinishBase(1, []byte("base")) {
+		f.Append(1, true, []byte("base"))
+	}
+	f.commitRecord(1, false, []byte("later"))
+	require.Equal(t, [][]byte{[]byte("base"), []byte("later")}, f.reopenWAL()[1])
 }
