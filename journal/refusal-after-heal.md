@@ -52,6 +52,9 @@ While a peer is silent, a leader's node probes two of its nodes every 80 ms. A d
 wait of 1.5 s, but is no answer: a node with a revoked certificate echoes too. Each node probes every region once at its start, and uses the short wait only for those that have echoed. So blocked UDP
 and an earlier release cost time, and cause no wrong refusal.
 
+That one probe did not cover UDP that becomes blocked later. The region then counted as silent for good, which kept the short wait and stopped the search for relays around a broken link.
+Traffic on a connection now starts a round every 10 s, and unanswered probes are no evidence once traffic has arrived 15 s after the last echo.
+
 The first design forgot a heal through a third region, which takes about 1 s to become a route. So each status lists the regions that its sender's probes find silent, and the short wait needs that from every peer that is heard.
 The 0.5 s are what this report takes at round trips of 250 ms.
 

@@ -24,6 +24,9 @@ const (
 	presenceDemandTimeout = 1500 * time.Millisecond
 	// calibrationInterval is the time between two rounds while a region has never echoed, because UDP may be blocked.
 	calibrationInterval = 2 * time.Second
+	// UDP may also become blocked later. So traffic on a connection starts a round once the last echo is recalibrationAge old, and
+	// unanswered probes are no evidence after traffic that has arrived calibrationLifetime after that echo.
+	recalibrationAge, calibrationLifetime = 10 * time.Second, 15 * time.Second
 	// echoMargin is added to an eighth more than the round trip, before a probe counts as unanswered.
 	echoMargin = 10 * time.Millisecond
 )
@@ -39,7 +42,9 @@ type presenceProber struct {
 type regionPresence struct {
 	// roundTrip is 0 until the first echo.
 	roundTrip, echoTime, demandTime time.Duration
-	isProbing                       bool
+	// trafficTime is when a connection last received from the region, and calibrationTime when that last started a round.
+	trafficTime, calibrationTime time.Duration
+	isProbing                    bool
 	// roundTimes holds the send times of the last presenceDemandTimeout, oldest first.
 	roundTimes []time.Duration
 }
@@ -47,16 +52,35 @@ type regionPresence struct {
 func (t *Transport) startPresenceProber() {
 	t.presence.startTime = time.Now()
 	_, _ = rand.Read(t.presence.secret[:])
+	t.presence.mutex.Lock()
+	defer t.presence.mutex.Unlock()
 	for region := range t.getCluster().Regions {
 		if region != t.options.Node.Region() && t.getCluster().GetNodeOrTombstone(t.options.Node).CanHostReplicas() {
-			t.presence.regions[region].isProbing = true
-			go t.probeRegion(region)
+			t.startProbingLocked(region)
 		}
 	}
 }
 
+func (t *Transport) startProbingLocked(region int) {
+	if state := &t.presence.regions[region]; !state.isProbing {
+		state.isProbing = true
+		go t.probeRegion(region)
+	}
+}
+
+// observeRegionTraffic is called at each maintenance tick before which a connection to region has received data.
+func (t *Transport) observeRegionTraffic(region int) {
+	t.presence.mutex.Lock()
+	defer t.presence.mutex.Unlock()
+	state, now := &t.presence.regions[region], time.Since(t.presence.startTime)
+	if state.trafficTime = now; state.roundTrip > 0 && now-state.echoTime >= recalibrationAge && now-state.calibrationTime >= calibrationInterval {
+		state.calibrationTime = now
+		t.startProbingLocked(region)
+	}
+}
+
 // GetProbeSilence reports whether the probes to region show that it was unreachable at the time age ago, and has not answered since. It
-// is false if region has never echoed a probe. The probes run for as long as the calls continue.
+// is false if UDP to region may be blocked. The probes run for as long as the calls continue.
 func (t *Transport) GetProbeSilence(region int) (age time.Duration, isSilent bool) {
 	if t.prober.socket == nil {
 		return 0, false
@@ -64,16 +88,15 @@ func (t *Transport) GetProbeSilence(region int) (age time.Duration, isSilent boo
 	t.presence.mutex.Lock()
 	defer t.presence.mutex.Unlock()
 	state, now := &t.presence.regions[region], time.Since(t.presence.startTime)
-	if state.demandTime = now; !state.isProbing {
-		state.isProbing = true
-		go t.probeRegion(region)
-	}
+	state.demandTime = now
+	t.startProbingLocked(region)
 	return state.getSilence(now)
 }
 
 func (r *regionPresence) getSilence(now time.Duration) (age time.Duration, isSilent bool) {
 	unansweredCount, _ := slices.BinarySearch(r.roundTimes, now-r.roundTrip-r.roundTrip/8-echoMargin)
-	if r.roundTrip == 0 || now-r.echoTime < presenceDemandTimeout || unansweredCount < presenceRoundCount {
+	mayBeBlocked := r.roundTrip == 0 || r.trafficTime-r.echoTime >= calibrationLifetime
+	if mayBeBlocked || now-r.echoTime < presenceDemandTimeout || unansweredCount < presenceRoundCount {
 		return 0, false
 	}
 	return now - r.roundTimes[unansweredCount-presenceRoundCount], true
@@ -82,7 +105,9 @@ func (r *regionPresence) getSilence(now time.Duration) (age time.Duration, isSil
 // probeRegion sends rounds until region has echoed once, and nothing demands them.
 func (t *Transport) probeRegion(region int) {
 	addresses := map[string]*net.UDPAddr{}
-	for nodeIndex := t.options.Node.Index(); t.context.Err() == nil; {
+	// A recalibration has only one round, so consecutive ones start at different nodes.
+	firstIndex := t.options.Node.Index() + presenceTargetCount*int(time.Since(t.presence.startTime)/calibrationInterval)
+	for nodeIndex := firstIndex; t.context.Err() == nil; {
 		cluster, sentCount := t.getCluster(), 0
 		nodes := cluster.Regions[region].Nodes
 		for end := nodeIndex + len(nodes); nodeIndex < end && sentCount < presenceTargetCount; nodeIndex++ {

@@ -231,7 +231,11 @@ func (t *Transport) maintainConnections() {
 		cluster := t.getCluster()
 		idleScale := cluster.Regions[region].GetIdleScale()
 		for _, connection := range t.listConnections() {
-			if peer := connection.link.peer; peer.Region() != region || (tickCount+peer.Index())%idleScale == 0 {
+			peer := connection.link.peer
+			if peer.Region() != region && !connection.isStandby() && connection.socket.received.Load() {
+				t.observeRegionTraffic(peer.Region())
+			}
+			if peer.Region() != region || (tickCount+peer.Index())%idleScale == 0 {
 				connection.checkLiveness(peer.Region() == region && idleScale > 1 || cluster.IsGateway(peer) || cluster.IsGateway(t.options.Node))
 			}
 		}
