@@ -32,6 +32,7 @@ func TestLeadersOfManyShardsStayOnTimeDuringACPUSteal(t *testing.T) {
 	result := Run(options)
 	require.NoError(t, result.Err)
 	require.Less(t, result.Usage.MedianShardLeader.Messages, 2*result.Usage.MedianFollower.Messages+300, "a leader has little more than its Raft messages")
+	require.Less(t, result.Usage.MedianShardLeader.Messages, 1150.0)
 	require.Greater(t, result.Metrics.OnTimeShare, 0.97)
 }
 

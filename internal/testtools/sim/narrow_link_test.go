@@ -8,6 +8,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
@@ -87,4 +88,23 @@ func TestShortStallIsNoNarrowLink(t *testing.T) {
 		r.runLoad(550 * time.Millisecond)
 	}
 	require.Zero(t, r.sumCounter("narrow_link_bypasses")+r.sumCounter("narrow_link_drains"))
+}
+
+// Both links from us are narrow, so nothing can relay its stream. The borrows are between the other two regions.
+func TestNarrowLinksWithoutARelayDelayNoOtherBorrow(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
+	r := startNarrowLink(t, 3)
+	secondLink := r.limitBandwidth(r.regions[regionUS], r.regions[regionEU], 1.3*narrowLinkRate)
+	r.runLoad(3 * time.Second)
+	account := r.getLastAccount()
+	r.measureWorstLag(5*time.Second, func() {
+		r.sendPayment(pb.PaymentKind_withdrawal, account, regionSA, 1000)
+		account--
+	})
+	secondLink.removeLimit()
+	r.network.links[r.regions[regionUS].nodes[0].index][r.regions[regionSA].nodes[0].index].bottleneck.removeLimit()
+	r.runLoad(2 * time.Second)
+	r.finishRun()
+	require.Equal(t, len(r.samples), r.countClass(checker.ClassConfirmed))
+	knownbugs.ExpectFailure(t, "narrow-links-delay-other-borrows", func(t require.TestingT) { require.Less(t, r.getMaxLatency(), time.Second) })
 }
