@@ -79,8 +79,15 @@ and only if the hold or the isolation came within that second. A scenario with t
 
 With only clock faults, kills, long partitions and restores, 6 of the first 223 seeds then ended with a capture or adjustment that had no final answer in the isolated region.
 Four were a defect. A leader without an agreed time allows for the least lag of its dates behind the wall clock, and that lag was negative while the clock was behind. Once the clock
-was corrected, every hold of that leader counted as overdue until the heal, also a new one. The lag is now at least 0. In one seed the region's own clock was ahead, which the
-simulated operator now corrects. In the last, a hold of 2 s stays overdue for over 30 s after a restart in isolation. The guarantee allows that, but the workload cannot wait for the heal, so the seed still fails.
+was corrected, every hold of that leader counted as overdue until the heal, also a new one. The lag is now at least 0. In one seed the region's own clock was ahead, and in the last
+a hold of 2 s stayed overdue for over 30 s after a restart in isolation. The guarantee allows both, but the workload cannot wait for the heal.
+
+The simulated operator first corrected a clock that was ahead, which left the last seed failing. A review by a model that had not written these changes found two gaps:
+
+| Gap | Now |
+| --- | --- |
+| The correction accepted the error for any hold, overdue or not, and counted as a repair, which excuses late expiries. | The run fails unless a clock of the region has reached the hold's deadline. The client then voids the hold, and the clocks stay wrong. |
+| After a repair, a hold without a `hold_deadline` was allowed never to expire. | It may be late by the cluster's age at the end of the replay, which bounds the restore's postponement. |
 
 ## The rules at b49466a
 

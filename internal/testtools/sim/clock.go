@@ -140,9 +140,8 @@ func (s *simulation) resolveOverdueHold(response *wire.Response) {
 	}
 	holdID := strings.Split(response.GetMessage(), `"`)[1]
 	owner, hold := s.getOwner(holdID), s.clockMonitor.writes[holdID]
-	fastest := slices.MaxFunc(s.regions[owner].nodes, func(a, b *node) int { return cmp.Compare(a.clockOffset, b.clockOffset) })
-	if remaining := hold.deadline - s.now - fastest.clockOffset; len(hold.extensionIDs) == 0 && hold.deadline > 0 && remaining > maxTimeError {
-		failRun("%s, although no clock of its region is within %v of its deadline", response.GetMessage(), remaining)
+	if len(hold.extensionIDs) == 0 && hold.deadline > 0 {
+		s.checkOverdue(hold.deadline, s.getMaxClockOffset(owner), response.GetMessage())
 	}
 	index := slices.IndexFunc(s.client.payments, func(sent *payment) bool { return sent.ID == holdID })
 	if index < 0 {
@@ -153,6 +152,17 @@ func (s *simulation) resolveOverdueHold(response *wire.Response) {
 	recorded := s.client.payments[index]
 	void := s.client.recordPayment(recorded.NewFollowUp(recorded.index, pb.PaymentKind_hold_void, s.mintOrderedID(owner), 0))
 	s.client.sendPayment(void, owner, server.DefaultTimeout, func(checker.Outcome) {})
+}
+
+func (s *simulation) getMaxClockOffset(region int) time.Duration {
+	return slices.MaxFunc(s.regions[region].nodes, func(a, b *node) int { return cmp.Compare(a.clockOffset, b.clockOffset) }).clockOffset
+}
+
+// checkOverdue fails the run with message unless a clock with clockOffset has reached deadline.
+func (s *simulation) checkOverdue(deadline, clockOffset time.Duration, message string) {
+	if remaining := deadline - s.now - clockOffset; remaining > maxTimeError {
+		failRun("%s, although no clock of its region is within %v of its deadline", message, remaining)
+	}
 }
 
 // repairClocks acts as the operator of a restore, which follows the verification, and whose workload needs the outcome of each capture. It leaves

@@ -35,8 +35,8 @@ type regionLoss struct {
 	// lossTime is when the region's nodes stopped. restartTime is 0, or when they restarted in isolation, so that their
 	// timestamps may lag.
 	lossTime, restartTime time.Duration
-	// isolationTime is when the region's links were cut.
-	isolationTime time.Duration
+	// isolationTime is when the region's links were cut, and replayTime when the first replay ended.
+	isolationTime, replayTime time.Duration
 	// resumeTimestamp is where the clocks of the restored shards start.
 	resumeTimestamp uint64
 	// pendingCreditID is the last write, if every shard was salvaged at the instant of its confirmation.
@@ -86,6 +86,7 @@ func (s *simulation) runRegionLoss(variant lossVariant) {
 	l.checkLostToken()
 	l.checkWholeTransactions()
 	l.replayRecord()
+	l.replayTime = s.now
 	s.openRegion(l.region)
 	l.checkHoldTotals()
 	l.checkCaptures()
@@ -147,6 +148,8 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 			l.changeIsolation(1)
 			if l.isolationTime = s.now; l.variant == lossWithoutAgreedTime {
 				s.repairClocks(l.region)
+			} else if l.variant == lossWithClocksAhead {
+				l.restartWithClocksAhead()
 			} else if random.drawChance(0.25) {
 				l.restartRegion()
 			}
@@ -211,19 +214,6 @@ func (l *regionLoss) salvageShard(archive *backup.Archive, shard int) {
 	}
 }
 
-// repairIsolatedClocks acts as the operator if result is the error of an overdue hold. An isolated region whose clock is ahead returns that
-// until it is corrected itself, however right the other regions are.
-func (l *regionLoss) repairIsolatedClocks(result *pb.Result) {
-	if l.isolationTime == 0 || l.lossTime != 0 || !strings.Contains(result.GetError().GetMessage(), noAgreedTimeText) {
-		return
-	}
-	for _, target := range l.s.regions[l.region].nodes {
-		if target.clockOffset > 0 {
-			target.clockOffset, l.s.clockMonitor.repairTime = 0, l.s.now
-		}
-	}
-}
-
 // executeWrites retries writes until none has a retryable error.
 func (l *regionLoss) executeWrites(region int, writes []*replayedWrite) []*pb.Result {
 	var operations []*pb.Operation
@@ -231,12 +221,13 @@ func (l *regionLoss) executeWrites(region int, writes []*replayedWrite) []*pb.Re
 		operations = append(operations, write.operation)
 	}
 	for deadline := l.s.now + recoveryTimeout; ; l.s.runFor(statusPollInterval) {
+		clockOffset := l.s.getMaxClockOffset(l.region) // A response may cause a repair of the clocks.
 		results := blockingCluster{l.s}.Execute(region, operations)
 		index := slices.IndexFunc(results, func(result *pb.Result) bool { return checker.ParseResult(result) == checker.Unknown })
 		if index < 0 {
 			return results
 		}
-		l.repairIsolatedClocks(results[index])
+		l.voidOverdueHold(writes[index].hold, results[index], clockOffset)
 		if l.s.now > deadline {
 			failRun("{%v} has no final answer after %v: {%v}", operations[index], recoveryTimeout, results[index])
 		}

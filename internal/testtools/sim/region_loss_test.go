@@ -13,8 +13,12 @@ import (
 
 // runRegionLossAlone runs only the last phase of the restore fault, on a small cluster.
 func (s *simulation) runRegionLossAlone(variant lossVariant) {
+	regionCount := 2
+	if variant == lossWithClocksAhead {
+		regionCount = 3 // A majority stays right, so the simulated operator repairs no clock.
+	}
 	s.scenario = drawScenario(s.random, s.options)
-	for len(s.scenario.topology.Regions) != 2 || s.scenario.cluster.ShardCount < 2 {
+	for len(s.scenario.topology.Regions) != regionCount || s.scenario.cluster.ShardCount < 2 {
 		s.scenario = drawScenario(s.random, s.options)
 	}
 	s.startCluster()
@@ -64,4 +68,16 @@ func TestRestoreAfterClockRepairDuringIsolation(t *testing.T) {
 	s := newSimulation(Options{Seed: 6})
 	require.NoError(t, s.catchFailure(func() { s.runRegionLossAlone(lossWithoutAgreedTime) }))
 	require.Positive(t, s.counters["sim_restore_late_expiries"])
+}
+
+// A region that restarts in isolation decides no capture of an overdue hold before the heal. A void decides it, and the restore keeps both outcomes.
+func TestRestoreAfterVoidOfOverdueHoldInIsolation(t *testing.T) {
+	t.Parallel()
+	var voidCount uint64
+	for seed := uint64(2); seed <= 20 && voidCount == 0; seed++ {
+		s := newSimulation(Options{Seed: seed})
+		require.NoError(t, s.catchFailure(func() { s.runRegionLossAlone(lossWithClocksAhead) }), "seed %d", seed)
+		voidCount = s.counters["sim_restore_overdue_holds_voided"]
+	}
+	require.Positive(t, voidCount)
 }

@@ -23,6 +23,8 @@ const (
 	lossOfDeposedLeader lossVariant = "deposed_leader"
 	// lossWithoutAgreedTime restarts the region while the others have wrong clocks, and repairs those once it is isolated.
 	lossWithoutAgreedTime lossVariant = "without_agreed_time"
+	// lossWithClocksAhead restarts the isolated region with clocks by which all its holds are overdue.
+	lossWithClocksAhead lossVariant = "clocks_ahead"
 	// lossTwice loses the region again, before or just after its replay.
 	lossTwice lossVariant = "twice"
 	// lossTwiceWithOldBackup is lossTwice, and only the second restore gets the salvaged streams, which the first has discarded.
@@ -116,4 +118,12 @@ func (l *regionLoss) restartWithoutAgreedTime() {
 	}
 	l.s.runFor(2 * time.Second)
 	l.s.waitUntilRecovered()
+}
+
+func (l *regionLoss) restartWithClocksAhead() {
+	for _, target := range l.s.regions[l.region].nodes {
+		target.clockOffset = 2 * time.Hour
+		l.s.clockMonitor.steppedNodes = append(l.s.clockMonitor.steppedNodes, target)
+	}
+	l.restartRegion()
 }

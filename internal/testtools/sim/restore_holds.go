@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -113,6 +114,21 @@ func (l *regionLoss) sendLateHolds(probability float64) {
 			failRun("{%v} followed its void, and returned {%v}", hold.operation, hold.answer)
 		}
 	}
+}
+
+// voidOverdueHold takes the retryable result of a write that follows hold. An isolated region without an agreed time decides no capture or adjustment of
+// a hold that is overdue by its clock, so the client voids the hold. The run fails if the hold is not overdue at clockOffset.
+func (l *regionLoss) voidOverdueHold(hold *replayedWrite, result *pb.Result, clockOffset time.Duration) {
+	message := result.GetError().GetMessage()
+	if l.isolationTime == 0 || l.lossTime != 0 || !strings.Contains(message, noAgreedTimeText) {
+		return
+	}
+	deadline := time.Unix(0, int64(hold.getDeadlineWrite().answer.Timestamp)).Sub(epoch) + hold.getHoldTimeout()
+	l.s.checkOverdue(deadline, clockOffset, message)
+	l.s.counters["sim_restore_overdue_holds_voided"]++
+	void := l.newWrite(hold.accountID)
+	void.setVoid(hold, false)
+	l.runWrites([]*replayedWrite{void})
 }
 
 // checkHoldTotals requires the total and the captured amount of each hold that is open in a run without the loss.

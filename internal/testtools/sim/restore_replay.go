@@ -237,17 +237,23 @@ func (l *regionLoss) precedesAgreedTime(answerTime time.Duration) bool {
 }
 
 // getAllowedDelay returns how late docs/guarantees.md#clocks lets hold expire. That is the lead of its date, if a majority of wrong
-// clocks has caused one, and has no bound while the region reaches no right majority.
+// clocks has caused one, and has no bound while no majority is right. A restore postpones a hold without a hold_deadline by the age
+// of the oldest such hold, which is at most that of the cluster.
 func (l *regionLoss) getAllowedDelay(hold *replayedWrite) time.Duration {
-	switch s, dated := l.s, hold.getDeadlineWrite(); {
+	s, dated := l.s, hold.getDeadlineWrite()
+	var lead time.Duration
+	if len(s.listWrongRegions()) > len(s.regions)/2 {
+		lead = max(0, time.Unix(0, int64(dated.answer.Timestamp)).Sub(epoch)-dated.answerTime)
+	}
+	switch {
 	case l.isOverdueAtRestore(hold):
 		return 0
-	case !s.hasRightClockMajority() || dated.answer.HoldDeadline == nil && l.precedesAgreedTime(dated.answerTime):
+	case !s.hasRightClockMajority():
 		return unboundedDelay
-	case len(s.listWrongRegions()) > len(s.regions)/2:
-		return max(0, time.Unix(0, int64(dated.answer.Timestamp)).Sub(epoch)-dated.answerTime)
+	case dated.answer.HoldDeadline == nil && l.precedesAgreedTime(dated.answerTime):
+		return lead + max(l.replayTime, time.Unix(0, int64(l.resumeTimestamp)).Sub(epoch))
 	default:
-		return 0
+		return lead
 	}
 }
 
