@@ -91,6 +91,8 @@ func selectBugs(t *testing.T) []plantedBug {
 
 func TestSimulatorCatchesBug(t *testing.T) {
 	unmodified, cores := buildSimulator(t, nil), make(corePool, runtime.GOMAXPROCS(0))
+	// unmodifiedRuns has one run for each seed and arguments, since the first seeds catch many bugs.
+	var unmodifiedRuns sync.Map
 	for _, bug := range selectBugs(t) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
@@ -100,11 +102,18 @@ func TestSimulatorCatchesBug(t *testing.T) {
 			}
 			seed, message := cores.findFailure(t, buildSimulator(t, applySubstitutions(t, bug)), arguments)
 			t.Logf("%s: %.200s", bug.name, message)
-			output, err := runSeed(t.Context(), unmodified, arguments, seed)
+			runUnmodified, _ := unmodifiedRuns.LoadOrStore(fmt.Sprint(seed, arguments), sync.OnceValues(func() (string, error) {
+				cores <- struct{}{}
+				defer func() { <-cores }()
+				return runSeed(t.Context(), unmodified, arguments, seed)
+			}))
+			output, err := runUnmodified.(func() (string, error))()
 			require.NoError(t, err, "seed %d fails without the bug too:\n%s", seed, output)
 		})
 	}
 }
+
+const scenarioTestPattern = "^(TestScenarios|TestDecider.*|TestDurableTransferSurvives.*|TestOverwrittenAttempt.*|TestFirstTokenOfAReleasedHold.*|TestLeadersLeaveASilentHub.*|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestShardCommitsWithin.*|TestDeferralEnds.*|TestWithdrawal(s|Selects).*|TestDebitsOfADryPayer.*|TestMostDebitsOfAnOverdrawn.*|TestPayrollDelays.*|TestOverdueHoldsBehind.*|TestClientsWithoutABacklog.*|TestStallsDoNotShrink.*|TestCatchUp(Is|Outruns).*|TestOlderDebitKeeps.*|TestFailoverRegionServes.*|TestLossOfAZone.*)$"
 
 func TestScenarioCatchesBug(t *testing.T) {
 	if testing.Short() {
@@ -113,10 +122,21 @@ func TestScenarioCatchesBug(t *testing.T) {
 	for _, bug := range scenarioBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			output, _ := exec.Command("go", "test", "-overlay", writeOverlay(t, applySubstitutions(t, bug)), "-vet=off", "-failfast",
-				"-run", "^(TestScenarios|TestDecider.*|TestDurableTransferSurvives.*|TestOverwrittenAttempt.*|TestFirstTokenOfAReleasedHold.*|TestLeadersLeaveASilentHub.*|TestSessionReadsMove.*|TestPagesOfHolds.*|TestRequestsThatOvertakeACredit|TestOverloadOfAllLeadersMovesNone|TestEquallySlow.*|TestShardCommitsWithin.*|TestDeferralEnds.*|TestWithdrawal(s|Selects).*|TestDebitsOfADryPayer.*|TestMostDebitsOfAnOverdrawn.*|TestPayrollDelays.*|TestOverdueHoldsBehind.*|TestClientsWithoutABacklog.*|TestStallsDoNotShrink.*|TestCatchUp(Is|Outruns).*|TestOlderDebitKeeps.*|TestFailoverRegionServes.*|TestLossOfAZone.*)$",
-				"../../core/shard/...", "../../core/hub", "../../core/lateness", "../../core/raftgroup", "../../core/recreation", "../../core/withdrawal", "../sim").CombinedOutput()
-			require.Contains(t, string(output), "--- FAIL: ")
+			overlayPath := writeOverlay(t, applySubstitutions(t, bug))
+			var output []byte
+			// The simulator's tests take the longest, so they run only if the others pass.
+			for _, packages := range [][]string{
+				{"../../core/shard/...", "../../core/hub", "../../core/lateness", "../../core/raftgroup", "../../core/recreation", "../../core/withdrawal"},
+				{"../sim"},
+			} {
+				arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-failfast", "-timeout", "30m", "-run", scenarioTestPattern}
+				if output, _ = exec.Command("go", append(arguments, packages...)...).CombinedOutput(); strings.Contains(string(output), "--- FAIL: ") {
+					break
+				}
+			}
+			_, failure, hasFailed := strings.Cut(string(output), "--- FAIL: ")
+			require.True(t, hasFailed, "no test caught the bug:\n%s", output)
+			t.Logf("%s: %s", bug.name, strings.Fields(failure)[0])
 		})
 	}
 }
