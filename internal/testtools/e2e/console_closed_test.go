@@ -16,9 +16,9 @@ func TestConsoleShowsAClosedRegion(t *testing.T) {
 	b.waitForText("#health.bad", "^Closed after a restore in eu$")
 	b.waitForText(`[data-region="eu"] text:last-of-type`, "^Closed$")
 	b.waitForText(getRegionCell("eu", "state"), "^Closed after a restore$")
-	b.waitForText(getRegionCell("us", "state"), "^Ready$")
+	b.waitForText(getRegionCell("us", "state"), readyPattern)
 	b.saveScreenshot("console")
 	cluster.requireSuccess(t, "open", "eu", "--accept-data-loss")
-	b.waitForText("#health", "^Healthy$")
+	b.waitForText("#health", healthyPattern)
 	require.Empty(t, b.listProblems())
 }

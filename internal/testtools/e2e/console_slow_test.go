@@ -13,4 +13,5 @@ func TestConsoleNamesASlowNode(t *testing.T) {
 	b.waitForText(`[data-rates="eu"]`, "Slow node")
 	c.applyFault(t, "resume eu-2")
 	b.waitForText("#health", "^Healthy$")
+	b.waitForText(getRegionCell("eu", "state"), "^Ready$")
 }

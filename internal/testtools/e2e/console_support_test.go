@@ -249,7 +249,7 @@ func TestConsoleKeepsTheSignInFormForAMalformedToken(t *testing.T) {
 func TestConsoleNamesFailedNodes(t *testing.T) {
 	c := getSharedCluster(t)
 	b := openNodeConsole(t, c, "")
-	b.waitForText("#health", "^Healthy$")
+	b.waitForText("#health", healthyPattern)
 	_, cardY := b.getCenter("#regions-card h2")
 	c.applyFault(t, "kill sa-witness")
 	b.waitForSentence("#failed-nodes", "No answer: sa-witness.")
@@ -268,7 +268,7 @@ func TestConsoleNamesFailedNodes(t *testing.T) {
 	}
 	c.applyFault(t, "start eu-2")
 	c.applyFault(t, "start sa-witness")
-	b.waitForText("#health", "^Healthy$")
+	b.waitForText("#health", healthyPattern)
 	b.waitForText("#failed-nodes", "^$")
 	c.waitForConvergence(t)
 }
@@ -317,5 +317,5 @@ func TestDevConsoleWorksByKeyboard(t *testing.T) {
 	b.tabTo("#dev-heal")
 	b.pressKeys(kb.Enter)
 	b.waitForSentence("#dev-fault-result", "Applied: heal")
-	b.waitForText("#health", "^Healthy$")
+	b.waitForText("#health", healthyPattern)
 }

@@ -138,7 +138,7 @@ func requireOmittedRates(t *testing.T, fault, recovery string) {
 	b.waitForText(getRegionCell("us", "data"), "^Stale: .* behind af$")
 	require.False(t, isListed())
 	c.applyRegionFault(t, recovery, "af")
-	b.waitForSentence("#health", "Healthy")
+	b.waitForText("#health", healthyPattern)
 	c.waitForConvergence(t)
 }
 
@@ -152,7 +152,7 @@ func TestDevConsoleMarksOnlyThePausedRegion(t *testing.T) {
 		require.NotEqual(t, "No answer", runInBrowser(b, chromedp.Evaluate[string]("document.getElementById('health').textContent")))
 	}
 	c.applyRegionFault(t, "resume", "af")
-	b.waitForSentence("#health", "Healthy")
+	b.waitForText("#health", healthyPattern)
 	c.waitForConvergence(t)
 }
 

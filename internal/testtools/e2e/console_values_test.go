@@ -187,7 +187,7 @@ func TestConsoleOverTLS(t *testing.T) {
 			b.waitForText("#figure-confirmed", "^–$")
 			b.saveScreenshot("console")
 			b.runScript("removeFaults()")
-			b.waitForText("#health", "Healthy")
+			b.waitForText("#health", healthyPattern)
 			waitUntil(t, "nothing is marked as stale", func() bool { return b.countElements(".stale") == 0 })
 		})
 	}
@@ -220,7 +220,7 @@ func TestConsoleSeparatesOutcomesByRegion(t *testing.T) {
 	b.waitForText("#health", "^No majority in us$")
 	b.waitForText(`[data-region="us"] .degraded`, "^No majority$")
 	b.waitForText(getRegionCell("us", "state"), "^No majority$")
-	b.waitForText(getRegionCell("eu", "state"), "^(Ready|Slow node)$") // Both mean that every node is ready. The senders can saturate the host.
+	b.waitForText(getRegionCell("eu", "state"), readyPattern)
 	b.waitForText(getRegionCell("eu", "data"), "^Stale: .* behind us$")
 	for outcome, expectedRegion := range map[string]string{"failed": "us", "confirmed": "eu", "refused": "sa"} {
 		b.waitForText(getRegionCell(expectedRegion, outcome), "[1-9]")
@@ -247,7 +247,7 @@ func TestConsoleSeparatesOutcomesByRegion(t *testing.T) {
 	cluster.applyFault(t, "start us-2")
 	b.waitForText(getRegionCell("us", "state"), "^Degraded$")
 	cluster.applyFault(t, "start us-3")
-	b.waitForText("#health", "Healthy")
+	b.waitForText("#health", healthyPattern)
 	b.waitForText("#figure-failed", `^\d`)
 	b.waitForText("#figures-note", "at all nodes$")
 	cluster.waitForConvergence(t)
