@@ -170,6 +170,9 @@ func newAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := s.CheckNoPendingSplit(region); err != nil && !skipRebalance && !added.node.Gateway {
+			return err
+		}
 		added.node.Name = arguments[0]
 		if err := added.addNode(ctx, s, region); err != nil || skipRebalance {
 			return err
@@ -201,6 +204,9 @@ func newReplaceCommand() *cobra.Command {
 			return fmt.Errorf("OLD and NEW are both %q; to replace only the disk, start the node on an empty data directory", arguments[0])
 		}
 		old := s.Cluster.GetNode(id)
+		if err := s.CheckNoPendingSplit(id.Region()); err != nil && !old.Gateway {
+			return err
+		}
 		added.node.Name, added.node.Zone, added.node.Witness = arguments[1], cmp.Or(added.node.Zone, old.Zone), old.Witness
 		added.node.Gateway = old.Gateway
 		if err := added.addNode(ctx, s, id.Region()); err != nil {

@@ -129,6 +129,9 @@ func describeChanges(previous, next *Cluster, record changeRecorder) {
 	if previous.GetClusterVersion() != next.GetClusterVersion() {
 		record(0, "raise the cluster version to %d", next.GetClusterVersion())
 	}
+	if previous.ShardCount < next.ShardCount {
+		record(0, "commit the split into %d shards", next.ShardCount)
+	}
 	if previous.RightsPolicyStamp.Digest != next.RightsPolicyStamp.Digest {
 		record(next.RightsPolicyStamp.Version, "%s", describeRightsChange(previous, next))
 	}
@@ -136,11 +139,23 @@ func describeChanges(previous, next *Cluster, record changeRecorder) {
 		record(next.ArchiveStamp.Version, "change the archive settings")
 	}
 	for index := range next.Regions {
-		describeRegionChanges(&previous.Regions[index], &next.Regions[index], record)
+		describeRegionChanges(&previous.Regions[index], &next.Regions[index], describeGroupChange(previous, next, index), record)
 	}
 }
 
-func describeRegionChanges(previous, next *Region, record changeRecorder) {
+// describeGroupChange describes a change of a region's membership that changes no node.
+func describeGroupChange(previous, next *Cluster, region int) string {
+	switch hadChildren, hasChildren := previous.HasChildGroups(region), next.HasChildGroups(region); {
+	case hasChildren && !hadChildren:
+		return "prepare a split"
+	case hadChildren && !hasChildren && previous.CountRegionShards(region) == next.CountRegionShards(region):
+		return "abort the split"
+	default:
+		return "move replicas"
+	}
+}
+
+func describeRegionChanges(previous, next *Region, groupChange string, record changeRecorder) {
 	var steps []string
 	for index, node := range next.Nodes {
 		switch {
@@ -159,6 +174,6 @@ func describeRegionChanges(previous, next *Region, record changeRecorder) {
 		record(next.Restore.Version+next.Restore.ReplayRound<<48, "mark region %s as %s", next.Name, next.Restore.State)
 	}
 	if previous.hasSameRestore(next) && !previous.HasSameMembership(next) {
-		record(0, "propose membership version %d of region %s: %s", next.Version, next.Name, cmp.Or(strings.Join(steps, ", "), "move replicas"))
+		record(0, "propose membership version %d of region %s: %s", next.Version, next.Name, cmp.Or(strings.Join(steps, ", "), groupChange))
 	}
 }

@@ -3,6 +3,7 @@ package config_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,5 +74,19 @@ func TestRestoreEndsAPendingSplit(t *testing.T) {
 		require.NoError(t, restored.Validate())
 		require.Empty(t, restored.GetSplitState(0))
 		require.Equal(t, cluster.ShardCount, restored.GetGroupTable(0).ShardGroupCount)
+	}
+}
+
+func TestHistoryNamesTheStepsOfASplit(t *testing.T) {
+	initial := configtest.NewCluster(1, 6, 3, "us")
+	prepared := placeChildGroups(t, initial)
+	aborted := prepared.NewRegionSuccessor(0)
+	aborted.RemoveChildGroups(0)
+	for expected, step := range map[string][2]*config.Cluster{
+		"prepare a split": {initial, prepared}, "abort the split": {prepared, aborted}, "commit the split into 2 shards": {prepared, commitSplit(prepared)},
+	} {
+		changes := config.ListChanges(step[0], step[1], "admin", time.Time{})
+		require.Len(t, changes, 1, expected)
+		require.Contains(t, changes[0].Description, expected)
 	}
 }

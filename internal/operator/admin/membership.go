@@ -63,7 +63,7 @@ func (o *Operator) moveReplicas(ctx context.Context, region, moveLimit int, allo
 	if moveLimit < 1 {
 		return fmt.Errorf("the number of concurrent moves is %d, expected 1 or more", moveLimit)
 	}
-	if err := o.checkNoPendingSplit(region); err != nil {
+	if err := o.CheckNoPendingSplit(region); err != nil {
 		return err
 	}
 	for moveCount, totalCount := 0, countMoves(o.Cluster, region, moveLimit); ; {
@@ -96,7 +96,7 @@ func countMoves(cluster *config.Cluster, region, moveLimit int) (count int) {
 
 // DrainNode moves every replica off a node, or the clients off a gateway. The node may be down.
 func (o *Operator) DrainNode(ctx context.Context, id config.NodeID, moveLimit int) error {
-	if err := o.checkNoPendingSplit(id.Region()); err != nil && !o.Cluster.IsGateway(id) {
+	if err := o.CheckNoPendingSplit(id.Region()); err != nil && !o.Cluster.IsGateway(id) {
 		return err
 	}
 	if err := o.SetNodeState(ctx, id, config.NodeDraining); err != nil {

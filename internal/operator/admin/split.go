@@ -240,8 +240,8 @@ func (o *Operator) AbortSplit(ctx context.Context) (isAborted bool, _ error) {
 	return isAborted, nil
 }
 
-// checkNoPendingSplit returns an error if a split keeps the replicas of a region from moving.
-func (o *Operator) checkNoPendingSplit(region int) error {
+// CheckNoPendingSplit returns an error if a split keeps the replicas of a region from moving.
+func (o *Operator) CheckNoPendingSplit(region int) error {
 	if o.Cluster.HasChildGroups(region) {
 		return fmt.Errorf("no replica of region %s can move during a split; finish or abort it with `escrowdb cluster split-shards`", o.Cluster.Regions[region].Name)
 	}

@@ -4,8 +4,10 @@ package faultsuite
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +44,12 @@ func TestSplitShardsUnderLoad(t *testing.T) {
 		c.addSplitNodes("us", "eu")
 		require.Contains(t, c.runCommand("cluster split-shards --prepare-only"), "is prepared")
 		require.Contains(t, c.runCommand("status"), "split preparing")
+		for _, line := range []string{"cluster add us-7 --region us --zone us-a", "cluster replace us-4 us-7"} {
+			output, err := exec.CommandContext(t.Context(), executable, append(strings.Fields(line), "--data-dir", c.directory)...).CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(output), "can move during a split")
+			require.NotContains(t, c.runCommand("status"), "us-7")
+		}
 		require.Contains(t, c.runCommand("cluster split-shards --abort"), "is aborted")
 		c.waitUntil("us-4 has deleted its shards", func() bool {
 			paths, err := filepath.Glob(filepath.Join(c.directory, "us-4", "shard-*"))
