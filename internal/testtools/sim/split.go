@@ -150,11 +150,11 @@ func (o *splitOperator) removeChildGroups() {
 	}
 }
 
-// canCommit is true after the load, since a destroyed node never catches up.
+// canCommit is true after the load, and once a node is destroyed: that never catches up, and is not replaced until the split has ended.
 func (o *splitOperator) canCommit() bool {
 	for region := range o.s.regions {
 		if admin.FindUnmetCommitCondition(o.s.cluster, region, o.s.collectStatuses(region)) != "" {
-			return !o.s.client.isLoading
+			return !o.s.client.isLoading || o.s.counters["sim_destroyed_nodes"] > 0
 		}
 	}
 	return true

@@ -99,3 +99,23 @@ func TestNetChangeOfBeforeASplitIsRelayed(t *testing.T) {
 	r.runFor(convergenceLimit)
 	require.Equal(t, readBalances(regionEU), readBalances(regionSA))
 }
+
+// One operator commits the split in the last region while another, who has not seen that, aborts it in the first. Repeating the command then finishes it.
+func TestAbortThatOverlapsWithTheCommitOnlyDelaysTheSplit(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	runSplitSeeds(t, 0, func(r restoreRun, split *splitOperator) {
+		split.prepareSplit()
+		split.isSuspended = true
+		aborted := r.cluster.NewRegionSuccessor(0)
+		aborted.RemoveChildGroups(0)
+		split.sendCommit(r.drawServer(len(r.regions) - 1))
+		r.runFor(r.random.drawUniform(10 * time.Millisecond))
+		r.proposeMembership(r.drawServer(0), aborted)
+		r.runFor(2 * time.Second)
+		require.False(t, r.cluster.HasChildGroups(0))
+		r.finishSplit(split)
+		r.client.isLoading = false
+		r.verifyCluster()
+		require.Empty(r.t, r.checker.Check().Violations)
+	})
+}
