@@ -60,6 +60,8 @@ type Decision struct {
 type attempt struct {
 	operation *call.Operation
 	startTime time.Duration
+	// deadline is that of the reservations. It can exceed that of operation, which bounds the reply.
+	deadline time.Duration
 	Decision
 	// payers is in the order of legs.SortPayers.
 	payers []payer
@@ -123,7 +125,7 @@ func (d *Decider) JoinEarlierAttempt(operation *call.Operation) bool {
 // ResolvedPayees are the accounts of legs.ListAccounts, unless the account missingID does not exist.
 func (d *Decider) StartAttempt(operation *call.Operation, missingID string) {
 	requested := operation.Terms.Transaction
-	a := &attempt{operation: operation, startTime: d.Now, Decision: Decision{Transaction: legs.CopyRequest(requested)}}
+	a := &attempt{operation: operation, startTime: d.Now, deadline: operation.Deadline, Decision: Decision{Transaction: legs.CopyRequest(requested)}}
 	d.attemptsByID[transactionID{operation.Account, operation.PaymentId}], d.attempts = a, append(d.attempts, a)
 	d.Counters["transactions_started"]++
 	if refusal, legIndex := a.checkAccounts(missingID); refusal != pb.Reason_none {
@@ -224,7 +226,7 @@ func (d *Decider) requestReservation(a *attempt, p *payer, demand legs.Demand) {
 	if operation.Replay != nil {
 		a.describeReplayedPart(request)
 	}
-	d.CallShard(request, operation.Deadline, func(response *wire.Response) {
+	d.CallShard(request, a.deadline, func(response *wire.Response) {
 		if p.reservationID == id {
 			d.receiveReservation(a, p, response)
 		} else if response.Reservation.GetAmount() > 0 {
@@ -241,7 +243,7 @@ func (d *Decider) receiveReservation(a *attempt, p *payer, response *wire.Respon
 		return
 	}
 	if response.CrossRegion {
-		operation.Deadline = max(operation.Deadline, min(d.Now+stepTimeout, a.startTime+maxAttemptDuration))
+		a.deadline = max(a.deadline, min(d.Now+stepTimeout, a.startTime+maxAttemptDuration))
 	}
 	if p.state, p.amount = payerReserved, response.Reservation.GetAmount(); p.amount == 0 {
 		d.forgetReservation(p)
