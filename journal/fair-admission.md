@@ -96,3 +96,28 @@ In `TestStallsDoNotShrinkTheWindowWithoutALightClient`, the leader's utilization
 - About 2% of the payments were late even at 1 ms. In a trace of 5 s, eight of the ten gaps of over 9 ms between two reads from the network were in a garbage collection, of which the batch causes three per second.
 - Nothing slows a batch for another region. With a second region whose three nodes shared one core, its payments had 0.73, against 0.17 before.
 - Reads are taken in turn by the event loop, but have no window at the leader. JSON and unary calls wait for the node's limit in order of arrival.
+
+## A batch of transactions
+
+A [transaction](transactions.md) proposes nothing when it is served, so the window released a whole batch at once, and the decisions then bypassed it. Beside 100,000 transactions on real processes,
+the leaders started 182,000 attempts and released 45,000 abandoned reservations, and another client's transfers took up to 1.7 s.
+
+Counting a transaction in the same window would deadlock with its own reservations. So transactions have a fixed window of their own, with the same queues per client. One leaves it at its answer, or after 100 ms, since a sweep
+waits for other regions. The table is from the payroll's run above with two payers, before that window. Each cell is the others' share on time, and the batch's transactions/s.
+
+| Outstanding per shard | At the leaders | Through gateways |
+| --- | --- | --- |
+| 64 | 1.000, 5,100 | 1.000, 3,900 |
+| **128** | 1.000, 7,300 | 0.993, 6,400 |
+| 256 | 0.928, 8,600 | 0.963, 7,900 |
+| 512 | 0.949, 8,500 | 0.906, 8,800 |
+| 4,000 | 0.910, 5,200 | 0.794, 5,700 |
+| 15,000 | 0.794, 5,500 | 0.700, 6,500 |
+| 512, with a window of 128 | 0.985, 8,100 | 0.986, 7,700 |
+| 4,000, with that window | 0.998, 4,300 | 0.991, 4,500 |
+| 15,000, with that window | 0.983, 5,500 | 0.913, 5,500 |
+
+From 4,000 on, the queue exceeds 500 ms and rejects, after which the test's client sends less. The goal of 0.99 is missed in four of those six runs.
+
+On real processes of three regions, which shared four cores of a loaded machine, 60,000 transactions took 7.6, 8.7 and 8.7 s before, and 8.0, 8.5 and 10.3 s after, in alternation. The slowest transfer of another client
+took 409, 745 and 1,205 ms before, and 230, 228 and 209 ms after.

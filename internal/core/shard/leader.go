@@ -57,6 +57,7 @@ type Leader struct {
 	serveGetAccount continuation
 
 	admission     *admission.Queue
+	transactions  *admission.TransactionQueue
 	proposer      *proposal.Proposer
 	credits       *credit.Exchange
 	creditBarrier *credit.Barrier

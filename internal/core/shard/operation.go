@@ -30,18 +30,28 @@ func (l *Leader) ServeCall(from call.Caller, received *wire.Call) {
 		}
 		return
 	}
-	switch l.admission.AdmitWrite(operation) {
+	var decision admission.Decision
+	if operation.Operation == wire.Operation_TRANSACTION {
+		decision = l.transactions.AdmitTransaction(operation)
+	} else {
+		decision = l.admission.AdmitWrite(operation)
+	}
+	switch decision {
 	case admission.Serve:
 		l.serveOperation(operation)
 	case admission.Queued:
 		l.turn.Counters["writes_queued"]++
 	case admission.Reject:
 		l.turn.Counters["overload_rejections"]++
-		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued, and this client has its share of them", l.shard, l.admission.CountWaiting())
+		l.reply.SendFailure(operation, wire.Code_OVERLOADED, "shard %d has %d writes queued, and this client has its share of them", l.shard,
+			l.admission.CountWaiting()+l.transactions.CountWaiting())
 	}
 }
 
 func (l *Leader) serveQueuedWrites() {
+	for _, operation := range l.transactions.ReleaseTransactions() {
+		l.serveOperation(operation)
+	}
 	for operations := range slices.Chunk(l.admission.ReleaseWrites(), accounts.PrefetchBatchSize) {
 		PrefetchCalls(l.directory, operations)
 		for _, operation := range operations {
@@ -120,7 +130,7 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 }
 
 func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Response) {
-	if l.withholdUntilReplicated(operation, response) {
+	if l.transactions.ReleaseSlot(operation); l.withholdUntilReplicated(operation, response) {
 		return
 	}
 	if err := l.addLiftedFreezes(operation, response); err != nil {

@@ -7,6 +7,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
+	"woodhaven.example/escrowdb/internal/core/shard/admission"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/core/shard/transaction"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -14,6 +15,7 @@ import (
 
 func (l *Leader) createTransactionParts() {
 	environment := transaction.Environment{Clock: &l.turn.Clock, Topology: &l.turn.Topology, Counters: l.turn.Counters, CallShard: l.callAccountShard}
+	l.transactions = admission.NewTransactionQueue(&l.turn.Clock)
 	l.decider = transaction.NewDecider(transaction.DeciderOptions{
 		Environment: environment, FirstID: postings.MixHash(uint64(l.shard), l.group.GetTerm()), ServeAgain: l.serveOperation,
 		ProposeDecision: l.proposeDecision, ReplyWithoutDecision: l.replyWithoutDecision,

@@ -21,6 +21,8 @@ type payroll struct {
 	selectNode     func(shard int) *node
 	employerIDs    []string
 	confirmedCount int
+	// hasSecondPayer makes each transfer a transaction, in which the payee pays the amount back.
+	hasSecondPayer bool
 }
 
 func (p *payroll) openEmployers() {
@@ -41,6 +43,12 @@ func (p *payroll) sendTransfer(shard int) {
 		Operation: wire.Operation_TRANSFER, Account: p.employerIDs[shard], PaymentId: p.mintOrderedID(regionUS), Amount: 1, Payees: payees,
 		TimeoutMs: uint32(server.DefaultTimeout.Milliseconds()),
 	}
+	if payerID, payeeID := request.Account, payees[0].To; p.hasSecondPayer {
+		request.Operation, request.Amount, request.Payees = wire.Operation_TRANSACTION, 0, nil
+		request.Terms = &wire.Terms{Transaction: &pb.Transaction{Legs: []*pb.LegOutcome{
+			{From: payerID, To: payeeID, RequestedAmount: 1}, {From: payeeID, To: payerID, RequestedAmount: 1},
+		}}}
+	}
 	p.selectNode(shard).process.sendAsClient(p.options.ClientCount, request, func(response *wire.Response) {
 		// As in the SDK, a rejection lowers the number of outstanding requests.
 		if response.Code == wire.Code_OK && p.client.isLoading {
@@ -51,7 +59,7 @@ func (p *payroll) sendTransfer(shard int) {
 }
 
 // runPayroll returns the share on time of the other clients' local payments, in all regions, and the payroll's rate.
-func runPayroll(t *testing.T, route string, outstandingCount int) (onTimeShare, transfersPerSecond float64) {
+func runPayroll(t *testing.T, route string, outstandingCount int, hasSecondPayer bool) (onTimeShare, transfersPerSecond float64) {
 	const warmUp, duration = 400 * time.Millisecond, 600 * time.Millisecond
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)
@@ -62,7 +70,7 @@ func runPayroll(t *testing.T, route string, outstandingCount int) (onTimeShare, 
 	if route == "gateway" {
 		options.GatewayCount = 2
 	}
-	p := &payroll{scriptedRun: startScriptedRun(t, options, func(*scenario) {})}
+	p := &payroll{scriptedRun: startScriptedRun(t, options, func(*scenario) {}), hasSecondPayer: hasSecondPayer}
 	home := p.regions[regionUS]
 	p.selectNode = map[string]func(shard int) *node{
 		"leader":   func(shard int) *node { return p.selectServer(regionUS, p.employerIDs[shard]) },
@@ -91,9 +99,16 @@ func TestPayrollDelaysOnlyItself(t *testing.T) {
 	for _, route := range []string{"leader", "follower", "gateway"} {
 		t.Run(route, func(t *testing.T) {
 			t.Parallel()
-			onTimeShare, transfersPerSecond := runPayroll(t, route, 8000)
+			onTimeShare, transfersPerSecond := runPayroll(t, route, 8000, false)
 			require.Greater(t, onTimeShare, 0.99)
 			require.Greater(t, transfersPerSecond, 20_000.0)
 		})
 	}
+}
+
+func TestBatchOfTransactionsDelaysOnlyItself(t *testing.T) {
+	t.Parallel()
+	onTimeShare, transactionsPerSecond := runPayroll(t, "gateway", 8000, true)
+	require.Greater(t, onTimeShare, 0.97)
+	require.Greater(t, transactionsPerSecond, 3000.0)
 }

@@ -85,14 +85,19 @@ func (q *Queue) AdmitWrite(operation *call.Operation) Decision {
 		q.bypassCount++
 		return Serve
 	}
-	count := q.waiting.CountItems()
-	isFull := count >= 2*maxQueuedWrites || count >= maxQueuedWrites && len(backlog)*q.waiting.CountClients() >= maxQueuedWrites
-	if isFull || len(backlog) > 0 && q.clock.Now-backlog[0].arrivalTime >= maxQueueDelay {
+	if isBacklogFull(&q.waiting, backlog, q.clock.Now) {
 		return Reject
 	}
 	q.window.wasFull = true
 	q.waiting.AddItem(sender, waitingWrite{operation, q.clock.Now})
 	return Queued
+}
+
+// isBacklogFull reports whether the client that has backlog in waiting may add no more.
+func isBacklogFull(waiting *fairqueue.Queue[client, waitingWrite], backlog []waitingWrite, now time.Duration) bool {
+	count := waiting.CountItems()
+	isFull := count >= 2*maxQueuedWrites || count >= maxQueuedWrites && len(backlog)*waiting.CountClients() >= maxQueuedWrites
+	return isFull || len(backlog) > 0 && now-backlog[0].arrivalTime >= maxQueueDelay
 }
 
 // ReleaseWrites returns as many waiting writes as the window has room for, and drops those that have expired.

@@ -58,6 +58,8 @@ type Operation struct {
 	// Shortfall is set once a reservation has been proved to lack the funds for its whole amount.
 	Shortfall  *ledger.Shortfall
 	BlockState BlockState
+	// HoldsSlot means that a transaction counts toward the window of its admission.TransactionQueue.
+	HoldsSlot bool
 }
 
 // BlockState is the progress of a write whose result was ledger.Blocked.
