@@ -139,7 +139,7 @@ var scenarioBugs = []plantedBug{
 		{"core/shard/payeetable/fetcher.go", "	f.observeClock(clock)\n", ""},
 	}},
 	{"stored_payees_outlive_restore", "", []substitution{
-		{"core/shard/payeetable/store.go", "topology.ShardCount, restoreVersion)", "topology.ShardCount, 0*restoreVersion)"},
+		{"core/shard/payeetable/store.go", "ShardCount, restoreVersion)", "ShardCount, 0*restoreVersion)"},
 	}},
 	{"stored_payees_have_late_cursors", "", []substitution{
 		{"core/shard/payeetable/store.go", "	if isLast {\n		write.", "	if isLast {\n		write.manifest.startKeys = s.fetcher.listStartKeys()\n		write."},
