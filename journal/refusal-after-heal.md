@@ -54,6 +54,8 @@ and an earlier release cost time, and cause no wrong refusal.
 
 That one probe did not cover UDP that becomes blocked later. The region then counted as silent for good, which kept the short wait and stopped the search for relays around a broken link.
 Traffic on a connection now starts a round every 10 s, and unanswered probes are no evidence once traffic has arrived 15 s after the last echo.
+Three regions ran on real TCP with 14 isolations, of a region or of one node's route to the others, and with all UDP dropped from 3 s on. Before the change, one debit was refused after a heal, and 37 while
+only one node was cut off. After it, none was. That is one run each, on a loaded machine, and the faults were drawn anew.
 
 The first design forgot a heal through a third region, which takes about 1 s to become a route. So each status lists the regions that its sender's probes find silent, and the short wait needs that from every peer that is heard.
 The 0.5 s are what this report takes at round trips of 250 ms.
