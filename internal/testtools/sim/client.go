@@ -31,6 +31,8 @@ type client struct {
 	payments       []*payment
 	readLatencies  []time.Duration
 	feedReaders    []*feedReader
+	// lastRetryTime is the latest time for which the retry of a payment was scheduled.
+	lastRetryTime time.Duration
 	// With drawsDurability, attemptCount selects the attempts with durability two_regions.
 	drawsDurability bool
 	attemptCount    int
@@ -120,7 +122,9 @@ func (c *client) sendPayment(sent *payment, region int, timeout time.Duration, a
 				sent.finalAnswerCount++
 				answered(outcome)
 			} else if attemptCount < maxAttemptCount {
-				c.scheduleLoad(s.random.drawUniform(50*time.Millisecond<<attemptCount), send)
+				delay := s.random.drawUniform(50 * time.Millisecond << attemptCount)
+				c.lastRetryTime = max(c.lastRetryTime, s.now+delay)
+				c.scheduleLoad(delay, send)
 			}
 		})
 	}

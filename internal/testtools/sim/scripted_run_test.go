@@ -201,7 +201,9 @@ func (w *wanTraffic) getBusiestLinkCount() (count int) {
 
 // finishRun waits for every answer, requires that no promise was broken, and classifies the samples.
 func (r *scriptedRun) finishRun() Metrics {
-	r.client.waitForCalls()
+	for r.client.waitForCalls(); r.now <= r.client.lastRetryTime; r.client.waitForCalls() {
+		r.runFor(r.client.lastRetryTime - r.now + time.Nanosecond)
+	}
 	r.network.observe = nil
 	require.Empty(r.t, r.checker.Check().Violations)
 	for index := range r.samples {
