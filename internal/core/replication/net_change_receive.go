@@ -258,8 +258,9 @@ func (r *Replicator) requestsDiscard(origin int, staged *history.StagedNetChange
 	if r.turn.Now-incoming.jumpTime < discardDelay {
 		return false
 	}
-	// A restore cannot use a net change that the other shards may lack, and waits until it is discarded.
-	if !r.links.IsDirect(staged.Source) && r.turn.Cluster.Regions[origin].Restore.IsBeforeRestore(staged.Floor) {
+	// A restore cannot use a net change that the other shards may lack, and waits until it is discarded. The end of the lost period
+	// is an estimate, which staged.Floor may exceed.
+	if cluster := r.turn.Cluster; !r.links.IsDirect(staged.Source) && (cluster.IsClosed(origin) || cluster.Regions[origin].Restore.IsBeforeRestore(staged.Floor)) {
 		return true
 	}
 	if netChange := incoming.netChange; netChange != nil && netChange.received.IsComplete && netChange.received.RangeEnd.Offset > incoming.committed {

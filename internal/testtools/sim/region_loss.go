@@ -142,6 +142,11 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 		isLostInCatchUp, salvageRounds = false, slices.Repeat([]int{lossRoundCount - 1}, len(salvageRounds))
 		salvageRounds[0] = -1
 	}
+	catchUpCounters := []string{"nets_staged", "nets_applied", "nets_applied", "backfill_bytes_proposed"}
+	if l.variant == lossWithStagedNetChange {
+		isLostInCatchUp, catchUpCounters = true, catchUpCounters[:1]
+		l.setClockOffset(240 * time.Millisecond)
+	}
 	for round := range lossRoundCount {
 		if round == isolationRound {
 			l.tight.runBorrowingDebit()
@@ -149,7 +154,8 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 			if l.isolationTime = s.now; l.variant == lossWithoutAgreedTime {
 				s.repairClocks(l.region)
 			} else if l.variant == lossWithClocksAhead {
-				l.restartWithClocksAhead()
+				l.setClockOffset(2 * time.Hour)
+				l.restartRegion()
 			} else if random.drawChance(0.25) {
 				l.restartRegion()
 			}
@@ -177,7 +183,7 @@ func (l *regionLoss) writeUntilLoss(salvaged, deposed *backup.Archive) {
 	if isLostInCatchUp {
 		s.runFor(2 * time.Second)
 		l.changeIsolation(-1)
-		s.waitForCounterIncrease(drawElement(random, "nets_staged", "nets_applied", "nets_applied", "backfill_bytes_proposed"))
+		s.waitForCounterIncrease(drawElement(random, catchUpCounters...))
 		l.changeIsolation(1)
 	}
 	for _, lost := range s.regions[l.region].nodes {

@@ -25,6 +25,8 @@ const (
 	lossWithoutAgreedTime lossVariant = "without_agreed_time"
 	// lossWithClocksAhead restarts the isolated region with clocks by which all its holds are overdue.
 	lossWithClocksAhead lossVariant = "clocks_ahead"
+	// lossWithStagedNetChange loses a region whose clocks are slightly ahead as soon as a net change is staged.
+	lossWithStagedNetChange lossVariant = "staged_net_change"
 	// lossTwice loses the region again, before or just after its replay.
 	lossTwice lossVariant = "twice"
 	// lossTwiceWithOldBackup is lossTwice, and only the second restore gets the salvaged streams, which the first has discarded.
@@ -120,10 +122,9 @@ func (l *regionLoss) restartWithoutAgreedTime() {
 	l.s.waitUntilRecovered()
 }
 
-func (l *regionLoss) restartWithClocksAhead() {
+func (l *regionLoss) setClockOffset(offset time.Duration) {
 	for _, target := range l.s.regions[l.region].nodes {
-		target.clockOffset = 2 * time.Hour
+		target.clockOffset = offset
 		l.s.clockMonitor.steppedNodes = append(l.s.clockMonitor.steppedNodes, target)
 	}
-	l.restartRegion()
 }
