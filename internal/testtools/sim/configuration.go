@@ -26,6 +26,8 @@ type operator struct {
 	isUpgrading bool
 	// clockError is that of the machine that runs a restore.
 	clockError time.Duration
+	// isAwaitingRecovery suspends new membership changes, since a region counts as recovered only while no replica moves.
+	isAwaitingRecovery bool
 }
 
 type membershipKey struct {

@@ -75,7 +75,9 @@ func (i *injector) corruptDisk() {
 func (i *injector) rollBackDisk() {
 	s := i.s
 	i.healAll()
+	s.operator.isAwaitingRecovery = true
 	s.waitUntilRecovered()
+	s.operator.isAwaitingRecovery = false
 	target := i.drawDamageableNode()
 	disk, backup, isCorrupt := target.disk, target.disk.Clone(), target.isCorrupt
 	s.runFor(witnessContactPeriod)

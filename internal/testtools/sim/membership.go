@@ -50,7 +50,7 @@ func (o *regionOperator) runStep() {
 		s.proposeMembership(s.drawServer(o.region), o.proposal)
 		return
 	}
-	if o.proposal = nil; s.client.isLoading && (o.isInitial() || s.random.drawChance(0.06)) {
+	if o.proposal = nil; o.mayStartChange() && (o.isInitial() || s.random.drawChance(0.06)) {
 		o.applyCluster(o.drawNodeChange())
 		return
 	}
@@ -68,6 +68,10 @@ func (o *regionOperator) runStep() {
 		next.GetNode(target.id).State = config.NodeRemoved
 		o.applyCluster(next)
 	}
+}
+
+func (o *regionOperator) mayStartChange() bool {
+	return o.s.client.isLoading && !o.s.operator.isAwaitingRecovery
 }
 
 // isInitial reports whether no spare node has been added.
@@ -108,7 +112,7 @@ func (o *regionOperator) applyCluster(next *config.Cluster) {
 	}
 	o.proposal, o.unmetCondition = next, "the configuration has just changed"
 	s.proposeMembership(s.drawServer(o.region), next)
-	if concurrent := o.drawNodeChange(); s.client.isLoading && s.random.drawChance(0.3) && concurrent.Validate() == nil {
+	if concurrent := o.drawNodeChange(); o.mayStartChange() && s.random.drawChance(0.3) && concurrent.Validate() == nil {
 		s.counters["sim_concurrent_changes"]++
 		s.proposeMembership(s.drawServer(o.region), concurrent)
 	}
