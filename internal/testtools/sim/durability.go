@@ -77,6 +77,7 @@ func (s *simulation) loseRegionAfterDurableReply() {
 	l.runRound(l.drawRound())
 	if isInCatchUp {
 		l.changeIsolation(1)
+		l.isolationTime = s.now
 		s.runFor(2 * time.Second)
 	}
 	retriedRoundCount := 1 + s.random.IntN(3)
@@ -86,6 +87,7 @@ func (s *simulation) loseRegionAfterDurableReply() {
 	retries := slices.Concat(l.rounds[len(l.rounds)-retriedRoundCount:]...)
 	if isInCatchUp {
 		l.changeIsolation(-1)
+		l.isolationTime = 0
 	}
 	// The last answer is mostly the first of a retry, which only a net change may cover yet, or of a new write, which may follow one.
 	if s.random.drawChance(0.4) {
