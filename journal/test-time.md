@@ -17,3 +17,9 @@
 The end-to-end halves took 317 s and 490 s, while other work took half of those cores. One test of 64 s then moved to the first half.
 
 The subpackage starts `go test` itself, and passes on only `-short` and `-v`. So flags such as `-race` and `-cover` reach both halves only through `GOFLAGS`, or with `-timeout 30m`, which turns the split off.
+
+## The end-to-end halves must not overlap
+
+As `e2e/secondhalf`, the second half started together with the first. On two cores of a loaded machine, which gave them 0.7 to 1.1 cores, three runs of three failed, with two to six tests of the first half each.
+Their clusters did not converge, or the dev process did not answer. In the one log that was read, handshakes between the regions timed out, as in the [overload of the proxies](bugs/relay-probes-prolong-proxy-overload.md).
+The second half is now `trailinge2e`, which Go starts after both halves of the simulator. So a cluster shares the cores with a simulation, as it did before the split. A lock was rejected, since the wait would count toward the timeout.

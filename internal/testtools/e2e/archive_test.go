@@ -215,7 +215,7 @@ func TestRestoreAcceptsAStoreWithoutObjects(t *testing.T) {
 }
 
 func TestRestoreRefusesADirectoryThatOnlyOneNodeHasUsed(t *testing.T) {
-	c, store := startRecordingCluster(t), t.TempDir()
+	store, c := t.TempDir(), startRecordingCluster(t)
 	c.requireSuccess(t, "cluster", "archive", "--local-history", "1GiB", "--archive", "file://"+store)
 	waitUntil(t, "all nodes of us have used the store", func() bool { return len(listNodeMarkers(t, store)) == config.ReplicaCount })
 	c.applyRegionFault(t, "kill", "us")

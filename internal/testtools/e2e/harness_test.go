@@ -44,7 +44,7 @@ func TestMain(m *testing.M) {
 	if testing.Short() {
 		return
 	}
-	err := longtests.LeaveToSubpackage(longtests.EndToEndPattern)
+	err := longtests.LeaveToOtherPackage(longtests.EndToEndPattern)
 	if err == nil {
 		workDirectory, err = os.MkdirTemp("", "escrowdb-e2e-")
 	}

@@ -26,27 +26,27 @@ func isSplit() bool {
 	return runtime.GOMAXPROCS(0) < minCoresForLongTests && timeout > 0 && timeout <= defaultTestTimeout && !isFiltered
 }
 
-// LeaveToSubpackage is for a TestMain that has parsed the flags. On few cores it skips the tests that match pattern, which a subpackage then
-// runs with RunParentTests. The timeout applies to each package, and the tests cannot move there, since they share unexported helpers.
-func LeaveToSubpackage(pattern string) error {
+// LeaveToOtherPackage is for a TestMain that has parsed the flags. On few cores it skips the tests that match pattern, which another package then
+// runs with RunSkippedTests. The timeout applies to each package, and the tests cannot move there, since they share unexported helpers.
+func LeaveToOtherPackage(pattern string) error {
 	if !isSplit() {
 		return nil
 	}
-	fmt.Printf("with fewer than %d cores, a subpackage runs the tests that match %q\n", minCoresForLongTests, pattern)
+	fmt.Printf("with fewer than %d cores, another package runs the tests that match %q\n", minCoresForLongTests, pattern)
 	return flag.Set("test.skip", pattern)
 }
 
-// RunParentTests runs the tests that the package in the parent directory skips with LeaveToSubpackage(pattern).
-func RunParentTests(t *testing.T, pattern string) {
+// RunSkippedTests runs the tests that the package in packageDirectory skips with LeaveToOtherPackage(pattern).
+func RunSkippedTests(t *testing.T, moduleRoot, packageDirectory, pattern string) {
 	if !isSplit() {
-		t.Skip("the parent package runs all its tests")
+		t.Skipf("the package in %s runs all its tests", packageDirectory)
 	}
-	if err := ListSources("../../../.."); err != nil {
+	if err := ListSources(moduleRoot); err != nil {
 		t.Fatal(err)
 	}
 	deadline, _ := t.Deadline()
 	command := exec.Command("go", "test", "-run", pattern, "-timeout", time.Until(deadline).String(),
-		"-short="+strconv.FormatBool(testing.Short()), "-v="+strconv.FormatBool(testing.Verbose()), "..")
+		"-short="+strconv.FormatBool(testing.Short()), "-v="+strconv.FormatBool(testing.Verbose()), packageDirectory)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	if err := command.Run(); err != nil {
 		t.Fatalf("%v: %v", command, err)

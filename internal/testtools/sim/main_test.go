@@ -15,7 +15,7 @@ const ballastPerCore = 256 << 20
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	if err := longtests.LeaveToSubpackage(longtests.SimulatorPattern); err != nil {
+	if err := longtests.LeaveToOtherPackage(longtests.SimulatorPattern); err != nil {
 		log.Fatal(err)
 	}
 	ballast := make([]byte, runtime.GOMAXPROCS(0)*ballastPerCore)

@@ -8,5 +8,5 @@ import (
 )
 
 func TestHalfOfTheParentPackage(t *testing.T) {
-	longtests.RunParentTests(t, longtests.SimulatorPattern)
+	longtests.RunSkippedTests(t, "../../../..", "..", longtests.SimulatorPattern)
 }
