@@ -23,3 +23,4 @@ The subpackage starts `go test` itself, and passes on only `-short` and `-v`. So
 As `e2e/secondhalf`, the second half started together with the first. On two cores of a loaded machine, which gave them 0.7 to 1.1 cores, three runs of three failed, with two to six tests of the first half each.
 Their clusters did not converge, or the dev process did not answer. In the one log that was read, handshakes between the regions timed out, as in the [overload of the proxies](bugs/relay-probes-prolong-proxy-overload.md).
 The second half is now `trailinge2e`, which Go starts after both halves of the simulator. So a cluster shares the cores with a simulation, as it did before the split. A lock was rejected, since the wait would count toward the timeout.
+Alone on two cores, the halves passed in 199 s and 170 s. The whole of `go test ./...` was not timed in this order.
