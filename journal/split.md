@@ -50,6 +50,20 @@ after the first node had the decision. Local payments of that second had a p99.9
 
 About 220 seeds ran with `--split-shards` under all faults, not 10,000. Such a seed has twice the nodes and shards, and takes about four times the CPU time, and up to 3.5 GB.
 
+### At full size
+
+Only separate machines can show the copy's cost and the pause. `8f9e9b5a` ran `peak` at 60,000/s for 200 s on 60 one-core machines, with 40,000,000 accounts, 21,000,000 earlier payments and no archive. Sixty more had been added.
+It is one run, without a violation or a false refusal.
+
+| Seconds of the load | Step | `on_time_share` of the 5 s windows | Their slowest answer |
+| --- | --- | --- | --- |
+| 0 to 15 | | 0.92 to 0.97 | 0.7 to 1.4 s |
+| 19 to 163 | Each shard's 2 GiB are copied three times | 0.89 to 0.96 | 0.8 to 2.7 s |
+| 163 to 167 | The commit and the split | 0.83, 0.90 | 3.3 s |
+| From 170 | | 0.93 to 0.96 | 0.8 to 1.7 s |
+
+The run does not say whether the slowest answers were refusals. Afterwards, 324,000/s for 20 s had 307,700 confirmed per second and 0.842 on time. The median shard had 5% late, against 2% in a run at 180,000/s before, but one had 90% and a queue of 7 s.
+
 ## What failed
 
 - A cached rewind of the audit survived the split, and so did an overdue hold of the other half, which the leader then tried to void forever.
@@ -68,4 +82,3 @@ About 220 seeds ran with `--split-shards` under all faults, not 10,000. Such a s
 - A relay does not forward an inherited period that it has only as a net change. The receiver waits for the backfill.
 - The replicas of a child are not compared with the parent's by fingerprint until they have split.
 - A backup directory from before a split restores, but cannot be extended.
-- No run has timed a split on many machines, or with 40 million accounts.

@@ -120,6 +120,58 @@ On these machines 0.98 needs fewer than 0.8% of the local payments to be late. T
 Not measured on separate machines: 2,000 clients in a region, and the loss of a gateway at the peak. The generators' gRPC and HTTP/2 client is `bench`'s own, which sends no pings to size its window.
 On loopback, a default grpc-go client needed [2.4 segments per request](cheap-requests.md).
 
+## One client per region, with the hub
+
+Sixty machines of a quiet set, four shards, 8 generators, no archive. The hosts took 1 to 2% of the median machine's core, and 9 to 19% of a follower's at the 90th percentile.
+
+| 2,000,000 accounts, 25 s, alternating | `on_time_share` at 60,000/s | Read p50 / p99, ms | Busy: leader, follower |
+| --- | --- | --- | --- |
+| `e14079b0` | 0.985, 0.985; in the first run only part of the load was reported | 54 / 86 to 89 | 40 to 44%, 34 to 36% |
+| `24307259`, with [the hub](hub.md) | 0.983, 0.984, 0.979 | 32 to 36 / 69 to 98 | 44 to 46%, 24 to 26% |
+
+So the hub takes a third off a read and off a follower, and gives the leader back the traffic with other regions. That commit had 0.959 at 120,000/s and 0.889\* at 180,000/s, in one run each.
+
+| `636170e5`, 40,000,000 accounts, 30 s | 120,000/s | 180,000/s, three runs | Limit |
+| --- | --- | --- | --- |
+| `on_time_share` | 0.978 | 0.935, 0.929, 0.860 | 0.988 |
+| Local payment, p50 / p99, ms | 11.7 / 30 | 14.4 / 104, 15.2 / 164, 15.6 / 547 | 4.5 |
+| Read, p50 / p99, ms | 38 / 88 | 54 / 138, 54 / 146, 64 / 234 | 6 |
+| Seconds from the last outcome to equal audits | 1.9 | **8.1**, 2.1, 2.2 | |
+
+The second run at 180,000/s, which cost 93 µs per payment in the processes:
+
+| Percent of the core: median / 90th percentile / worst | 20 leaders | 40 followers |
+| --- | --- | --- |
+| Computing, in the process | 31 / 37 / 39 | 13 / 20 / 26 |
+| Its system calls | 8 / 9 / 11 | 6 / 9 / 10 |
+| Sending: the tunnel and the kernel's other work | 21 / 25 / 26 | 11 / 17 / 23 |
+| Waiting for the disk | 2 / 3 / 3 | 3 / 4 / 7 |
+| Taken by the host | 2 / 3 / 11 | 2 / 19 / 54 |
+| Idle | 34 / 43 / 45 | 58 / 70 / 72 |
+| Late local payments of its shard, % | 1.8 / 7.7 / 23.9 | |
+
+The last shards had more work: the three busier regions had 0.90 to 0.95 of their local payments on time, and the other two over 0.99. Their leaders are at the [host's quota](stalls.md#the-causes). Of the late payments, 47% waited until a leader or
+a generator read its socket, and 29% for a round.
+
+### Faults at the peak
+
+`d3fab623` at 60,000/s with 40,000,000 accounts, in two runs. A generator lagged in both, and neither had a violation. Shares are those of all regions, in 5 s windows.
+
+| Second | Event | `on_time_share` |
+| --- | --- | --- |
+| 0 to 25 | The accounts have just been opened | 0.93 to 0.95 |
+| 25 to 65 | A zone of every region is cut off | 0.87 to 0.91 |
+| 65 to 105 | It is back. Its 20 replicas each install a snapshot. | 0.85, then 0.92 to 0.97 |
+| 105 | The second busiest region is killed, and starts 2 s later | 0.71, 0.61, 0.77, 0.80, 0.945, 0.977 |
+| 135 to 180 | No fault | 0.93 to 0.97 |
+| 180 to 310 | The busiest region's nodes restart, 9 s apart. Each loads for 9 to 25 s. | 0.91 to 0.99 |
+
+In the second run, the second busiest region was isolated for 597 s. The periods of 30 s had 0.94 to 0.98 before and during that. The seconds after the heal had 0.85, 0.87, 0.75, 0.85 and 0.84, and the 5 s windows then 0.92 to 0.97.
+The lag was under 2 s after 3.5 s, and the history complete after 127 s. The earlier release's 0.74 was on other machines, with a split in three, so no gain is shown.
+
+**Unexplained:** equal audits took 10 and 30 s after these two loads, 14 s after the [split](split.md#at-full-size) and 8 s after one run above, against about 2 s otherwise. The figure includes the audits, which are background work.
+No run has separated their time from that of the balances.
+
 ## One machine
 
 `74d0812` and `1b89a4d7` ran alternately on a 32-core machine with a busy host. That precedes the [fix of a lone batch's window](fair-admission.md).
@@ -132,3 +184,6 @@ On loopback, a default grpc-go client needed [2.4 segments per request](cheap-re
 | Seconds for which the machine's cores waited for the host | 1,383, 96, 198 | 271, 63, 48 |
 
 After that fix, on another machine, `bulk` had 157, 363 and 382 thousand payments/s against 281, 346 and 351, and a p99 of 5.1, 3.3 and 2.1 s against 1.3, 2.4 and 1.8. The slow first run is unexplained.
+
+`56c35208`, with the [log that writes each byte once](write-once-log.md), had 366, 367 and 370 thousand against 333, 336 and 320 on a quiet machine, at 38 µs per payment against 43 to 46. Its p99 was 2.4 to 2.7 s against 1.2 to 2.3.
+The 15 nodes used 0.85 cores each, so half of the machine was idle, and what bounds the rate is not known.
