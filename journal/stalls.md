@@ -72,3 +72,4 @@ keeps both under the quota once a quarter of the machines must be avoided. And w
 ## The hub and the fixed costs
 
 Whether [the hub](hub.md) and the lower [fixed costs](fixed-cost.md) reach the targets for reads, packets and 180,000/s depends on the same costs per packet. That needs the 60 machines of the targets, and so do the faults at the peak.
+The split and the fleet need 120. [Where the time goes](where-the-time-goes.md#one-client-per-region-with-the-hub) has the answers.

@@ -110,7 +110,7 @@ The fleet needs nearly every gateway, of which a third lost over 15% there, and 
 
 ## What stands in the way
 
-On these machines 0.98 needs fewer than 0.8% of the local payments to be late. The best region with gateways had 2.3%, and only six gateways. Not tried yet:
+On these machines 0.98 needs fewer than 0.8% of the local payments to be late. The best region with gateways had 2.3%, and only six gateways. [A later study](stalls.md) found the cause of the stalls, and that more gateways gain nothing. These were the ideas:
 
 1. [The hub](hub.md), which takes the proxies' packets from the followers, and lets them share machines. That would free about 20 machines for gateways.
 2. A leader's and a follower's fixed cost, and the three packets per request of JSON clients.
@@ -171,6 +171,38 @@ The lag was under 2 s after 3.5 s, and the history complete after 127 s. The ear
 
 **Unexplained:** equal audits took 10 and 30 s after these two loads, 14 s after the [split](split.md#at-full-size) and 8 s after one run above, against about 2 s otherwise. The figure includes the audits, which are background work.
 No run has separated their time from that of the balances.
+
+## The fleet, with the hub
+
+`f361cb34` on another 120 machines, in the same layout, with 18 generators and 40,000,000 accounts, for 30 s. Unary gRPC had 0.892 and 0.855 on time, in two valid runs. The SDK had 0.893\*, and JSON over HTTP/2 0.845\*.
+The first gRPC run, in which a payment cost 371 µs in the processes:
+
+| Stage of a local payment | p50, ms | p99, ms | The cause of this share of the late ones |
+| --- | --- | --- | --- |
+| The client | 0.4 | 2 | 0% |
+| The network to the gateway and back | 3.5 | 12 | 9% |
+| The gateway's interval | 4.3 | 11 | 6% |
+| The network to the leader and back, with the waits until both read | 4.1 | 34 | **59%** |
+| The wait for a round | 2.4 | 10 | 9% |
+| Replication and the sync | 2.7 | 19 | 16% |
+| All, against a limit of 6.4 | 18.6 | 63 | |
+
+| Percent of the core: median / 90th percentile / worst | 20 leaders | 40 followers | 60 gateways |
+| --- | --- | --- | --- |
+| Computing, in the process | 21 / 22 / 25 | 11 / 14 / 18 | 12 / 15 / 18 |
+| Its system calls | 8 / 9 / 10 | 6 / 8 / 10 | 5 / 6 / 6 |
+| Sending: the tunnel and the kernel's other work | 33 / 37 / 40 | 13 / 20 / 26 | 34 / 39 / 54 |
+| Waiting for the disk | 2 / 2 / 3 | 3 / 5 / 7 | 0 |
+| Taken by the host | 1 / 6 / 14 | 1 / 20 / 57 | 2 / 9 / 24 |
+| Idle | 33 / 44 / 57 | 59 / 71 / 80 | 47 / 65 / 79 |
+| Late local payments of its shard or its clients, % | 4.6 / 12.4 / 43.7 | | 10.9 / 16.5 / 33.5 |
+
+**The leaders are now the limit.** The two worst shards, with 44 and 32% late, had leaders that were 74 and 64% busy and lost 14 and 8% more. One region of eight gateways had 0.996 of its local payments on time. A read spent 41 of its 69 ms in the barrier, since
+a saturated leader slows its pulses, and about 6 ms waiting to share a packet. Each run had 4 to 10 handovers from a slow leader, which may have been slow only through its own load.
+
+ABPLACEHOLDER
+
+**`bench`'s packet counts are unreliable here.** It takes the interface with the most packets since boot. After an idle period that is the tunnel's, which counts bursts and probes. [The current figures](../docs/performance.md#packets) are from the right interface.
 
 ## One machine
 
