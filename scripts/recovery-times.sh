@@ -49,7 +49,7 @@ start_cluster env GOMAXPROCS=1
 store=("$data"/archive.store/*/us)
 echo "payments: $(jq .payment_count "$report")"
 echo "MiB on a node: $(get_size "$data"/us-1/shard-*), of which filter: $(get_size "$data"/us-1/shard-*.filter*), besides the write-ahead log"
-echo "MiB in the store: $(get_size "${store[@]}"), of which restore points: $(get_size "${store[@]}"/*/slot-*)"
+echo "MiB in the store: $(get_size "${store[@]}"), of which restore points: $(get_size "${store[0]}"/*/slot-*)"
 expected_audit=$(get_audit)
 print_times restart_node us-3
 print_times replace_disk us-3
