@@ -200,7 +200,14 @@ The first gRPC run, in which a payment cost 371 µs in the processes:
 **The leaders are now the limit.** The two worst shards, with 44 and 32% late, had leaders that were 74 and 64% busy and lost 14 and 8% more. One region of eight gateways had 0.996 of its local payments on time. A read spent 41 of its 69 ms in the barrier, since
 a saturated leader slows its pulses, and about 6 ms waiting to share a packet. Each run had 4 to 10 handovers from a slow leader, which may have been slow only through its own load.
 
-ABPLACEHOLDER
+The two commits then alternated on those machines, with gRPC and 1,000,000 accounts, for 35 s. The ranges overlap, so **no gain is shown for the fleet**.
+
+| | `on_time_share` | Local p99, ms | Read p50, ms | Busy: leader, follower, gateway |
+| --- | --- | --- | --- | --- |
+| `e14079b0` | 0.874\*, 0.817, 0.838\* | 72, 111, 116 | 60, 66, 66 | 58 to 61%, 42 to 44%, 50 to 52% |
+| `f361cb34` | 0.908, 0.888\*, 0.811\* | 66, 62, 72 | 66, 71, 76 | 59 to 60%, 29 to 31%, 49 to 50% |
+
+The followers' freed time is unused, and no leader gained any. Not tried: moving the traffic with other regions off the leaders again, fewer syncs on a leader, and routing by shard in thin clients, which would let [sets](gateway-sets.md) cut a leader's gateways.
 
 **`bench`'s packet counts are unreliable here.** It takes the interface with the most packets since boot. After an idle period that is the tunnel's, which counts bursts and probes. [The current figures](../docs/performance.md#packets) are from the right interface.
 
