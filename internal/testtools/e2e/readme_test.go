@@ -24,11 +24,12 @@ func TestReadmeFiguresAgreeWithPerformancePage(t *testing.T) {
 	// The groups of each pair of patterns match the same digits.
 	for readmePattern, pagePattern := range map[string]string{
 		`in large batches \| ([\d,]+ to [\d,]+) payments/s`: "EscrowDB, `bulk`, with history \\| 15 \\| ([\\d,]+ to [\\d,]+)",
-		`after a partition of (\d+) s`:                      `split three ways for (\d+) s`,
+		`after a partition of (\d+) s`:                      `60 machines\\\*, one region isolated for (\d+) s`,
 		`lag is under 2 s after ([\d.]+) s`:                 `lag is under 2 s [^|]*\| ([\d.]+)`,
 		`history complete after (\d+) s`:                    `Seconds until the history is complete \| (\d+)`,
-		`(\d+)\.(\d)% within 30 ms in the first 5 s`:        `of the first 5 s \| 0\.(\d\d)(\d)`,
-		`(\d+)\.(\d)% within 30 ms over ten minutes`:        `\| 600 \| 60,000 \|[^|]*\| \**0\.(\d\d)(\d)`,
+		`(\d+)% within 30 ms in the first 5 s`:              `of the first 5 s \| 0\.(\d\d):`,
+		`120,000 payments/s \| (\d+)\.(\d)%`:                `\| 120,000, one run \| \**0\.(\d\d)(\d)`,
+		`(\d+)\.(\d)% at 180,000/s`:                         `\| 180,000, three runs[^|]*\| [\d.]+, 0\.(\d\d)(\d),`,
 		// A star marks an invalid report.
 		`600,000 payments/s \| (\d+)\.(\d)% within 30 ms \|`: `\| 600,000 \|[^|]*\| 0\.(\d\d)(\d):`,
 		`(\d+)\.(\d)% within 30 ms; the report is invalid`:   `\| 1,000,000 \|[^|]*\| 0\.(\d\d)(\d)\\\*`,
