@@ -57,9 +57,9 @@ type connection struct {
 	changed sync.Cond
 	// http2 is nil for HTTP/1.1.
 	http2 *http2Connection
-	// output waits for the responder, and is nil if there is none. isFlushing means that the responder is writing earlier output.
-	output     *[]byte
-	isFlushing bool
+	// output waits for the responder, and is nil if there is none. flushingSize is the size of the earlier output that the responder is writing.
+	output       *[]byte
+	flushingSize int
 	// isDelayed means that output has only responses with a MaxDelay, and that its flush is not yet scheduled.
 	isDelayed bool
 	// openCount is the number of requests that have not ended.
@@ -187,9 +187,9 @@ func (c *connection) getOutputLocked() *[]byte {
 
 func (c *connection) getUnsentSizeLocked() int {
 	if c.output == nil {
-		return c.socket.overflowSize
+		return c.socket.overflowSize + c.flushingSize
 	}
-	return c.socket.overflowSize + len(*c.output)
+	return c.socket.overflowSize + c.flushingSize + len(*c.output)
 }
 
 // waitForClientLocked blocks while the client leaves too much output unread.
@@ -203,7 +203,7 @@ func (c *connection) waitForClientLocked() {
 func (c *connection) flushOutput() {
 	c.mutex.Lock()
 	output := c.output
-	c.output, c.isFlushing = nil, true
+	c.output, c.flushingSize = nil, len(*output)
 	c.mutex.Unlock()
 	if _, err := c.stream.Write(*output); err != nil {
 		c.closeSocket()
@@ -213,7 +213,7 @@ func (c *connection) flushOutput() {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isFlushing = false
+	c.flushingSize = 0
 	c.changed.Broadcast()
 }
 
@@ -221,7 +221,7 @@ func (c *connection) flushOutput() {
 func (c *connection) finishOutput(expectsInput bool) {
 	c.mutex.Lock()
 	c.isLingering, c.readTimeout = true, 0
-	for (c.getUnsentSizeLocked() > 0 || c.isFlushing) && !c.isClosed {
+	for c.getUnsentSizeLocked() > 0 && !c.isClosed {
 		c.changed.Wait()
 	}
 	c.mutex.Unlock()

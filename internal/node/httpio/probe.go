@@ -54,7 +54,7 @@ func (r *Request) ProbeClient(ctx context.Context) error {
 func (r *Request) checkProbe(pingNumber uint64) (isAnswered bool, err error) {
 	c := r.connection
 	c.mutex.Lock()
-	isCanceled, isWritten := r.isCanceled || c.isClosed, c.getUnsentSizeLocked() == 0 && !c.isFlushing
+	isCanceled, isWritten := r.isCanceled || c.isClosed, c.getUnsentSizeLocked() == 0
 	isAnswered = pingNumber > 0 && c.http2.answeredPingNumber >= pingNumber
 	c.mutex.Unlock()
 	if pingNumber == 0 && isWritten && !isCanceled {
