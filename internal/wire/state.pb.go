@@ -847,8 +847,10 @@ type Layout struct {
 	// The counts with which the cluster was created.
 	InitialShardCount  uint32 `protobuf:"varint,3,opt,name=initial_shard_count,json=initialShardCount,proto3" json:"initial_shard_count,omitempty"`
 	InitialRegionCount uint32 `protobuf:"varint,4,opt,name=initial_region_count,json=initialRegionCount,proto3" json:"initial_region_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// By region. It is empty while the layout has only the initial regions, and none of them has changed its state.
+	Lifecycles    []*RegionLifecycle `protobuf:"bytes,5,rep,name=lifecycles,proto3" json:"lifecycles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Layout) Reset() {
@@ -909,6 +911,74 @@ func (x *Layout) GetInitialRegionCount() uint32 {
 	return 0
 }
 
+func (x *Layout) GetLifecycles() []*RegionLifecycle {
+	if x != nil {
+		return x.Lifecycles
+	}
+	return nil
+}
+
+// RegionLifecycle is a config.Lifecycle.
+type RegionLifecycle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
+	Successor     uint32                 `protobuf:"varint,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	Version       uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionLifecycle) Reset() {
+	*x = RegionLifecycle{}
+	mi := &file_internal_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionLifecycle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionLifecycle) ProtoMessage() {}
+
+func (x *RegionLifecycle) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionLifecycle.ProtoReflect.Descriptor instead.
+func (*RegionLifecycle) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RegionLifecycle) GetState() uint32 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *RegionLifecycle) GetSuccessor() uint32 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *RegionLifecycle) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // ArchiveState is the replicated state of a shard's archive.
 type ArchiveState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -932,7 +1002,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1014,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1027,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveState) GetSealed() []*Segment {
@@ -1033,7 +1103,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1115,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1128,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Segment) GetLogEnds() []uint64 {
@@ -1103,7 +1173,7 @@ type SegmentObjects struct {
 
 func (x *SegmentObjects) Reset() {
 	*x = SegmentObjects{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1185,7 @@ func (x *SegmentObjects) String() string {
 func (*SegmentObjects) ProtoMessage() {}
 
 func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1198,7 @@ func (x *SegmentObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentObjects.ProtoReflect.Descriptor instead.
 func (*SegmentObjects) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentObjects) GetShard() uint32 {
@@ -1178,7 +1248,7 @@ type FreezeChange struct {
 
 func (x *FreezeChange) Reset() {
 	*x = FreezeChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1260,7 @@ func (x *FreezeChange) String() string {
 func (*FreezeChange) ProtoMessage() {}
 
 func (x *FreezeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1273,7 @@ func (x *FreezeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeChange.ProtoReflect.Descriptor instead.
 func (*FreezeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FreezeChange) GetAccount() uint32 {
@@ -1246,7 +1316,7 @@ type LocalBase struct {
 
 func (x *LocalBase) Reset() {
 	*x = LocalBase{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1328,7 @@ func (x *LocalBase) String() string {
 func (*LocalBase) ProtoMessage() {}
 
 func (x *LocalBase) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1341,7 @@ func (x *LocalBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalBase.ProtoReflect.Descriptor instead.
 func (*LocalBase) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LocalBase) GetDeletedSegmentCount() uint64 {
@@ -1310,7 +1380,7 @@ type ReplayState struct {
 
 func (x *ReplayState) Reset() {
 	*x = ReplayState{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1392,7 @@ func (x *ReplayState) String() string {
 func (*ReplayState) ProtoMessage() {}
 
 func (x *ReplayState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1405,7 @@ func (x *ReplayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayState.ProtoReflect.Descriptor instead.
 func (*ReplayState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplayState) GetRestoreTime() uint64 {
@@ -1378,7 +1448,7 @@ type ReconstructedDebit struct {
 
 func (x *ReconstructedDebit) Reset() {
 	*x = ReconstructedDebit{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1460,7 @@ func (x *ReconstructedDebit) String() string {
 func (*ReconstructedDebit) ProtoMessage() {}
 
 func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1473,7 @@ func (x *ReconstructedDebit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconstructedDebit.ProtoReflect.Descriptor instead.
 func (*ReconstructedDebit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReconstructedDebit) GetAccount() uint32 {
@@ -1445,7 +1515,7 @@ type SummarizedPeriod struct {
 
 func (x *SummarizedPeriod) Reset() {
 	*x = SummarizedPeriod{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1527,7 @@ func (x *SummarizedPeriod) String() string {
 func (*SummarizedPeriod) ProtoMessage() {}
 
 func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1540,7 @@ func (x *SummarizedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizedPeriod.ProtoReflect.Descriptor instead.
 func (*SummarizedPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SummarizedPeriod) GetAfter() uint64 {
@@ -1519,7 +1589,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1601,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[18]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1614,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Debt) GetAccount() uint32 {
@@ -1574,7 +1644,7 @@ type ExpiryClock struct {
 
 func (x *ExpiryClock) Reset() {
 	*x = ExpiryClock{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1656,7 @@ func (x *ExpiryClock) String() string {
 func (*ExpiryClock) ProtoMessage() {}
 
 func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1669,7 @@ func (x *ExpiryClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryClock.ProtoReflect.Descriptor instead.
 func (*ExpiryClock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExpiryClock) GetTime() uint64 {
@@ -1637,7 +1707,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1719,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[20]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1732,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Postponement) GetStartOffset() uint64 {
@@ -1721,7 +1791,7 @@ type OriginState struct {
 
 func (x *OriginState) Reset() {
 	*x = OriginState{}
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1803,7 @@ func (x *OriginState) String() string {
 func (*OriginState) ProtoMessage() {}
 
 func (x *OriginState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[21]
+	mi := &file_internal_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1816,7 @@ func (x *OriginState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginState.ProtoReflect.Descriptor instead.
 func (*OriginState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OriginState) GetEnd() *Cursor {
@@ -1860,7 +1930,7 @@ type OffsetBound struct {
 
 func (x *OffsetBound) Reset() {
 	*x = OffsetBound{}
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1942,7 @@ func (x *OffsetBound) String() string {
 func (*OffsetBound) ProtoMessage() {}
 
 func (x *OffsetBound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[22]
+	mi := &file_internal_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1955,7 @@ func (x *OffsetBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetBound.ProtoReflect.Descriptor instead.
 func (*OffsetBound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OffsetBound) GetOffset() uint64 {
@@ -1926,7 +1996,7 @@ type NettedRange struct {
 
 func (x *NettedRange) Reset() {
 	*x = NettedRange{}
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2008,7 @@ func (x *NettedRange) String() string {
 func (*NettedRange) ProtoMessage() {}
 
 func (x *NettedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[23]
+	mi := &file_internal_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2021,7 @@ func (x *NettedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NettedRange.ProtoReflect.Descriptor instead.
 func (*NettedRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NettedRange) GetStart() *Cursor {
@@ -2011,7 +2081,7 @@ type StagedNetChange struct {
 
 func (x *StagedNetChange) Reset() {
 	*x = StagedNetChange{}
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2093,7 @@ func (x *StagedNetChange) String() string {
 func (*StagedNetChange) ProtoMessage() {}
 
 func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[24]
+	mi := &file_internal_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2106,7 @@ func (x *StagedNetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNetChange.ProtoReflect.Descriptor instead.
 func (*StagedNetChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StagedNetChange) GetSource() uint32 {
@@ -2098,7 +2168,7 @@ type CreditStreamState struct {
 
 func (x *CreditStreamState) Reset() {
 	*x = CreditStreamState{}
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2180,7 @@ func (x *CreditStreamState) String() string {
 func (*CreditStreamState) ProtoMessage() {}
 
 func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[25]
+	mi := &file_internal_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2193,7 @@ func (x *CreditStreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditStreamState.ProtoReflect.Descriptor instead.
 func (*CreditStreamState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreditStreamState) GetShard() uint32 {
@@ -2178,7 +2248,7 @@ type WatchedKeys struct {
 
 func (x *WatchedKeys) Reset() {
 	*x = WatchedKeys{}
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2260,7 @@ func (x *WatchedKeys) String() string {
 func (*WatchedKeys) ProtoMessage() {}
 
 func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[26]
+	mi := &file_internal_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2273,7 @@ func (x *WatchedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedKeys.ProtoReflect.Descriptor instead.
 func (*WatchedKeys) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchedKeys) GetKeys() []uint32 {
@@ -2224,7 +2294,7 @@ type Inflow struct {
 
 func (x *Inflow) Reset() {
 	*x = Inflow{}
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2306,7 @@ func (x *Inflow) String() string {
 func (*Inflow) ProtoMessage() {}
 
 func (x *Inflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[27]
+	mi := &file_internal_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2319,7 @@ func (x *Inflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inflow.ProtoReflect.Descriptor instead.
 func (*Inflow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inflow) GetCurrency() uint32 {
@@ -2293,7 +2363,7 @@ type LedgerFiles struct {
 
 func (x *LedgerFiles) Reset() {
 	*x = LedgerFiles{}
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2375,7 @@ func (x *LedgerFiles) String() string {
 func (*LedgerFiles) ProtoMessage() {}
 
 func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[28]
+	mi := &file_internal_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2388,7 @@ func (x *LedgerFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFiles.ProtoReflect.Descriptor instead.
 func (*LedgerFiles) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LedgerFiles) GetLogs() []*LogFile {
@@ -2395,7 +2465,7 @@ type LogFile struct {
 
 func (x *LogFile) Reset() {
 	*x = LogFile{}
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2477,7 @@ func (x *LogFile) String() string {
 func (*LogFile) ProtoMessage() {}
 
 func (x *LogFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[29]
+	mi := &file_internal_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2490,7 @@ func (x *LogFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFile.ProtoReflect.Descriptor instead.
 func (*LogFile) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogFile) GetLength() uint64 {
@@ -2461,7 +2531,7 @@ type AccountImage struct {
 
 func (x *AccountImage) Reset() {
 	*x = AccountImage{}
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2543,7 @@ func (x *AccountImage) String() string {
 func (*AccountImage) ProtoMessage() {}
 
 func (x *AccountImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[30]
+	mi := &file_internal_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2556,7 @@ func (x *AccountImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountImage.ProtoReflect.Descriptor instead.
 func (*AccountImage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccountImage) GetStart() uint64 {
@@ -2539,7 +2609,7 @@ type DiskPosition struct {
 
 func (x *DiskPosition) Reset() {
 	*x = DiskPosition{}
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2621,7 @@ func (x *DiskPosition) String() string {
 func (*DiskPosition) ProtoMessage() {}
 
 func (x *DiskPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[31]
+	mi := &file_internal_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2634,7 @@ func (x *DiskPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskPosition.ProtoReflect.Descriptor instead.
 func (*DiskPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DiskPosition) GetIncarnation() uint64 {
@@ -2628,7 +2698,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2710,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[32]
+	mi := &file_internal_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2723,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeRecord) GetFormatVersion() uint32 {
@@ -2768,7 +2838,7 @@ type WitnessedStarts struct {
 
 func (x *WitnessedStarts) Reset() {
 	*x = WitnessedStarts{}
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2850,7 @@ func (x *WitnessedStarts) String() string {
 func (*WitnessedStarts) ProtoMessage() {}
 
 func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[33]
+	mi := &file_internal_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2863,7 @@ func (x *WitnessedStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedStarts.ProtoReflect.Descriptor instead.
 func (*WitnessedStarts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WitnessedStarts) GetWitness() uint32 {
@@ -2830,7 +2900,7 @@ type StoredRollbackNotice struct {
 
 func (x *StoredRollbackNotice) Reset() {
 	*x = StoredRollbackNotice{}
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2912,7 @@ func (x *StoredRollbackNotice) String() string {
 func (*StoredRollbackNotice) ProtoMessage() {}
 
 func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[34]
+	mi := &file_internal_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2925,7 @@ func (x *StoredRollbackNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRollbackNotice.ProtoReflect.Descriptor instead.
 func (*StoredRollbackNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoredRollbackNotice) GetNode() uint32 {
@@ -2893,7 +2963,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2975,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[35]
+	mi := &file_internal_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +2988,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Exposure) GetDiskEnd() *DiskPosition {
@@ -2953,7 +3023,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3035,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[36]
+	mi := &file_internal_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3048,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Quarantine) GetShard() uint32 {
@@ -3012,7 +3082,7 @@ type HostedReplica struct {
 
 func (x *HostedReplica) Reset() {
 	*x = HostedReplica{}
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3094,7 @@ func (x *HostedReplica) String() string {
 func (*HostedReplica) ProtoMessage() {}
 
 func (x *HostedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[37]
+	mi := &file_internal_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3107,7 @@ func (x *HostedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedReplica.ProtoReflect.Descriptor instead.
 func (*HostedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HostedReplica) GetGroup() uint32 {
@@ -3085,7 +3155,7 @@ type WitnessTable struct {
 
 func (x *WitnessTable) Reset() {
 	*x = WitnessTable{}
-	mi := &file_internal_wire_state_proto_msgTypes[38]
+	mi := &file_internal_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3167,7 @@ func (x *WitnessTable) String() string {
 func (*WitnessTable) ProtoMessage() {}
 
 func (x *WitnessTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[38]
+	mi := &file_internal_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3180,7 @@ func (x *WitnessTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessTable.ProtoReflect.Descriptor instead.
 func (*WitnessTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WitnessTable) GetRecords() []*WitnessRecord {
@@ -3130,7 +3200,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_wire_state_proto_msgTypes[39]
+	mi := &file_internal_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3212,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[39]
+	mi := &file_internal_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3225,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WitnessRecord) GetNode() uint32 {
@@ -3183,7 +3253,7 @@ type SplitDecision struct {
 
 func (x *SplitDecision) Reset() {
 	*x = SplitDecision{}
-	mi := &file_internal_wire_state_proto_msgTypes[40]
+	mi := &file_internal_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3265,7 @@ func (x *SplitDecision) String() string {
 func (*SplitDecision) ProtoMessage() {}
 
 func (x *SplitDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[40]
+	mi := &file_internal_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3278,7 @@ func (x *SplitDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitDecision.ProtoReflect.Descriptor instead.
 func (*SplitDecision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SplitDecision) GetCutNumber() uint64 {
@@ -3238,7 +3308,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_wire_state_proto_msgTypes[41]
+	mi := &file_internal_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3320,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[41]
+	mi := &file_internal_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3333,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PendingSplit) GetChildVoters() []uint64 {
@@ -3363,13 +3433,20 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"decider_id\x18\x04 \x01(\tR\tdeciderId\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12-\n" +
 	"\x12rights_unreachable\x18\x06 \x01(\bR\x11rightsUnreachable\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\"\xae\x01\n" +
+	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\"\xee\x01\n" +
 	"\x06Layout\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12!\n" +
 	"\fregion_count\x18\x02 \x01(\rR\vregionCount\x12.\n" +
 	"\x13initial_shard_count\x18\x03 \x01(\rR\x11initialShardCount\x120\n" +
-	"\x14initial_region_count\x18\x04 \x01(\rR\x12initialRegionCount\"\xf3\x02\n" +
+	"\x14initial_region_count\x18\x04 \x01(\rR\x12initialRegionCount\x12>\n" +
+	"\n" +
+	"lifecycles\x18\x05 \x03(\v2\x1e.escrowdb.wire.RegionLifecycleR\n" +
+	"lifecycles\"_\n" +
+	"\x0fRegionLifecycle\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\rR\x05state\x12\x1c\n" +
+	"\tsuccessor\x18\x02 \x01(\rR\tsuccessor\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\"\xf3\x02\n" +
 	"\fArchiveState\x12.\n" +
 	"\x06sealed\x18\x01 \x03(\v2\x16.escrowdb.wire.SegmentR\x06sealed\x12%\n" +
 	"\x0ecatalog_length\x18\x02 \x01(\x04R\rcatalogLength\x12\x18\n" +
@@ -3575,7 +3652,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*Cursor)(nil),               // 0: escrowdb.wire.Cursor
 	(*Cut)(nil),                  // 1: escrowdb.wire.Cut
@@ -3587,101 +3664,103 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*LedgerState)(nil),          // 7: escrowdb.wire.LedgerState
 	(*StoredReservation)(nil),    // 8: escrowdb.wire.StoredReservation
 	(*Layout)(nil),               // 9: escrowdb.wire.Layout
-	(*ArchiveState)(nil),         // 10: escrowdb.wire.ArchiveState
-	(*Segment)(nil),              // 11: escrowdb.wire.Segment
-	(*SegmentObjects)(nil),       // 12: escrowdb.wire.SegmentObjects
-	(*FreezeChange)(nil),         // 13: escrowdb.wire.FreezeChange
-	(*LocalBase)(nil),            // 14: escrowdb.wire.LocalBase
-	(*ReplayState)(nil),          // 15: escrowdb.wire.ReplayState
-	(*ReconstructedDebit)(nil),   // 16: escrowdb.wire.ReconstructedDebit
-	(*SummarizedPeriod)(nil),     // 17: escrowdb.wire.SummarizedPeriod
-	(*Debt)(nil),                 // 18: escrowdb.wire.Debt
-	(*ExpiryClock)(nil),          // 19: escrowdb.wire.ExpiryClock
-	(*Postponement)(nil),         // 20: escrowdb.wire.Postponement
-	(*OriginState)(nil),          // 21: escrowdb.wire.OriginState
-	(*OffsetBound)(nil),          // 22: escrowdb.wire.OffsetBound
-	(*NettedRange)(nil),          // 23: escrowdb.wire.NettedRange
-	(*StagedNetChange)(nil),      // 24: escrowdb.wire.StagedNetChange
-	(*CreditStreamState)(nil),    // 25: escrowdb.wire.CreditStreamState
-	(*WatchedKeys)(nil),          // 26: escrowdb.wire.WatchedKeys
-	(*Inflow)(nil),               // 27: escrowdb.wire.Inflow
-	(*LedgerFiles)(nil),          // 28: escrowdb.wire.LedgerFiles
-	(*LogFile)(nil),              // 29: escrowdb.wire.LogFile
-	(*AccountImage)(nil),         // 30: escrowdb.wire.AccountImage
-	(*DiskPosition)(nil),         // 31: escrowdb.wire.DiskPosition
-	(*NodeRecord)(nil),           // 32: escrowdb.wire.NodeRecord
-	(*WitnessedStarts)(nil),      // 33: escrowdb.wire.WitnessedStarts
-	(*StoredRollbackNotice)(nil), // 34: escrowdb.wire.StoredRollbackNotice
-	(*Exposure)(nil),             // 35: escrowdb.wire.Exposure
-	(*Quarantine)(nil),           // 36: escrowdb.wire.Quarantine
-	(*HostedReplica)(nil),        // 37: escrowdb.wire.HostedReplica
-	(*WitnessTable)(nil),         // 38: escrowdb.wire.WitnessTable
-	(*WitnessRecord)(nil),        // 39: escrowdb.wire.WitnessRecord
-	(*SplitDecision)(nil),        // 40: escrowdb.wire.SplitDecision
-	(*PendingSplit)(nil),         // 41: escrowdb.wire.PendingSplit
+	(*RegionLifecycle)(nil),      // 10: escrowdb.wire.RegionLifecycle
+	(*ArchiveState)(nil),         // 11: escrowdb.wire.ArchiveState
+	(*Segment)(nil),              // 12: escrowdb.wire.Segment
+	(*SegmentObjects)(nil),       // 13: escrowdb.wire.SegmentObjects
+	(*FreezeChange)(nil),         // 14: escrowdb.wire.FreezeChange
+	(*LocalBase)(nil),            // 15: escrowdb.wire.LocalBase
+	(*ReplayState)(nil),          // 16: escrowdb.wire.ReplayState
+	(*ReconstructedDebit)(nil),   // 17: escrowdb.wire.ReconstructedDebit
+	(*SummarizedPeriod)(nil),     // 18: escrowdb.wire.SummarizedPeriod
+	(*Debt)(nil),                 // 19: escrowdb.wire.Debt
+	(*ExpiryClock)(nil),          // 20: escrowdb.wire.ExpiryClock
+	(*Postponement)(nil),         // 21: escrowdb.wire.Postponement
+	(*OriginState)(nil),          // 22: escrowdb.wire.OriginState
+	(*OffsetBound)(nil),          // 23: escrowdb.wire.OffsetBound
+	(*NettedRange)(nil),          // 24: escrowdb.wire.NettedRange
+	(*StagedNetChange)(nil),      // 25: escrowdb.wire.StagedNetChange
+	(*CreditStreamState)(nil),    // 26: escrowdb.wire.CreditStreamState
+	(*WatchedKeys)(nil),          // 27: escrowdb.wire.WatchedKeys
+	(*Inflow)(nil),               // 28: escrowdb.wire.Inflow
+	(*LedgerFiles)(nil),          // 29: escrowdb.wire.LedgerFiles
+	(*LogFile)(nil),              // 30: escrowdb.wire.LogFile
+	(*AccountImage)(nil),         // 31: escrowdb.wire.AccountImage
+	(*DiskPosition)(nil),         // 32: escrowdb.wire.DiskPosition
+	(*NodeRecord)(nil),           // 33: escrowdb.wire.NodeRecord
+	(*WitnessedStarts)(nil),      // 34: escrowdb.wire.WitnessedStarts
+	(*StoredRollbackNotice)(nil), // 35: escrowdb.wire.StoredRollbackNotice
+	(*Exposure)(nil),             // 36: escrowdb.wire.Exposure
+	(*Quarantine)(nil),           // 37: escrowdb.wire.Quarantine
+	(*HostedReplica)(nil),        // 38: escrowdb.wire.HostedReplica
+	(*WitnessTable)(nil),         // 39: escrowdb.wire.WitnessTable
+	(*WitnessRecord)(nil),        // 40: escrowdb.wire.WitnessRecord
+	(*SplitDecision)(nil),        // 41: escrowdb.wire.SplitDecision
+	(*PendingSplit)(nil),         // 42: escrowdb.wire.PendingSplit
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	6,  // 0: escrowdb.wire.Cut.membership:type_name -> escrowdb.wire.Membership
-	40, // 1: escrowdb.wire.Cut.split:type_name -> escrowdb.wire.SplitDecision
+	41, // 1: escrowdb.wire.Cut.split:type_name -> escrowdb.wire.SplitDecision
 	2,  // 2: escrowdb.wire.GroupRecord.entries:type_name -> escrowdb.wire.RaftEntry
 	3,  // 3: escrowdb.wire.GroupRecord.checkpoint:type_name -> escrowdb.wire.RaftSnapshot
 	1,  // 4: escrowdb.wire.CoordinatorState.cuts:type_name -> escrowdb.wire.Cut
 	6,  // 5: escrowdb.wire.CoordinatorState.membership:type_name -> escrowdb.wire.Membership
 	1,  // 6: escrowdb.wire.LedgerState.cut:type_name -> escrowdb.wire.Cut
-	21, // 7: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
-	25, // 8: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
-	27, // 9: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
-	19, // 10: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
-	18, // 11: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
-	15, // 12: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
-	10, // 13: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
-	14, // 14: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
+	22, // 7: escrowdb.wire.LedgerState.origins:type_name -> escrowdb.wire.OriginState
+	26, // 8: escrowdb.wire.LedgerState.credit_streams:type_name -> escrowdb.wire.CreditStreamState
+	28, // 9: escrowdb.wire.LedgerState.inflows:type_name -> escrowdb.wire.Inflow
+	20, // 10: escrowdb.wire.LedgerState.expiry_clock:type_name -> escrowdb.wire.ExpiryClock
+	19, // 11: escrowdb.wire.LedgerState.debts:type_name -> escrowdb.wire.Debt
+	16, // 12: escrowdb.wire.LedgerState.replay:type_name -> escrowdb.wire.ReplayState
+	11, // 13: escrowdb.wire.LedgerState.archive:type_name -> escrowdb.wire.ArchiveState
+	15, // 14: escrowdb.wire.LedgerState.base:type_name -> escrowdb.wire.LocalBase
 	9,  // 15: escrowdb.wire.LedgerState.layout:type_name -> escrowdb.wire.Layout
 	8,  // 16: escrowdb.wire.LedgerState.reservations:type_name -> escrowdb.wire.StoredReservation
-	41, // 17: escrowdb.wire.LedgerState.pending_split:type_name -> escrowdb.wire.PendingSplit
+	42, // 17: escrowdb.wire.LedgerState.pending_split:type_name -> escrowdb.wire.PendingSplit
 	1,  // 18: escrowdb.wire.LedgerState.split_cut:type_name -> escrowdb.wire.Cut
-	11, // 19: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
-	13, // 20: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
-	12, // 21: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
-	30, // 22: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
-	17, // 23: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
-	16, // 24: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
-	20, // 25: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
-	20, // 26: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
-	0,  // 27: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
-	1,  // 28: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
-	23, // 29: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
-	24, // 30: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
-	22, // 31: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
-	17, // 32: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
-	0,  // 33: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
-	0,  // 34: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
-	0,  // 35: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
-	1,  // 36: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
-	0,  // 37: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
-	0,  // 38: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
-	26, // 39: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
-	29, // 40: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
-	30, // 41: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
-	14, // 42: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
-	29, // 43: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
-	29, // 44: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
-	31, // 45: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
-	37, // 46: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
-	36, // 47: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
-	34, // 48: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
-	33, // 49: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
-	31, // 50: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
-	31, // 51: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
-	31, // 52: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
-	39, // 53: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
-	39, // 54: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
-	31, // 55: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	10, // 19: escrowdb.wire.Layout.lifecycles:type_name -> escrowdb.wire.RegionLifecycle
+	12, // 20: escrowdb.wire.ArchiveState.sealed:type_name -> escrowdb.wire.Segment
+	14, // 21: escrowdb.wire.ArchiveState.freeze_changes:type_name -> escrowdb.wire.FreezeChange
+	13, // 22: escrowdb.wire.Segment.objects:type_name -> escrowdb.wire.SegmentObjects
+	31, // 23: escrowdb.wire.LocalBase.image:type_name -> escrowdb.wire.AccountImage
+	18, // 24: escrowdb.wire.ReplayState.periods:type_name -> escrowdb.wire.SummarizedPeriod
+	17, // 25: escrowdb.wire.ReplayState.debits:type_name -> escrowdb.wire.ReconstructedDebit
+	21, // 26: escrowdb.wire.ExpiryClock.pending:type_name -> escrowdb.wire.Postponement
+	21, // 27: escrowdb.wire.ExpiryClock.postponements:type_name -> escrowdb.wire.Postponement
+	0,  // 28: escrowdb.wire.OriginState.end:type_name -> escrowdb.wire.Cursor
+	1,  // 29: escrowdb.wire.OriginState.marker:type_name -> escrowdb.wire.Cut
+	24, // 30: escrowdb.wire.OriginState.netted_ranges:type_name -> escrowdb.wire.NettedRange
+	25, // 31: escrowdb.wire.OriginState.staged_net_change:type_name -> escrowdb.wire.StagedNetChange
+	23, // 32: escrowdb.wire.OriginState.offset_bounds:type_name -> escrowdb.wire.OffsetBound
+	18, // 33: escrowdb.wire.OriginState.summarized_periods:type_name -> escrowdb.wire.SummarizedPeriod
+	0,  // 34: escrowdb.wire.NettedRange.start:type_name -> escrowdb.wire.Cursor
+	0,  // 35: escrowdb.wire.NettedRange.end:type_name -> escrowdb.wire.Cursor
+	0,  // 36: escrowdb.wire.StagedNetChange.tail_end:type_name -> escrowdb.wire.Cursor
+	1,  // 37: escrowdb.wire.StagedNetChange.marker:type_name -> escrowdb.wire.Cut
+	0,  // 38: escrowdb.wire.CreditStreamState.received:type_name -> escrowdb.wire.Cursor
+	0,  // 39: escrowdb.wire.CreditStreamState.backlog_start:type_name -> escrowdb.wire.Cursor
+	27, // 40: escrowdb.wire.CreditStreamState.watched:type_name -> escrowdb.wire.WatchedKeys
+	30, // 41: escrowdb.wire.LedgerFiles.logs:type_name -> escrowdb.wire.LogFile
+	31, // 42: escrowdb.wire.LedgerFiles.image:type_name -> escrowdb.wire.AccountImage
+	15, // 43: escrowdb.wire.LedgerFiles.transfer_base:type_name -> escrowdb.wire.LocalBase
+	30, // 44: escrowdb.wire.LedgerFiles.transfer_logs:type_name -> escrowdb.wire.LogFile
+	30, // 45: escrowdb.wire.AccountImage.file:type_name -> escrowdb.wire.LogFile
+	32, // 46: escrowdb.wire.NodeRecord.starts:type_name -> escrowdb.wire.DiskPosition
+	38, // 47: escrowdb.wire.NodeRecord.replicas:type_name -> escrowdb.wire.HostedReplica
+	37, // 48: escrowdb.wire.NodeRecord.quarantines:type_name -> escrowdb.wire.Quarantine
+	35, // 49: escrowdb.wire.NodeRecord.rollback_notices:type_name -> escrowdb.wire.StoredRollbackNotice
+	34, // 50: escrowdb.wire.NodeRecord.witnessed_starts:type_name -> escrowdb.wire.WitnessedStarts
+	32, // 51: escrowdb.wire.NodeRecord.retained_starts:type_name -> escrowdb.wire.DiskPosition
+	32, // 52: escrowdb.wire.StoredRollbackNotice.position:type_name -> escrowdb.wire.DiskPosition
+	32, // 53: escrowdb.wire.Exposure.disk_end:type_name -> escrowdb.wire.DiskPosition
+	40, // 54: escrowdb.wire.Exposure.region_records:type_name -> escrowdb.wire.WitnessRecord
+	40, // 55: escrowdb.wire.WitnessTable.records:type_name -> escrowdb.wire.WitnessRecord
+	32, // 56: escrowdb.wire.WitnessRecord.position:type_name -> escrowdb.wire.DiskPosition
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -3689,15 +3768,15 @@ func file_internal_wire_state_proto_init() {
 	if File_internal_wire_state_proto != nil {
 		return
 	}
-	file_internal_wire_state_proto_msgTypes[34].OneofWrappers = []any{}
 	file_internal_wire_state_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_wire_state_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,7 +59,7 @@ type Cluster struct {
 	History []Change `json:"history,omitempty"`
 }
 
-// Region lists the nodes of one region. All of it but their addresses is the region's membership.
+// Region lists the nodes of one region. All of it but their addresses and Lifecycle is the region's membership.
 type Region struct {
 	Name string `json:"name"`
 	// Version rises by 1 with each change of the membership. It is at most Cluster.Version.
@@ -69,8 +69,9 @@ type Region struct {
 	ShardCount int `json:"shard_count,omitempty"`
 	// Groups is the placement of the shards, of their children while a split is pending, and then of the coordinator. It is empty until
 	// the first membership change.
-	Groups  []Group `json:"groups,omitempty"`
-	Restore Restore `json:"restore,omitzero"`
+	Groups    []Group   `json:"groups,omitempty"`
+	Restore   Restore   `json:"restore,omitzero"`
+	Lifecycle Lifecycle `json:"lifecycle,omitzero"`
 }
 
 // Node is one process.

@@ -17,6 +17,7 @@ func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clon
 //   - A region's membership is that with the later restore, and then the higher Region.Version. The region's
 //     coordinator commits one membership per version, so the later one descends from the earlier.
 //   - A restored region is open if either side has opened it after that restore.
+//   - A region's Lifecycle is the later one, whichever membership is kept.
 //   - A token stays unless either side has revoked it. Revoked certificates and the history are unions. Versions and ShardCount take the maximum.
 //   - A node's addresses, a token's settings, the rights policy and each setting of the archive are those with the later Stamp.
 //     A restore also replaces its region's addresses.
@@ -39,6 +40,7 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 		}
 		kept.mergeAddresses(discarded)
 		kept.mergeRestoreState(discarded)
+		kept.Lifecycle = kept.Lifecycle.Merge(discarded.Lifecycle)
 	}
 	switch merged.recordEdits(); merged.ComputeDigest() {
 	case c.ComputeDigest():

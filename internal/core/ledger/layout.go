@@ -18,7 +18,7 @@ import (
 func NewOptions(cluster *config.Cluster, region, shard int) Options {
 	return Options{
 		Region: region, RegionCount: len(cluster.Regions), InitialRegionCount: cluster.GetInitialRegionCount(),
-		Shard: shard, ShardCount: cluster.ShardCount, InitialShardCount: cluster.GetInitialShardCount(),
+		Shard: shard, ShardCount: cluster.ShardCount, InitialShardCount: cluster.GetInitialShardCount(), Lifecycles: new(cluster.GetLifecycles()),
 	}
 }
 
@@ -29,10 +29,12 @@ func (o *Options) GetLogTable() history.LogTable {
 
 // GetLayout returns the largest layout that a replica with these options can apply.
 func (o *Options) GetLayout() *wire.Layout {
-	return &wire.Layout{
+	layout := &wire.Layout{
 		ShardCount: uint32(o.ShardCount), InitialShardCount: uint32(cmp.Or(o.InitialShardCount, o.ShardCount)),
 		RegionCount: uint32(o.RegionCount), InitialRegionCount: uint32(o.GetLogTable().InitialRegionCount),
 	}
+	setLifecycles(layout, cmp.Or(o.Lifecycles, new(config.NewLifecycles(o.RegionCount))))
+	return layout
 }
 
 // AppendLayout appends the command that calls RaiseLayout. It needs version.V6.
@@ -40,14 +42,25 @@ func AppendLayout(entry []byte, layout *wire.Layout) []byte {
 	return codec.AppendBytes(append(entry, commandLayout), wire.Marshal(layout))
 }
 
-// AppendMissingLayout appends the layout with the regions of the replica's options, unless the shard has committed it.
-func (l *Ledger) AppendMissingLayout(entry []byte) []byte {
-	if int(l.layout.GetRegionCount()) == l.options.RegionCount {
+// AppendMissingLayout appends the layout with the regions of the replica's options and with lifecycles, unless the shard has committed it.
+func (l *Ledger) AppendMissingLayout(entry []byte, lifecycles *config.Lifecycles) []byte {
+	if int(l.layout.GetRegionCount()) == l.options.RegionCount && !l.History.LacksLifecycles(lifecycles) {
 		return entry
 	}
 	layout := l.options.GetLayout()
+	setLifecycles(layout, lifecycles)
 	layout.ShardCount = uint32(l.CountShards())
 	return AppendLayout(entry, layout)
+}
+
+func setLifecycles(layout *wire.Layout, lifecycles *config.Lifecycles) {
+	if layout.Lifecycles = nil; *lifecycles == config.NewLifecycles(int(layout.InitialRegionCount)) {
+		return
+	}
+	for _, lifecycle := range lifecycles[:layout.RegionCount] {
+		layout.Lifecycles = append(layout.Lifecycles,
+			&wire.RegionLifecycle{State: uint32(lifecycle.State), Successor: uint32(lifecycle.Successor), Version: lifecycle.Version})
+	}
 }
 
 // CountShards returns the number of shards in the layout.
@@ -79,6 +92,10 @@ func (l *Ledger) RaiseLayout(next *wire.Layout) error {
 		l.History.SetRegionCount(int(next.RegionCount))
 	}
 	limit.ShardCount, limit.RegionCount = max(next.ShardCount, uint32(l.CountShards())), uint32(l.History.CountRegions())
+	if err := l.History.MergeLifecycles(next.Lifecycles); err != nil {
+		return err
+	}
+	setLifecycles(limit, l.History.GetLifecycles())
 	l.layout = limit
 	l.credits = append(l.credits, make([]creditStream, l.CountShards()-len(l.credits))...)
 	l.Accounts.SetShard(l.GetShardMap(), l.getActingShard())

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
@@ -57,8 +58,8 @@ func TestStoredDataSurvivesAddedRegion(t *testing.T) {
 	c.ArchiveHistory(US)
 	restartWithAddedRegion(c)
 	target, key := c.GetShard(US), c.GetKey(US, Alice)
-	c.ApplyEntry(target, target.AppendMissingLayout(nil))
-	require.Empty(t, target.AppendMissingLayout(nil))
+	c.ApplyEntry(target, target.AppendMissingLayout(nil, new(config.NewLifecycles(target.History.CountOrigins()))))
+	require.Empty(t, target.AppendMissingLayout(nil, new(config.NewLifecycles(target.History.CountOrigins()))))
 
 	// The added region deposits 7, and gets a grant of 5.
 	var records stream.Backlog
@@ -100,7 +101,7 @@ func TestLayoutMustFitConfiguration(t *testing.T) {
 	smallerOptions := c.GetShard(US).Options
 	restartWithAddedRegion(c)
 	target := c.GetShard(US)
-	entry := target.AppendMissingLayout(nil)
+	entry := target.AppendMissingLayout(nil, new(config.NewLifecycles(target.History.CountOrigins())))
 	require.ErrorContains(t, OpenReplica(t, smallerOptions, memfs.New(), nil, nil).Apply(entry), "start the node with the current one")
 	sizedCut := ledger.AppendSizedCut(nil, &cut.Cut{Number: 1}, RegionCount+1)
 	require.ErrorIs(t, OpenReplica(t, target.Options, memfs.New(), nil, nil).Apply(sizedCut), codec.ErrMalformed)

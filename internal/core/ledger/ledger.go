@@ -3,6 +3,7 @@
 package ledger
 
 import (
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
@@ -30,6 +31,8 @@ type Options struct {
 	Shard, ShardCount   int
 	// The initial counts are those of config.Cluster. Zero stands for the limit.
 	InitialRegionCount, InitialShardCount int
+	// Lifecycles is what a rebuild gives the layout. With nil, all regions are open.
+	Lifecycles *config.Lifecycles
 
 	FS        storage.FS
 	Scheduler storage.Scheduler

@@ -97,6 +97,7 @@ func (l *Ledger) applySplit(reader *codec.Reader) error {
 	l.Restores.ObserveNetChange() // RepayAdvances then removes the foreign debts.
 	layout := l.options.GetLayout()
 	layout.ShardCount, layout.RegionCount = uint32(2*shardCount), uint32(l.History.CountRegions())
+	layout.Lifecycles = nil // Those of the options differ between replicas.
 	return l.RaiseLayout(layout)
 }
 

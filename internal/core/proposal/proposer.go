@@ -102,7 +102,7 @@ func (p *Proposer) OpenCommand() *Proposal {
 			entry = ledger.AppendVersion(entry, number)
 		}
 		if p.turn.ClusterVersion >= version.V6 {
-			entry = p.ledger.AppendMissingLayout(entry)
+			entry = p.ledger.AppendMissingLayout(entry, &p.turn.Lifecycles)
 		}
 		p.queued = append(p.queued, Proposal{Entry: entry, openTime: p.turn.Now})
 	}

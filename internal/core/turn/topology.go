@@ -14,6 +14,8 @@ type Topology struct {
 	Cluster             *config.Cluster
 	Node                config.NodeID
 	Region, RegionCount int
+	// Lifecycles is that of Cluster. A shard's leader commits it to the layout, and decides by history.Store.GetLifecycles.
+	Lifecycles config.Lifecycles
 	// ShardCount is the number of shards that serve this region's accounts, as far as the node knows. It rises by a split.
 	ShardCount int
 	// GroupTable is that of this region. During a split, it has twice ShardCount shard groups.
@@ -44,6 +46,7 @@ type Leader struct {
 func (t *Topology) AdoptCluster(cluster *config.Cluster) {
 	previous, leaders := t.GroupTable, t.Leaders
 	t.Cluster, t.Placement, t.GroupTable = cluster, cluster.PlaceAllGroups(), cluster.GetGroupTable(t.Region)
+	t.Lifecycles = cluster.GetLifecycles()
 	for ; t.ShardGroupCount < t.MinShardGroupCount; t.ShardGroupCount *= 2 {
 		groups := t.Placement[t.Region]
 		t.Placement[t.Region] = slices.Concat(groups[:t.ShardGroupCount], groups)

@@ -25,6 +25,7 @@ type Store struct {
 
 	// regionCount is that of the shard's layout. The origins from it on are empty.
 	regionCount        int
+	lifecycles         config.Lifecycles
 	cut                cut.Cut
 	origins            []OriginLog
 	arrivals           recordLog
@@ -52,7 +53,8 @@ type Store struct {
 func NewStore(region, shard int, logs LogTable, cache *archive.Cache, table *accounts.Table, onFold func()) Store {
 	return Store{
 		region: region, shard: shard, accounts: table, onFold: onFold, regionCount: logs.InitialRegionCount,
-		origins: make([]OriginLog, logs.MaxRegionCount), arrivals: newRecordLog(narrowArrivalSize, wideArrivalSize),
+		lifecycles: config.NewLifecycles(logs.InitialRegionCount),
+		origins:    make([]OriginLog, logs.MaxRegionCount), arrivals: newRecordLog(narrowArrivalSize, wideArrivalSize),
 		Archive: archiveState{SegmentTable: SegmentTable{Cache: cache, Logs: logs}, Subtotals: newRecordLog(narrowSubtotalSize, wideSubtotalSize)},
 	}
 }

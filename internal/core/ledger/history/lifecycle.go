@@ -1,0 +1,34 @@
+package history
+
+import (
+	"fmt"
+
+	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/wire"
+)
+
+// GetLifecycles returns the states of the regions in the shard's layout, which the caller must not modify.
+func (s *Store) GetLifecycles() *config.Lifecycles { return &s.lifecycles }
+
+// LacksLifecycles reports whether a region whose logs the replica has opened has a later state in lifecycles than in the layout.
+func (s *Store) LacksLifecycles(lifecycles *config.Lifecycles) bool {
+	for region, committed := range s.lifecycles[:s.CountOrigins()] {
+		if committed != lifecycles[region] && committed.Merge(lifecycles[region]) != committed {
+			return true
+		}
+	}
+	return false
+}
+
+// MergeLifecycles adopts the later states of a layout.
+func (s *Store) MergeLifecycles(encoded []*wire.RegionLifecycle) error {
+	for region, value := range encoded {
+		lifecycle := config.Lifecycle{State: config.RegionState(value.State), Successor: uint8(value.Successor), Version: value.Version}
+		if region >= s.regionCount || !lifecycle.State.IsValid() || int(value.Successor) >= config.MaxRegions {
+			return fmt.Errorf("%w: region %d of %d has the lifecycle {%v}", codec.ErrMalformed, region, s.regionCount, value)
+		}
+		s.lifecycles[region] = s.lifecycles[region].Merge(lifecycle)
+	}
+	return nil
+}
