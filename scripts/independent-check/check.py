@@ -14,10 +14,12 @@ Interval = tuple[str, float, float]
 Pages = dict[tuple[str, str, str | None], list[Json]]
 
 # These rules apply only to certain answers. A record without such answers would satisfy them vacuously.
-REQUIRED_RULES = """account_frozen account_unfrozen atomic_snapshot captures_within_hold conflict conservation exact_rights
-    final_balance_stable hold_expired hold_lifecycle hold_state invalid invalid_payee isolated_region_debits live_entries
-    local_only local_write_available lookup new_account_known no_false_refusal no_safety_alarm read_your_writes
-    refunds_within_payment unused_id""".split()
+REQUIRED_RULES = [
+    "account_frozen", "account_unfrozen", "atomic_snapshot", "captures_within_hold", "conflict", "conservation", "exact_rights",
+    "final_balance_stable", "hold_expired", "hold_lifecycle", "hold_state", "invalid", "invalid_payee", "isolated_region_debits", "live_entries",
+    "local_only", "local_write_available", "lookup", "new_account_known", "no_false_refusal", "no_safety_alarm", "read_your_writes",
+    "refunds_within_payment", "unused_id",
+]
 REQUIRED_CATCH_UP_RULES = ["catch_up_balance", "catch_up_convergence", "net_changes_used"]
 NODES_PER_REGION = 3
 
@@ -105,9 +107,9 @@ def check_availability(writes: dict[str, Json]) -> None:
             require("running_node_answers", any(node == call["node"] and start < call["end"] and call["start"] < end
                                                 for node, start, end in outages), call)
         # No link fault excuses an error on a write within the local share. A fault of one of the region's nodes does, for 3 s.
-        if call["label"] == "write" and re.fullmatch(rf"accounts/{call['region']}\.payer\d/(deposits|withdrawals)", call["path"]):
-            if not any(node[:2] == call["region"] and start < call["end"] and call["start"] < end + 3 for node, start, end in outages):
-                require("local_write_available", call["status"] == 200, call)
+        is_local_write = call["label"] == "write" and re.fullmatch(rf"accounts/{call['region']}\.payer\d/(deposits|withdrawals)", call["path"])
+        if is_local_write and not any(node[:2] == call["region"] and start < call["end"] and call["start"] < end + 3 for node, start, end in outages):
+            require("local_write_available", call["status"] == 200, call)
     debits = [write for write in writes.values() if write["status"] == 200 and write["kind"] in ("withdrawals", "transfers", "holds")]
     for region, start, end in find_intervals(["isolate"], "heal"):
         isolation_time = next(fault["end"] for fault in faults if fault["time"] == start)

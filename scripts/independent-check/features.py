@@ -16,6 +16,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -123,7 +124,7 @@ def check_revocation(revoked_token: str, valid_token: str) -> None:
     nodes = list_nodes(*REGIONS)
     run_command("fault", "kill", "eu-2")
     run_command("fault", "isolate", "ap")
-    revocation = subprocess.run([binary, "token", "revoke", "check-write", "--data-dir", data_directory], capture_output=True, text=True)
+    revocation = subprocess.run([binary, "token", "revoke", "check-write", "--data-dir", data_directory], capture_output=True, text=True, check=False)
     require("unconfirmed_revocation_fails", revocation.returncode == 1 and "[eu-2]" in revocation.stderr, revocation.stderr)
     statuses = get_statuses(revoked_token)
     require("revoked_at_once", statuses == {401: len(nodes) - 1, 0: 1}, statuses)
@@ -195,10 +196,13 @@ def check_hints() -> None:
         call = retry_request(region, path + "/withdrawals", {"id": f"{region}.w{amount}", "amount": amount})
         require(rule, call["status"] == expected, call)
 
+    def has_share(region: str, path: str, expected_share: int) -> bool:
+        return get_rights(region, path)[region] >= expected_share
+
     for amount, expected_share in ((0, OPENING_BALANCE * 4 // 5), (60_000, 60_000)):
         path = open_account(f"us.hinted{amount}")
         retry_request("eu", path + "/placement-hints", {"region": "ap", "amount": amount})
-        require("hint_moves_rights", wait_until(lambda: get_rights("ap", path)["ap"] >= expected_share, 2), get_rights("ap", path))
+        require("hint_moves_rights", wait_until(partial(has_share, "ap", path, expected_share), 2), get_rights("ap", path))
         run_command("fault", "isolate", "ap")
         require_withdrawal("hinted_region_pays", "ap", path, expected_share, 200)
         require_withdrawal("no_overdraft", "us", path, OPENING_BALANCE - expected_share + 1, 402)

@@ -12,6 +12,7 @@ import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
+from typing import final
 
 SCRIPT_DIRECTORY = Path(__file__).parent
 # After this time, an idle cluster has converged and its statements are final.
@@ -63,6 +64,7 @@ class Links:
         self.tasks.remove(asyncio.current_task())
 
 
+@final
 class Deployment(contextlib.AbstractContextManager):
     """Each node has its own configuration, credentials and data under directory/NAME. binary is that of new processes."""
 

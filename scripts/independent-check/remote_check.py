@@ -23,8 +23,11 @@ FAILOVER_SECONDS = 3
 # Matches the IDs of a replay's advances, and of all repayments. No report lists them. The rule durability requires that they cancel out.
 LEDGER_ADVANCE_PATTERN = r"[^.]+\.restore-(advance|repayment)-\d+"
 # These rules apply only to certain answers. A record without such answers would satisfy them vacuously.
-REQUIRED_RULES = """account_frozen account_unfrozen atomic_snapshot conflict conservation durability exact_rights expiry_not_early final_balance_stable
-    hold_lifecycle hold_state invalid_payee live_feed_exactly_once lookup monotonic_read no_false_refusal refunds_within_payment token_read""".split()
+REQUIRED_RULES = [
+    "account_frozen", "account_unfrozen", "atomic_snapshot", "conflict", "conservation", "durability", "exact_rights", "expiry_not_early",
+    "final_balance_stable", "hold_lifecycle", "hold_state", "invalid_payee", "live_feed_exactly_once", "lookup", "monotonic_read", "no_false_refusal",
+    "refunds_within_payment", "token_read",
+]
 
 measurements: dict[str, object] = {}
 
@@ -32,9 +35,9 @@ measurements: dict[str, object] = {}
 def check_answers(history: History) -> None:
     for call in history.calls:
         expected = {"write": [200, 402], "repeat": [200, 402], "conflict": [409], "setup": [200, 404]}.get(call["label"], [200])
-        if any(restore.start < call["end"] for restore in history.restores):
-            if call["label"] == "live_feed" or call.get("token_write_id") in history.replayable_ids:
-                expected.append(400)
+        follows_restore = any(restore.start < call["end"] for restore in history.restores)
+        if follows_restore and (call["label"] == "live_feed" or call.get("token_write_id") in history.replayable_ids):
+            expected.append(400)
         if call["status"] not in RETRYABLE_STATUSES:
             require("conflict" if call["label"] == "conflict" else "valid_answer", call["status"] in expected, call)
         if call["status"] == 0:
@@ -154,9 +157,9 @@ def check_funds(history: History) -> None:
 def check_availability(history: History) -> None:
     failovers = [Interval(fault.start, fault.end + FAILOVER_SECONDS, fault.target.split("-")[0]) for fault in history.faults if fault.action == "kill"]
     for call in history.calls_by_label["write"]:
-        if call["path"].endswith(("-counter/deposits", "-reserve/withdrawals")) and not call["expected"]:
-            if not overlaps(call, failovers + history.outages + history.restores, call["region"], call["node"]):
-                require("local_write_available", call["status"] == 200, call)
+        is_local_write = call["path"].endswith(("-counter/deposits", "-reserve/withdrawals")) and not call["expected"]
+        if is_local_write and not overlaps(call, failovers + history.outages + history.restores, call["region"], call["node"]):
+            require("local_write_available", call["status"] == 200, call)
     for start, end, region in (interval for interval in history.find_certain_intervals("isolate", "heal") if interval.target in history.regions):
         for rule, calls in (("isolated_region_debits", (write for write in history.confirmed if write["kind"] == "transfers")),
                             ("isolated_region_audits", history.select_calls("audit"))):

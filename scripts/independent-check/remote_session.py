@@ -45,7 +45,7 @@ class Session:
         self.endpoints = json.loads(endpoints_path.read_text())
         self.regions = sorted(self.endpoints["regions"])
         self.tls_context = ssl.create_default_context(cadata=self.endpoints["ca_certificate"])
-        self.file = open(directory / f"calls-{name}.jsonl", "ab", buffering=0)
+        self.file = open(directory / f"calls-{name}.jsonl", "ab", buffering=0)  # noqa: SIM115 - it stays open until the process exits
         self.thread_state = threading.local()
 
     def list_nodes(self, region: str) -> list[Json]:
