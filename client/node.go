@@ -94,6 +94,8 @@ func (n *node) isResponsive() bool { return n.failure.Load() == nil }
 func (n *node) isAvailable() bool { return n.isResponsive() && n.isSelected.Load() }
 func (n *node) IsUsable() bool    { return n.isAvailable() && !n.isNotServing.Load() }
 
+func (n *node) IsNotServing() bool { return n.isAvailable() && n.isNotServing.Load() }
+
 // IsAwaited reports whether the node is connecting or silent, as opposed to refusing.
 func (n *node) IsAwaited() bool {
 	failure := n.failure.Load()
@@ -196,8 +198,8 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 	n.stopReconnectLocked()
 	if n.isProbeActive = false; n.roundTrip == 0 {
 		n.roundTrip = min(time.Since(n.streamStart), maxRoundTrip)
-	} else if len(results) == 0 && n.isGateway { // The first answer may have waited behind the handshakes of many clients.
-		n.roundTrip = min(n.roundTrip, time.Since(n.probeTime))
+	} else if len(results) == 0 && n.isGateway {
+		n.observeRoundTrip(time.Since(n.probeTime))
 	}
 	if failure := n.failure.Load(); failure != nil && failure != n.unselected {
 		n.failure.Store(nil)
@@ -207,9 +209,12 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 	if !n.unsent.isEmpty() {
 		n.hasWork.notify()
 	}
-	rejectedCount := 0
-	for _, result := range results {
+	now, rejectedCount := time.Now(), 0
+	for index, result := range results {
 		buffer = append(buffer, n.attempts.removeAnswered(result.GetTag()))
+		if answered := buffer[len(buffer)-1]; index == 0 && answered != nil {
+			n.observeRoundTrip(now.Sub(answered.call.startTime) - answered.sendDelay)
+		}
 		if buffer[len(buffer)-1] == nil && n.lateCount > 0 {
 			n.lateCount--
 			rejectedCount++
@@ -217,7 +222,7 @@ func (n *node) takeAnswered(results []*pb.Result, buffer []*operation) []*operat
 			rejectedCount++
 		}
 	}
-	n.window.observeResults(time.Now(), n.unansweredCount, len(results)-rejectedCount, rejectedCount)
+	n.window.observeResults(now, n.unansweredCount, len(results)-rejectedCount, rejectedCount)
 	n.unansweredCount -= len(results)
 	n.lateCount = min(n.lateCount, n.unansweredCount)
 	return buffer

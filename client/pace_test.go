@@ -27,8 +27,12 @@ func newGatewayClient(gatewayCount int, now time.Time) *Client {
 }
 
 func newSeededGatewayClient(gatewayCount, seed int, now time.Time) *Client {
+	return newClientOfLoadedGateways(make([]uint32, gatewayCount), seed, now)
+}
+
+func newClientOfLoadedGateways(loadPercents []uint32, seed int, now time.Time) *Client {
 	c := &Client{options: Options{SilenceTimeout: DefaultSilenceTimeout, AttemptTimeout: DefaultAttemptTimeout, DisableLeaderRouting: true}}
-	nodes := make([]*node, gatewayCount)
+	nodes := make([]*node, len(loadPercents))
 	for index := range nodes {
 		nodes[index] = newNode(c, index, "us-gateway", newUnconnected())
 		nodes[index].isGateway = true
@@ -37,6 +41,7 @@ func newSeededGatewayClient(gatewayCount, seed int, now time.Time) *Client {
 	c.route.start(c, uint64(seed), now)
 	for _, gateway := range nodes {
 		gateway.handleStreamStart()
+		gateway.loadPercent.Store(loadPercents[gateway.index])
 		gateway.takeAnswered(nil, nil)
 	}
 	c.route.update(now)

@@ -25,8 +25,13 @@ type silenceState struct {
 	probeTime time.Time
 	// precedingSize is that of the connection at the last tick.
 	precedingSize uint64
-	// roundTrip is the shortest time in which a probe on the stream was answered, and zero before the first.
+	// roundTrip is the shortest time in which a probe or an operation on the stream was answered, and zero before the first answer.
 	roundTrip time.Duration
+}
+
+// observeRoundTrip corrects the time of the first answer, which may have waited behind the handshakes of many clients.
+func (s *silenceState) observeRoundTrip(roundTrip time.Duration) {
+	s.roundTrip = min(s.roundTrip, max(roundTrip, time.Nanosecond))
 }
 
 func (s *silenceState) endSilence() {

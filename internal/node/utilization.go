@@ -19,9 +19,21 @@ func watchUtilization(ctx context.Context, stages *stageTimes) (sampleUtilizatio
 	var latestBits, stolenBits atomic.Uint64
 	requests := make(chan struct{}, 1)
 	go func() {
-		previous, previousTime := map[string]uint64{}, time.Now()
 		proc, err := procfs.NewDefaultFS()
 		ownsMachine := err == nil
+		readCounters := func() map[string]uint64 {
+			counters := map[string]uint64{
+				"cpu_microseconds": uint64(readCPUTime().Microseconds()), "stage_turn_microseconds": stages.turn.nanoseconds.Load() / 1000,
+			}
+			if ownsMachine {
+				addMachineCPUCounters(counters, proc)
+			}
+			if counters["machine_cpus"] > uint64(runtime.NumCPU()) { // The process is pinned, and the other cores are not its own.
+				ownsMachine, counters["machine_cpu_microseconds"], counters["machine_stolen_microseconds"] = false, 0, 0
+			}
+			return counters
+		}
+		previous, previousTime := readCounters(), time.Now()
 		for {
 			select {
 			case <-ctx.Done():
@@ -32,15 +44,7 @@ func watchUtilization(ctx context.Context, stages *stageTimes) (sampleUtilizatio
 			if now.Sub(previousTime) < minUtilizationPeriod {
 				continue
 			}
-			counters := map[string]uint64{
-				"cpu_microseconds": uint64(readCPUTime().Microseconds()), "stage_turn_microseconds": stages.turn.nanoseconds.Load() / 1000,
-			}
-			if ownsMachine {
-				addMachineCPUCounters(counters, proc)
-			}
-			if counters["machine_cpus"] > uint64(runtime.NumCPU()) { // The process is pinned, and the other cores are not its own.
-				ownsMachine, counters["machine_cpu_microseconds"], counters["machine_stolen_microseconds"] = false, 0, 0
-			}
+			counters := readCounters()
 			latestBits.Store(math.Float64bits(computeUtilization(previous, counters, now.Sub(previousTime))))
 			stolenBits.Store(math.Float64bits(computeStolenShare(previous, counters, now.Sub(previousTime))))
 			previous, previousTime = counters, now

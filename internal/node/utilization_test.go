@@ -3,6 +3,7 @@ package node
 import (
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,16 @@ func TestStolenShareIsPerCPUAndNeedsAnEarlierSample(t *testing.T) {
 	end := map[string]uint64{"machine_stolen_microseconds": 9500, "machine_cpus": 2}
 	require.InDelta(t, 0.25, computeStolenShare(start, end, time.Millisecond), 1e-9)
 	require.Zero(t, computeStolenShare(nil, end, time.Millisecond))
+}
+
+func TestFirstUtilizationExcludesTheTimeBeforeTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stages stageTimes
+		stages.turn.nanoseconds.Store(uint64(time.Hour))
+		sampleUtilization, _ := watchUtilization(t.Context(), &stages)
+		time.Sleep(time.Hour) // The real CPU time of this test is negligible in an hour of virtual time.
+		sampleUtilization()
+		synctest.Wait()
+		require.Less(t, sampleUtilization(), 0.01)
+	})
 }

@@ -32,6 +32,8 @@ type Link interface {
 	IsSelected() bool
 	// IsUsable reports whether the gateway is selected, answers and asks for operations. It must be safe for concurrent use.
 	IsUsable() bool
+	// IsNotServing reports whether the gateway is selected and answers, but asked for no operations in its last message.
+	IsNotServing() bool
 	// IsAwaited reports whether the gateway is connecting or silent, as opposed to refusing.
 	IsAwaited() bool
 	// RequestProbe asks for a message, and IsProbing reports whether that is outstanding.
@@ -48,13 +50,26 @@ type gateway struct {
 	Link
 	// rankKey is exponentially distributed. Its order is the client's preference.
 	rankKey float64
-	// usableTime is when the gateway was last usable, or was selected.
-	usableTime, avoidanceEnd time.Time
+	// usableTime is when the gateway was last usable, or was selected. probeTime is when it is next probed, if it is not serving.
+	usableTime, avoidanceEnd, probeTime time.Time
 	// isAvoided means that the gateway was slow, and lasts until avoidanceEnd. needsStream is set within Update.
 	isAvoided, needsStream bool
 }
 
 func (g *gateway) isSlow() bool { return g.GetStallPercent() >= slowStallPercent }
+
+func (g *gateway) getReviewInterval() time.Duration {
+	return max(minReviewInterval, time.Duration(g.GetStreamCount())*reviewIntervalPerStream)
+}
+
+// probeIfNotServing is how a client learns that the gateway serves again, since a gateway only sends answers.
+func (g *gateway) probeIfNotServing(random *rand.Rand, now time.Time) {
+	if g.IsNotServing() && !now.Before(g.probeTime) {
+		interval := g.getReviewInterval()
+		g.probeTime = now.Add(interval/2 + drawDuration(random, interval))
+		g.RequestProbe()
+	}
+}
 
 // Listing is what all clients derive the sets from. Their own lists of links may differ, by their endpoints files. The zero value
 // gives one set.
@@ -139,7 +154,7 @@ func (s *Selector) Update(now time.Time, balancesLoads bool) Link {
 	sets := s.table.Load().sets
 	var leastLoaded *gateway
 	for _, current := range sets {
-		current.selectPair(now)
+		current.selectPair(s.random, now)
 		if primary := current.primary.Load(); primary != nil && (leastLoaded == nil || primary.GetLoad() < leastLoaded.GetLoad()) {
 			leastLoaded = primary
 		}
@@ -147,6 +162,7 @@ func (s *Selector) Update(now time.Time, balancesLoads bool) Link {
 	for _, candidate := range s.gateways {
 		candidate.SetSelected(candidate.needsStream)
 		candidate.needsStream = false
+		candidate.probeIfNotServing(s.random, now)
 	}
 	if leastLoaded == nil {
 		return nil

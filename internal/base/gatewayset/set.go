@@ -86,7 +86,7 @@ func (s *set) listCandidates(now time.Time) []*gateway {
 
 // selectPair assigns the roles to the first two usable candidates. It asks for streams to those, and to the ones before them, so that
 // a gateway which is new or has recovered gets its share of the clients.
-func (s *set) selectPair(now time.Time) {
+func (s *set) selectPair(random *rand.Rand, now time.Time) {
 	var pair [2]*gateway
 	usableCount, expectedCount := 0, 0
 	for _, candidate := range s.listCandidates(now) {
@@ -104,19 +104,20 @@ func (s *set) selectPair(now time.Time) {
 			expectedCount++
 		}
 	}
-	s.assignRoles(pair)
+	s.assignRoles(random, pair)
 	s.hasHadPair = s.hasHadPair || pair[1] != nil && expectedCount == 0
 }
 
-// assignRoles keeps the primary if it is in pair and not avoided, and otherwise takes the less loaded gateway. The gateway that answers
-// first has no claim against the other of the first pair, since all clients dial in the same order.
-func (s *set) assignRoles(pair [2]*gateway) {
+// assignRoles keeps the primary if it is in pair and not avoided. Otherwise the ranking decides, except for a share of the clients that
+// evens out the loads: clients that choose at the same time see the same loads, and must not all take the same gateway. The gateway that
+// answers first has no claim against the other of the first pair, since all clients dial in the same order.
+func (s *set) assignRoles(random *rand.Rand, pair [2]*gateway) {
 	primary := s.primary.Load()
 	if !s.hasHadPair {
 		primary = nil
 	}
 	if pair[1] != nil && pair[1].isAvoided == pair[0].isAvoided &&
-		(pair[1] == primary || pair[0] != primary && pair[0].GetLoad()-pair[1].GetLoad() >= minLoadDifference) {
+		(pair[1] == primary || pair[0] != primary && drawMove(random, pair[0], pair[1], minLoadDifference)) {
 		pair[0], pair[1] = pair[1], pair[0]
 	}
 	s.primary.Store(pair[0])
@@ -155,7 +156,7 @@ func (s *set) reviewLoads(random *rand.Rand, now time.Time) {
 			s.standby.Store(primary)
 		}
 	}
-	interval := max(minReviewInterval, time.Duration(standby.GetStreamCount())*reviewIntervalPerStream)
+	interval := standby.getReviewInterval()
 	if s.reviewTime = cmp.Or(s.reviewTime, now.Add(drawDuration(random, interval))); primary.GetLoad() < balancedLoadPercent && now.Sub(s.reviewTime) < idleReviewFactor*interval {
 		return
 	}

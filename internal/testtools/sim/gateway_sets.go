@@ -78,8 +78,11 @@ func (l *gatewayLink) IsAwaited() bool  { return l.target.process != nil }
 func (l *gatewayLink) IsProbing() bool  { return l.stream != nil && l.stream.isProbing }
 func (l *gatewayLink) RequestProbe()    { l.stream.sendProbe(0) }
 
-func (l *gatewayLink) IsUsable() bool {
-	return l.stream != nil && l.stream.hasAnswer && l.stream.process == l.target.process && !l.getAdvice().IsNotServing
+func (l *gatewayLink) IsUsable() bool     { return l.isResponsive() && !l.getAdvice().IsNotServing }
+func (l *gatewayLink) IsNotServing() bool { return l.isResponsive() && l.getAdvice().IsNotServing }
+
+func (l *gatewayLink) isResponsive() bool {
+	return l.stream != nil && l.stream.hasAnswer && l.stream.process == l.target.process
 }
 
 func (l *gatewayLink) GetLoad() int         { return int(l.getAdvice().GetLoadPercent()) }
