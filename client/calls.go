@@ -37,6 +37,7 @@ type callOptions struct {
 	consistency         pb.Consistency
 	durability          pb.Durability
 	rightsRegions       []string
+	pin                 *regionPin
 }
 
 func collectOptions(options []CallOption) callOptions {
@@ -164,6 +165,9 @@ func (c *Client) executeWrite(ctx context.Context, options callOptions, request 
 	}
 	if options.durability != OneRegion {
 		request.SetDurability(options.durability)
+	}
+	if !options.hasID && request.GetCreateAccount() == nil {
+		options.SubmitOptions = c.waitForRegion(ctx, options.SubmitOptions)
 	}
 	result, err := c.executeOperation(ctx, options, request)
 	response := result.GetWrite()

@@ -1,6 +1,6 @@
 // Package client is the Go SDK of EscrowDB.
 //
-// A [Client] talks to the nodes of one region. It batches concurrent calls, and retries them with the same ID on other
+// A [Client] talks to the nodes of one region at a time. It batches concurrent calls, and retries them with the same ID on other
 // nodes until their deadline. A blocking write returns a nil error only if it is confirmed. A [RefusedError] is final for
 // the write's ID. After an [UnknownOutcomeError], repeat the write with its ID.
 package client
@@ -10,8 +10,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +28,7 @@ const (
 	DefaultTimeout              = 10 * time.Second
 	DefaultAttemptTimeout       = 2 * time.Second
 	DefaultSilenceTimeout       = 200 * time.Millisecond
+	DefaultFailoverTimeout      = time.Second
 	DefaultMaxPendingOperations = 1 << 20
 	DefaultBatchInterval        = time.Millisecond
 )
@@ -38,6 +41,16 @@ type Options struct {
 	// Region is the region whose nodes the client calls, and the prefix of the IDs that it mints. It may be empty if
 	// the endpoints list one region.
 	Region string
+	// FailoverRegions get the calls, in this order of preference, while Region is unreachable or closed. New IDs then have their
+	// prefix, and a write that has an ID keeps it. A read there shows the writes of its token, but may lack other clients' writes
+	// in Region. See docs/clients.md.
+	FailoverRegions []string
+	// FailoverTimeout is how long a region may be unavailable before the client changes to another.
+	FailoverTimeout time.Duration
+	// Record, if set, gets the lines that `escrowdb replay` reads: a write's request before it is sent, and its answer before the
+	// caller gets that. Each Write has whole lines, and none is concurrent with another. Calls wait for it even past their deadline.
+	// A file that is opened with os.O_APPEND|os.O_SYNC also survives a loss of power.
+	Record io.Writer
 	// Timeout limits a call, retries included, whose context has no deadline.
 	Timeout time.Duration
 	// AttemptTimeout limits the time that one node works on one attempt.
@@ -73,6 +86,7 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 	}
 	for name, duration := range map[string]time.Duration{
 		"Timeout": o.Timeout, "AttemptTimeout": o.AttemptTimeout, "SilenceTimeout": o.SilenceTimeout, "BatchInterval": o.BatchInterval,
+		"FailoverTimeout": o.FailoverTimeout,
 	} {
 		if duration < 0 {
 			return fmt.Errorf("option %s is %s, expected 0 or more", name, duration)
@@ -89,7 +103,8 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, DefaultAttemptTimeout)
 	o.SilenceTimeout = cmp.Or(o.SilenceTimeout, DefaultSilenceTimeout)
 	o.MaxPendingOperations = cmp.Or(o.MaxPendingOperations, DefaultMaxPendingOperations)
-	return nil
+	o.FailoverTimeout = cmp.Or(o.FailoverTimeout, DefaultFailoverTimeout)
+	return o.validateFailoverRegions(endpoints)
 }
 
 // Client is a connection to the nodes of one region. It is safe for concurrent use; share one per region and process.
@@ -98,10 +113,13 @@ type Client struct {
 	endpoints *Endpoints
 	revoked   *revocationSet
 	nodes     atomic.Pointer[[]*node]
-	token     tokenStore
+	token     *tokenStore
 	retries   retryQueue
 	route     gatewayRoute
 	monitor   monitor
+	// failover and recorder are nil without their options.
+	failover *failover
+	recorder *recorder
 	// acceptsPace means that a node may raise options.BatchInterval for its stream.
 	acceptsPace bool
 
@@ -140,15 +158,35 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	if err := options.applyDefaults(endpoints); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, acceptsPace: acceptsPace, staleLeaders: newSignal(), retries: retryQueue{nodeRecovered: newSignal()}}
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c := &Client{options: options, acceptsPace: acceptsPace, token: new(tokenStore)}
+	if options.Record != nil {
+		c.recorder = &recorder{writer: options.Record}
+	}
+	if len(options.FailoverRegions) > 0 {
+		c.failover = newFailover(c)
+	}
+	if err := c.start(context.Background(), endpoints); err != nil {
+		return nil, err
+	}
+	if c.failover != nil {
+		go c.failover.run()
+	}
+	return c, nil
+}
+
+// start connects to the nodes of options.Region.
+func (c *Client) start(parent context.Context, endpoints *Endpoints) error {
+	options := c.options
+	c.staleLeaders, c.retries.nodeRecovered = newSignal(), newSignal()
+	c.lifetime, c.cancel = context.WithCancel(parent)
 	c.rotation.Store(rand.Uint32())
 	c.endpoints = &Endpoints{Token: endpoints.Token, CACertificate: endpoints.CACertificate, Regions: maps.Clone(endpoints.Regions)}
+	c.endpoints.RevokedCertificates = slices.Clone(endpoints.RevokedCertificates)
 	c.revoked = newRevocationSet(endpoints.RevokedCertificates)
 	c.nodes.Store(new([]*node))
 	for _, endpoint := range endpoints.Regions[options.Region].Nodes {
 		if _, err := c.addNode(endpoint.Name, endpoint.GRPC, endpoint.Gateway); err != nil {
-			return nil, errors.Join(fmt.Errorf("node %s: %w", endpoint.Name, err), c.Close())
+			return errors.Join(fmt.Errorf("node %s: %w", endpoint.Name, err), c.closeRegion())
 		}
 	}
 	c.route.start(c, rand.Uint64(), time.Now())
@@ -160,12 +198,23 @@ func New(endpoints *Endpoints, options Options) (*Client, error) {
 	if !options.DisableLeaderRouting && len(c.getNodes()) > 1 {
 		c.goroutines.Go(c.trackLeaders)
 	}
-	return c, nil
+	return nil
 }
 
 // Close fails the pending calls with [ErrClosed] and releases the connections. It must not be called from a callback
 // of [Client.Submit].
-func (c *Client) Close() (err error) {
+func (c *Client) Close() error {
+	err := c.closeRegion()
+	if c.failover != nil {
+		<-c.failover.stopped
+	}
+	if c.recorder != nil {
+		c.recorder.waitUntilWritten()
+	}
+	return err
+}
+
+func (c *Client) closeRegion() (err error) {
 	c.closeOnce.Do(func() {
 		c.cancel()
 		c.discoveryMutex.Lock()
@@ -183,12 +232,14 @@ func (c *Client) Close() (err error) {
 	return err
 }
 
-// GetRegion returns the client's region.
+// GetRegion returns the client's home region.
 func (c *Client) GetRegion() string { return c.options.Region }
 
-// MintID returns a new payment ID that the client's region owns. Store it before the write to be able to retry
+// MintID returns a new payment ID that the client's current region owns. Store it before the write to be able to retry
 // after a crash.
-func (c *Client) MintID() string { return ids.MintOrdered(c.options.Region, time.Now(), rand.Uint64) }
+func (c *Client) MintID() string {
+	return ids.MintOrdered(c.GetCurrentRegion(), time.Now(), rand.Uint64)
+}
 
 // MintFollowUpID returns a new ID for a capture or void of the hold relatedID, or for a refund of the payment relatedID.
 func MintFollowUpID(relatedID string) string {

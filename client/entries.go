@@ -17,7 +17,7 @@ import (
 func (c *Client) IterateEntries(ctx context.Context, accountID string, options ...CallOption) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
 		request, filter := &pb.ListEntriesRequest{AccountId: accountID, PageSize: MaxPageSize}, entryFilter{seed: maphash.MakeSeed()}
-		for hasRestarted := false; ; {
+		for hasRestarted, options := false, pinRegion(options); ; {
 			page, err := c.ListEntries(ctx, request, options...)
 			// After the page token, the consistency token can fail once too.
 			if errors.Is(err, ErrRestored) && (request.PageToken != "" || hasRestarted) {

@@ -34,7 +34,7 @@ func (c *Client) IterateStatement(
 	ctx context.Context, accountID string, start, end *time.Time, options ...CallOption,
 ) iter.Seq2[*pb.Statement, error] {
 	return func(yield func(*pb.Statement, error) bool) {
-		request := &pb.GetStatementRequest{AccountId: accountID, PageSize: MaxPageSize}
+		request, options := &pb.GetStatementRequest{AccountId: accountID, PageSize: MaxPageSize}, pinRegion(options)
 		if start != nil {
 			request.StartTime = timestamppb.New(*start)
 		}

@@ -75,7 +75,7 @@ func (c *Client) runMonitor() {
 			c.sleepIfIdle()
 		}
 		now := time.Now()
-		if due := c.retries.takeDue(now, c.hasResponsiveNode() || c.findRejection() != nil); len(due) > 0 {
+		if due := c.retries.takeDue(now, c.canMoveWork() || c.findRejection() != nil); len(due) > 0 {
 			c.dispatchOperations(due, now)
 		}
 	}

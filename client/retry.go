@@ -100,6 +100,7 @@ func (c *Client) retryOperations(operations []*operation, source *node, failure 
 	}
 	if code != codes.ResourceExhausted {
 		c.reportStaleLeaders()
+		c.failover.reportFailure()
 	}
 	c.addToRetryQueue(operations)
 }

@@ -107,7 +107,7 @@ func (n *node) checkSilence() {
 	switch {
 	case needsReset:
 		n.connection.resetSockets()
-	case isSilent && n.client.hasResponsiveNode():
+	case isSilent && n.client.canMoveWork():
 		n.abandonWork(n.silent)
 	case isStalled: // A unary call may be a long audit, so it has until the silence timeout.
 		n.abandonOperations(n.silent)

@@ -69,6 +69,8 @@ type operation struct {
 	// token is the one that the caller has chosen. It is sent as batchToken, or as appendedToken after body; see assignToken.
 	token, batchToken tokenChoice
 	appendedToken     string
+	// record is nil for a read, and without Options.Record.
+	record *recordState
 
 	failureCount int
 	lastError    *attemptError
@@ -97,6 +99,7 @@ func (c *Client) Submit(
 	ctx context.Context, operations []*pb.Operation, options SubmitOptions,
 	done func(index int, result *pb.Result, err error),
 ) {
+	c = c.getCurrent()
 	now := time.Now()
 	shared, err := c.newCall(ctx, options, now)
 	shared.done = done
@@ -133,7 +136,11 @@ func (c *Client) Submit(
 		}
 		accepted = append(accepted, state)
 	}
-	c.dispatchOperations(accepted, now)
+	if c.recorder != nil {
+		c.recordAndDispatch(accepted, operations, now)
+	} else {
+		c.dispatchOperations(accepted, now)
+	}
 }
 
 func (c *Client) reserveCapacity(count int) error {
@@ -196,6 +203,10 @@ func (c *Client) assignID(request *pb.Operation, now time.Time) (accountID, writ
 
 // dispatchOperations hands operations to nodes, with one lock acquisition and one wake-up per node.
 func (c *Client) dispatchOperations(operations []*operation, now time.Time) {
+	if current := c.getCurrent(); current != c {
+		c.moveOperations(operations, current, now)
+		return
+	}
 	rotation := c.rotation.Add(1)
 	groups := make([][]*operation, len(c.getNodes()))
 	var unassigned []*operation
@@ -221,6 +232,9 @@ func (c *Client) dispatchOperations(operations []*operation, now time.Time) {
 // handleResult completes an operation with a node's answer, or schedules its retry.
 func (c *Client) handleResult(pending *operation, source *node, result *pb.Result) {
 	if failure := source.getFailure(result); failure != nil {
+		if failure.details.GetCause() == pb.ErrorCause_not_replicated {
+			c.recordLocalOutcome(pending)
+		}
 		if failure.isRetryable() && failure.details.GetCause() != pb.ErrorCause_awaiting_replay {
 			c.retryOperations([]*operation{pending}, source, failure)
 		} else {
@@ -238,6 +252,10 @@ func (c *Client) handleResult(pending *operation, source *node, result *pb.Resul
 		return
 	}
 	result.Tag = pending.callerTag
+	if pending.record != nil {
+		c.recordAndComplete(pending, result, nil)
+		return
+	}
 	c.completeOperation(pending, result, nil)
 }
 
@@ -248,6 +266,10 @@ func (c *Client) rejectOperation(pending *operation, failure *attemptError) {
 	isRestoredWrite := pending.writeID != "" && errors.Is(failure, ErrRestored)
 	if failure.isRetryable() || isRestoredWrite || pending.failureCount > 0 && errors.Is(failure, ErrUnauthorized) {
 		c.abandonOperation(pending, &lastAttemptError{failure})
+		return
+	}
+	if pending.record != nil {
+		c.recordAndComplete(pending, nil, failure)
 		return
 	}
 	c.completeOperation(pending, nil, failure)

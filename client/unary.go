@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -107,11 +108,13 @@ func convertFinalFailure(request proto.Message, failure *attemptError, failureCo
 // callUnary runs a read that the Execute stream does not carry, with the same retry policy. An attemptTimeout of 0
 // lets one attempt run until the call's deadline.
 func callUnary[Request proto.Message, Response any](
-	ctx context.Context, c *Client,
+	ctx context.Context, home *Client,
 	method func(pb.LedgerClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 	request Request, attemptTimeout time.Duration, options []CallOption,
 ) (*Response, error) {
-	current, err := c.newCall(ctx, collectOptions(options).SubmitOptions, time.Now())
+	c, collected := home, collectOptions(options)
+	pin := cmp.Or(collected.pin, new(regionPin))
+	current, err := c.newCall(ctx, collected.SubmitOptions, time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -137,6 +140,9 @@ func callUnary[Request proto.Message, Response any](
 	var lastNode *node
 	var lastError, lastUnavailableError *attemptError
 	for failureCount := 0; ; {
+		if selected := home.selectRegionClient(request, pin); selected != c {
+			c, lastNode = selected, nil
+		}
 		cause := current.checkExpiry(time.Now())
 		if c.lifetime.Err() != nil {
 			cause = ErrClosed
@@ -158,6 +164,7 @@ func callUnary[Request proto.Message, Response any](
 		}
 		response, err := runAttempt(target)
 		if err == nil {
+			pin.client = c
 			return response, nil
 		}
 		lastNode, lastError = target, newAttemptError(target.name, err)
@@ -167,6 +174,7 @@ func callUnary[Request proto.Message, Response any](
 		}
 		if lastError.code == codes.Unavailable {
 			lastUnavailableError = lastError
+			c.failover.reportFailure()
 		}
 		failureCount++
 		timing.WaitFor(ctx, max(lastError.retryDelay, computeBackoff(failureCount, lastError.code)))

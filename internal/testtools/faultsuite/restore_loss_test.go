@@ -3,6 +3,7 @@
 package faultsuite
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,7 +18,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
-	"woodhaven.example/escrowdb/internal/node/server"
 )
 
 func TestRestoreRefusesAHealthyRegion(t *testing.T) {
@@ -64,6 +64,15 @@ func TestTokensOfLostWritesFailAfterARestore(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrRestored)
 }
 
+func (c *testCluster) openRecordingClient(region, recordPath string) *client.Client {
+	record, err := os.Create(recordPath)
+	require.NoError(c.t, err)
+	ledger, err := client.New(c.endpoints, client.Options{Region: region, Record: record})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, errors.Join(ledger.Close(), record.Close())) })
+	return ledger
+}
+
 func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	t.Parallel()
 	const workerCount, depositCount = 200, 10_000
@@ -76,19 +85,22 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	c.applyFaults("isolate us")
 	// The backlog must be 3 s old to be sent as a net change. With 1 KB of metadata per deposit, its backfill takes seconds.
 	backlogAge, metadata := time.After(4*time.Second), map[string]string{"note": strings.Repeat("x", 1000)}
+	recordPath := filepath.Join(t.TempDir(), "record.jsonl")
+	recording := c.openRecordingClient("us", recordPath)
 	var workers errgroup.Group
 	answers := make([]*pb.WriteResponse, depositCount)
 	for worker := range workerCount {
 		workers.Go(func() (err error) {
 			for index := worker; index < depositCount && err == nil; index += workerCount {
-				answers[index], err = us.Deposit(ctx, "eu.shop", 1, client.WithMetadata(metadata))
+				answers[index], err = recording.Deposit(ctx, "eu.shop", 1, client.WithMetadata(metadata))
 			}
 			return err
 		})
 	}
 	require.NoError(t, workers.Wait())
 	// Backfill delivers the oldest deposits within a round trip, and this one last.
-	last, err := us.Deposit(ctx, "eu.shop", 7)
+	lastRecordPath := filepath.Join(t.TempDir(), "last.jsonl")
+	last, err := c.openRecordingClient("us", lastRecordPath).Deposit(ctx, "eu.shop", 7)
 	require.NoError(t, err)
 	<-backlogAge
 	c.applyFaults("heal")
@@ -104,15 +116,6 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	require.Contains(t, c.runCommand("restore us --accept-data-loss"), "has only summaries")
 
 	// The record lacks the last deposit.
-	var record []byte
-	for _, answer := range answers {
-		deposit := &pb.DepositRequest{AccountId: "eu.shop", Id: answer.GetId(), Amount: 1, Metadata: metadata}
-		line, err := server.MarshalJSON(&pb.AnsweredWrite{Request: &pb.Operation{Request: &pb.Operation_Deposit{Deposit: deposit}}, Answer: answer})
-		require.NoError(t, err)
-		record = append(record, line...)
-	}
-	recordPath := filepath.Join(t.TempDir(), "record.jsonl")
-	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
 	replayOutput := c.runCommand("replay " + recordPath)
 	require.Contains(t, replayOutput, "recorded")
 	require.NotContains(t, replayOutput, "applied")
@@ -132,11 +135,7 @@ func TestRegionLostDuringBackfillIsRestored(t *testing.T) {
 	require.NotErrorIs(t, err, client.ErrRestored, "the deposit was executed")
 	require.Equal(t, fmt.Sprint(7+depositCount), c.waitForEqualAudits().GetTotals()[0].GetBalanceSum())
 
-	deposit := &pb.DepositRequest{AccountId: "eu.shop", Id: last.GetId(), Amount: 7}
-	line, err := server.MarshalJSON(&pb.AnsweredWrite{Request: &pb.Operation{Request: &pb.Operation_Deposit{Deposit: deposit}}, Answer: last})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(recordPath, line, 0o600))
-	require.Contains(t, c.runCommand("replay "+recordPath), "recorded")
+	require.Contains(t, c.runCommand("replay "+lastRecordPath), "recorded")
 	_, err = us.Deposit(ctx, "eu.shop", 7, client.WithID(last.GetId()))
 	require.NoError(t, err, "the replay has completed the restricted region")
 	c.waitUntil("eu has the whole history", func() bool { return !isBackfilling() })
