@@ -86,6 +86,6 @@ of half of them is constant unless a snapshot splits a transaction. 24 seeds und
 
 ## Limits
 
-- A freeze [does not wait](bugs/freeze-misses-reserved-transaction.md) for a transaction that has already reserved the account's money.
+- A freeze at first [did not wait](bugs/freeze-misses-reserved-transaction.md) for a transaction that had already reserved the account's money.
 - Each payer of a chain of remainders that falls short waits for its own barrier, one after the other. A long chain may need a retry.
 - The audit's `payment_count` counts a transaction once for each payer that it has debited.

@@ -88,9 +88,11 @@ type Cut struct {
 	// If not 0, the region's shard count. Each shard then takes no write until the next cut or a split. Cluster version 6.
 	PausedShardCount uint32 `protobuf:"varint,20,opt,name=paused_shard_count,json=pausedShardCount,proto3" json:"paused_shard_count,omitempty"`
 	// Set only in a Raft entry of the coordinator that is no cut, and has no other field. Cluster version 6.
-	Split         *SplitDecision `protobuf:"bytes,21,opt,name=split,proto3" json:"split,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Split *SplitDecision `protobuf:"bytes,21,opt,name=split,proto3" json:"split,omitempty"`
+	// Only in a marker; see cut.Cut. Cluster version 6.
+	UnsettledTimestamp uint64 `protobuf:"fixed64,30,opt,name=unsettled_timestamp,json=unsettledTimestamp,proto3" json:"unsettled_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -170,6 +172,13 @@ func (x *Cut) GetSplit() *SplitDecision {
 		return x.Split
 	}
 	return nil
+}
+
+func (x *Cut) GetUnsettledTimestamp() uint64 {
+	if x != nil {
+		return x.UnsettledTimestamp
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -755,9 +764,11 @@ type StoredReservation struct {
 	Amount            int64  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	RightsUnreachable bool   `protobuf:"varint,6,opt,name=rights_unreachable,json=rightsUnreachable,proto3" json:"rights_unreachable,omitempty"`
 	// The shard's clock at the reservation.
-	Timestamp     uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp uint64 `protobuf:"fixed64,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// 0, or the lowest timestamp of a freeze or closure of the account that the shard has applied since.
+	RestrictionTimestamp uint64 `protobuf:"fixed64,8,opt,name=restriction_timestamp,json=restrictionTimestamp,proto3" json:"restriction_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoredReservation) Reset() {
@@ -835,6 +846,13 @@ func (x *StoredReservation) GetRightsUnreachable() bool {
 func (x *StoredReservation) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *StoredReservation) GetRestrictionTimestamp() uint64 {
+	if x != nil {
+		return x.RestrictionTimestamp
 	}
 	return 0
 }
@@ -3357,7 +3375,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x19internal/wire/state.proto\x12\rescrowdb.wire\"4\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\aR\x04hash\"\x9a\x02\n" +
+	"\x04hash\x18\x02 \x01(\aR\x04hash\"\xcb\x02\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1e\n" +
 	"\n" +
@@ -3369,7 +3387,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"membership\x18\x0f \x01(\v2\x19.escrowdb.wire.MembershipR\n" +
 	"membership\x12,\n" +
 	"\x12paused_shard_count\x18\x14 \x01(\rR\x10pausedShardCount\x122\n" +
-	"\x05split\x18\x15 \x01(\v2\x1c.escrowdb.wire.SplitDecisionR\x05split\"]\n" +
+	"\x05split\x18\x15 \x01(\v2\x1c.escrowdb.wire.SplitDecisionR\x05split\x12/\n" +
+	"\x13unsettled_timestamp\x18\x1e \x01(\x06R\x12unsettledTimestamp\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -3424,7 +3443,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x12wide_arrival_count\x18= \x01(\x04R\x10wideArrivalCount\x12D\n" +
 	"\freservations\x18Z \x03(\v2 .escrowdb.wire.StoredReservationR\freservations\x12A\n" +
 	"\rpending_split\x18\xc8\x01 \x01(\v2\x1b.escrowdb.wire.PendingSplitR\fpendingSplit\x120\n" +
-	"\tsplit_cut\x18\xc9\x01 \x01(\v2\x12.escrowdb.wire.CutR\bsplitCut\"\xe4\x01\n" +
+	"\tsplit_cut\x18\xc9\x01 \x01(\v2\x12.escrowdb.wire.CutR\bsplitCut\"\x99\x02\n" +
 	"\x11StoredReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12!\n" +
@@ -3433,7 +3452,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"decider_id\x18\x04 \x01(\tR\tdeciderId\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12-\n" +
 	"\x12rights_unreachable\x18\x06 \x01(\bR\x11rightsUnreachable\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\"\xee\x01\n" +
+	"\ttimestamp\x18\a \x01(\x06R\ttimestamp\x123\n" +
+	"\x15restriction_timestamp\x18\b \x01(\x06R\x14restrictionTimestamp\"\xee\x01\n" +
 	"\x06Layout\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12!\n" +

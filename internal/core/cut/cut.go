@@ -48,17 +48,22 @@ type Cut struct {
 	Clock Timestamp
 	// NetChangeEpoch never decreases. A cut that raises it discards the staged net changes that it does not cover.
 	NetChangeEpoch uint64
+	// UnsettledTimestamp is set only in a marker, and describes its shard. It is 0, or the lowest timestamp of a freeze or closure whose
+	// account still has an earlier reservation, which a transaction may debit.
+	UnsettledTimestamp Timestamp
 }
 
 // Decode converts from the wire format; nil is the cut before the first.
 func Decode(encoded *wire.Cut) Cut {
 	return Cut{
 		Number: encoded.GetNumber(), Vector: NewVector(encoded.GetComponents()), Clock: encoded.GetClock(),
-		NetChangeEpoch: encoded.GetNetChangeEpoch(),
+		NetChangeEpoch: encoded.GetNetChangeEpoch(), UnsettledTimestamp: encoded.GetUnsettledTimestamp(),
 	}
 }
 
 // Encode converts to the wire format.
 func (c Cut) Encode(regionCount int) *wire.Cut {
-	return &wire.Cut{Number: c.Number, Components: c.Vector[:regionCount], Clock: c.Clock, NetChangeEpoch: c.NetChangeEpoch}
+	return &wire.Cut{
+		Number: c.Number, Components: c.Vector[:regionCount], Clock: c.Clock, NetChangeEpoch: c.NetChangeEpoch, UnsettledTimestamp: c.UnsettledTimestamp,
+	}
 }

@@ -171,6 +171,9 @@ func (l *Ledger) ApplyRecord(record *postings.Record) error {
 		if l.Restores.IsAffectedBy(record) {
 			l.Restores.ObservePosting(record, l.version)
 		}
+		if record.Kind.RestrictsDebits() && !isBackfilled {
+			l.Reservations.ObserveRestriction(record.Account, record.Timestamp)
+		}
 		if record.Kind.ChangesFreezes() && l.History.Archive.CountSegments() > 0 {
 			l.History.Archive.RetainFreezeChange(record, postings.Link(l.History.GetArrivalCount()+1))
 		}

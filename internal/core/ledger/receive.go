@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -61,7 +62,10 @@ func (l *Ledger) ApplyCut(next *cut.Cut, postponesUnfreezes bool) error {
 		return err
 	}
 	l.clock = max(l.clock, next.Clock) + 1
-	l.History.RecordCut(next, l.clock)
+	marker := *next
+	// A rebuild has no reservations, and must reproduce the marker that it has read.
+	marker.UnsettledTimestamp = cmp.Or(l.Reservations.FindUnsettledTimestamp(), next.UnsettledTimestamp)
+	l.History.RecordCut(&marker, l.clock)
 	l.pendingSplit = nil
 	l.Accounts.ExpireHints(l.clock, l.History.GetCutFloor(), l.notifyPlacementChange)
 	return nil

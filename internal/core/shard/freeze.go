@@ -5,12 +5,8 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/ids"
-	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
-	"woodhaven.example/escrowdb/internal/core/link"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
-	"woodhaven.example/escrowdb/internal/core/turn"
-	"woodhaven.example/escrowdb/internal/core/waitqueue"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -57,58 +53,4 @@ func (l *Leader) addLiftedFreezes(operation *call.Operation, response *wire.Resp
 		response.LiftedFreezeIds = l.reader.DescribePayment(&record).LiftedFreezeIds
 	}
 	return err
-}
-
-// freezeTracker withholds the confirmation of a freeze or unfreeze until every reachable region has applied it, and
-// lists those that have. It needs no message: a region's marker on this shard shows which cut it has applied.
-type freezeTracker struct {
-	clock    *turn.Clock
-	topology *turn.Topology
-	ledger   *ledger.Ledger
-	links    *link.Table
-	reply    call.ReplyFunc
-	waiters  waitqueue.Queue[freezeWaiter]
-}
-
-type freezeWaiter struct {
-	operation *call.Operation
-	response  *wire.Response
-}
-
-// withholdReply takes over response if it confirms a freeze or unfreeze to a client and lists no regions yet.
-func (t *freezeTracker) withholdReply(operation *call.Operation, response *wire.Response) bool {
-	if !confirmsFreezeChange(operation, response) || response.Regions != nil || operation.Caller.IsRegion {
-		return false
-	}
-	t.waiters.AddItem(freezeWaiter{operation, response}, min(t.clock.Now+link.UnreachableTimeout, operation.Deadline-replyMargin))
-	return true
-}
-
-func (t *freezeTracker) handleTick() {
-	t.waiters.Poll(t.clock.Now, func(waiter freezeWaiter) bool {
-		for region := range t.topology.RegionCount {
-			if !t.hasApplied(region, waiter.response) && t.links.GetState(region) != link.Unreachable {
-				return false
-			}
-		}
-		t.sendReply(waiter)
-		return true
-	})
-}
-
-func (t *freezeTracker) hasApplied(region int, response *wire.Response) bool {
-	return region == int(response.Origin) || t.ledger.History.GetMarker(region).Vector[response.Origin] >= response.Timestamp
-}
-
-func (t *freezeTracker) sendReply(waiter freezeWaiter) {
-	regions := new(pb.RegionProgress)
-	for region := range t.topology.RegionCount {
-		if name := t.topology.Cluster.Regions[region].Name; t.hasApplied(region, waiter.response) {
-			regions.Applied = append(regions.Applied, name)
-		} else {
-			regions.Pending = append(regions.Pending, name)
-		}
-	}
-	waiter.response.Regions, waiter.operation.CrossRegion = regions, t.topology.RegionCount > 1
-	t.reply(waiter.operation, waiter.response)
 }

@@ -75,7 +75,7 @@ type Leader struct {
 	archiving     *archiving.Planner
 	expiry        holdExpiry
 	accountExpiry accountExpiry
-	freezes       freezeTracker
+	progress      progressTracker
 	coverage      *coverageTracker
 	clockLag      clockLag
 	hintFences    hintFences
@@ -134,8 +134,8 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.archiving = archiving.NewPlanner(archiving.NewEnvironment(context), l.outbox, state, l.proposer, l.links)
 	l.expiry = holdExpiry{turn: context, ledger: state, proposer: l.proposer}
 	l.accountExpiry = accountExpiry{turn: context, ledger: state, proposer: l.proposer, batchesByAccount: map[postings.AccountKey]*expiryBatch{}}
-	l.freezes = freezeTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
-	l.freezes.waiters.OnExpiry = l.freezes.sendReply
+	l.progress = progressTracker{clock: &context.Clock, topology: &context.Topology, ledger: state, links: l.links, reply: l.reply}
+	l.progress.waiters.OnExpiry = l.progress.sendReply
 	l.coverage, l.durableCalls = newCoverageTracker(context, state, l.links, l.reply), map[callKey]bool{}
 	l.cuts = cutTracker{
 		clock: &context.Clock, topology: &context.Topology, tuning: &context.Tuning,
@@ -211,7 +211,7 @@ func (l *Leader) handleTick() {
 	l.updateClockLag()
 	l.checkHistoryCapacity()
 	l.expiry.handleTick(l.archiving.GetHorizon())
-	l.freezes.handleTick()
+	l.progress.handleTick()
 	l.reader.Tick()
 }
 

@@ -137,7 +137,7 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 		l.reader.HandleError(operation, err, func(operation *call.Operation) { l.replyToCaller(operation, response) })
 		return
 	}
-	if l.freezes.withholdReply(operation, response) {
+	if l.progress.withholdReply(operation, response) {
 		if l.turn.RegionCount > 1 {
 			// A reply without a response makes the router admit another freeze in its stead.
 			l.outbox.SendReply(operation.Caller.Node, operation.CallID, nil)

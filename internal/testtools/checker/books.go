@@ -195,8 +195,30 @@ func (s *FeedSuffix) checkChanges(changes []*pb.Payment) error {
 
 // RecordRefusalLookup records the lookup of a refused payment. If that has an amount_limit, the amount must exceed it.
 func (c *Checker) RecordRefusalLookup(payment *pb.Payment) {
-	// A refused transaction has no amount of its own.
-	if limit := payment.GetAmountLimit(); payment.AmountLimit != nil && (limit < 0 || limit >= payment.GetAmount() && payment.Transaction == nil) {
-		c.violations.addViolation(RuleBooks, "the amount of {%v} does not exceed its amount_limit", payment)
+	refused := bounds{0, payment.GetAmount()}
+	if payment.Transaction != nil {
+		refused = computeRefusedRange(payment.Transaction)
 	}
+	if limit := payment.GetAmountLimit(); payment.AmountLimit != nil && (limit < refused.minimum || limit >= refused.maximum) {
+		c.violations.addViolation(RuleBooks, "the amount_limit of {%v} is not from %d to below %d", payment, refused.minimum, refused.maximum)
+	}
+}
+
+// computeRefusedRange returns the least sum of a payer's legs before the refused one, and the highest sum that includes it. Both omit
+// the legs with up_to. A refusal does not tell the amount of a remainder, which is at most that of the leg that it continues.
+func computeRefusedRange(transaction *pb.Transaction) (sums bounds) {
+	legs, refusedIndex := transaction.GetLegs(), int(transaction.GetRefusedLeg())
+	for index, leg := range legs[:min(len(legs), refusedIndex+1)] {
+		if leg.GetUpTo() || leg.GetFrom() != legs[min(len(legs)-1, refusedIndex)].GetFrom() {
+			continue
+		}
+		if index < refusedIndex {
+			sums.minimum += leg.GetRequestedAmount()
+		}
+		for leg.RemainderOf != nil {
+			leg = legs[leg.GetRemainderOf()]
+		}
+		sums.maximum += leg.GetRequestedAmount()
+	}
+	return sums
 }

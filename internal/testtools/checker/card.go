@@ -104,14 +104,6 @@ func (c *Checker) buildCardOperation(write Write, accountID string) *pb.Operatio
 	}
 }
 
-// RecordAppliedRegions records the regions that the confirmation of a freeze or unfreeze lists as having applied it.
-func (c *Checker) RecordAppliedRegions(index WriteIndex, attempt Attempt, progress *pb.RegionProgress) {
-	for _, name := range progress.GetApplied() {
-		attempt.Region = slices.Index(c.options.Regions, name)
-		c.RecordAnswer(index, attempt, Confirmed)
-	}
-}
-
 // groupFollowUps lists, by hold or original payment, the writes that follow it, in ascending order.
 func (c *Checker) groupFollowUps() map[WriteIndex][]WriteIndex {
 	followUps := map[WriteIndex][]WriteIndex{}

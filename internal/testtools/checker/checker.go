@@ -58,6 +58,8 @@ type Checker struct {
 	repeats    []repeatRecord
 	pendingIDs pendingIDs
 	terms      map[WriteIndex]Terms
+	// appliedTimes has the time of the first answer that listed a region as having applied a write.
+	appliedTimes map[appliedKey]time.Duration
 	// openings is indexed by AccountIndex.
 	openings []WriteIndex
 
@@ -82,7 +84,7 @@ func New(options Options) *Checker {
 	}
 	return &Checker{
 		options: options, pendingIDs: pendingIDs{}, violations: newViolationList(),
-		terms: map[WriteIndex]Terms{}, finalBalances: map[AccountIndex][]finalBalance{},
+		terms: map[WriteIndex]Terms{}, appliedTimes: map[appliedKey]time.Duration{}, finalBalances: map[AccountIndex][]finalBalance{},
 	}
 }
 

@@ -38,6 +38,7 @@ func (p *checkPass) checkFreezes(account AccountIndex) {
 			history.unfreezes = append(history.unfreezes, WriteIndex(index))
 		}
 	}
+	p.addRestrictedDebits(history.freezes, history.mayBeLifted)
 	for _, rawIndex := range p.writesByAccount.get(account) {
 		index := WriteIndex(rawIndex)
 		switch write := p.getWrite(index); {
@@ -82,21 +83,25 @@ func (p *checkPass) isAppliedBefore(first WriteIndex, second *writeRecord) bool 
 	return visible && at < second.sentAt
 }
 
-// countCertainFreezes counts the freezes that the write at index met, and that no unfreeze can have lifted: each names
-// another freeze, was answered before that freeze was sent, or was sent after the write was answered.
+// countCertainFreezes counts the freezes that the write at index met, and that no unfreeze can have lifted.
 func (h *freezeHistory) countCertainFreezes(index WriteIndex) (count int) {
-	write := h.getWrite(index)
 	for _, freeze := range h.freezes {
-		if h.isAppliedBefore(freeze, write) && !slices.ContainsFunc(h.unfreezes, func(other WriteIndex) bool {
-			unfreeze := h.getWrite(other)
-			terms, isNamed := h.terms[other]
-			return other != index && (!isNamed || terms.Related == freeze) && unfreeze.sentAt <= write.answeredAt &&
-				(unfreeze.outcome != Confirmed || unfreeze.answeredAt >= h.getWrite(freeze).sentAt)
-		}) {
+		if h.isAppliedBefore(freeze, h.getWrite(index)) && !h.mayBeLifted(freeze, index) {
 			count++
 		}
 	}
 	return count
+}
+
+// mayBeLifted returns false if each unfreeze names another freeze, was answered before freeze was sent, or was sent after the write at
+// index was answered.
+func (h *freezeHistory) mayBeLifted(freeze, index WriteIndex) bool {
+	return slices.ContainsFunc(h.unfreezes, func(other WriteIndex) bool {
+		unfreeze := h.getWrite(other)
+		terms, isNamed := h.terms[other]
+		return other != index && (!isNamed || terms.Related == freeze) && unfreeze.sentAt <= h.getWrite(index).answeredAt &&
+			(unfreeze.outcome != Confirmed || unfreeze.answeredAt >= h.getWrite(freeze).sentAt)
+	})
 }
 
 // countPossibleFreezes counts the freezes that the write at index can have met, and that were not certainly lifted before.

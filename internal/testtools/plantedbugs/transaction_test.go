@@ -29,6 +29,9 @@ func init() {
 		plantedBug{"token_omits_later_payers", "partition,pause", []substitution{
 			{"node/server/convert_token.go", "legs.ListChangedAccounts(transaction.Legs), true", "legs.ListChangedAccounts(transaction.Legs[:1]), true"},
 		}},
+		plantedBug{"marker_hides_reservation", "local_delay,partition", []substitution{
+			{"core/ledger/receive.go", "cmp.Or(l.Reservations.FindUnsettledTimestamp(), ", "cmp.Or(0, "},
+		}},
 		plantedBug{"restore_splits_transaction", "restore", []substitution{
 			{"core/ledger/transaction.go", "reachedShards = append(reachedShards, owner.Shard)\n		} else if", "reachedShards = append(reachedShards, owner.Shard)\n		}\n		if"},
 		}},
@@ -36,6 +39,9 @@ func init() {
 	scenarioBugs = append(scenarioBugs,
 		plantedBug{"decision_precedes_reservation", "", []substitution{
 			{"core/shard/transaction/decider.go", "d.ObservedClock = max(d.ObservedClock, response.Reservation.GetClock())", ""},
+		}},
+		plantedBug{"reply_ignores_reservation", "", []substitution{
+			{"core/ledger/progress.go", "return !l.Reservations.IsUnsettled(posting.Account)", "return true"},
 		}},
 		plantedBug{"remainder_skips_yielded_payer", "", []substitution{
 			{"core/shard/transaction/decider.go", "&& !p.hasAmounts })", "&& p.state != payerReserved })"},

@@ -8,6 +8,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
@@ -30,6 +31,10 @@ func (r accountRange) listAccounts() (accounts []checker.AccountIndex) {
 	return accounts
 }
 
+func (r accountRange) getSuffix(count checker.AccountIndex) accountRange {
+	return accountRange{r.end - count, r.end}
+}
+
 // sendTransactionProbe sends a transaction, or a snapshot of the exchange accounts. Before the upgrade, a few are sent for their error.
 func (t *randomTraffic) sendTransactionProbe() {
 	random := t.s.random
@@ -45,12 +50,45 @@ func (t *randomTraffic) sendTransactionProbe() {
 		t.sendTransaction([]checker.TransactionLeg{
 			{From: t.drawAccount(first), To: t.drawAccount(second), Amount: amount}, {From: t.drawAccount(second), To: t.drawAccount(first), Amount: amount},
 		})
+	case draw < 47:
+		account := t.drawAccount(t.card.getSuffix(2))
+		freeze := t.sendRestrictionDuringTransaction(checker.Write{Kind: pb.PaymentKind_freeze, Account: account})
+		t.s.client.scheduleLoad(time.Second, func() {
+			t.sendPayment(checker.Write{Kind: pb.PaymentKind_unfreeze, Account: account, Terms: &checker.Terms{RelatedID: freeze.ID, Related: freeze.index}})
+		})
 	case draw < 95:
 		accounts := drawElement(random, t.quiet, t.quiet, t.busy, t.busy, t.card, t.closed)
 		t.sendTransaction(t.drawLegs(accounts, accounts))
 	default:
 		t.sendTransaction(t.drawLegs(drawElement(random, t.quiet, t.late), t.late))
 	}
+}
+
+// sendRestrictionDuringTransaction sends a freeze or closure while a transaction has reserved money of its account, and waits for the
+// proof of another payer's shortfall. The answer is followed by a read in the region of the transaction.
+func (t *randomTraffic) sendRestrictionDuringTransaction(restriction checker.Write) *payment {
+	s, region, payee := t.s, t.drawRegion(), t.drawAccount(t.card)
+	if payee == restriction.Account {
+		payee = t.card.start
+	}
+	list := []checker.TransactionLeg{{From: restriction.Account, To: payee, Amount: 1}}
+	for len(list) < 3 {
+		if payer := t.drawAccount(t.quiet); payer != list[len(list)-1].From {
+			list = append(list, checker.TransactionLeg{From: payer, To: t.drawAccount(t.busy), UpTo: true, RemainderOf: len(list)})
+		}
+	}
+	list[1].Amount, list[1].RemainderOf = sweepAmount, 0
+	t.sendPayment(checker.NewTransaction(s.mintOrderedID(region), list...))
+	restriction.ID = s.mintOrderedID(t.drawRegion())
+	sent := s.client.recordPayment(restriction)
+	s.client.scheduleLoad(s.random.drawUniform(30*time.Millisecond), func() {
+		s.client.sendPayment(sent, s.getOwner(sent.ID), server.DefaultTimeout, func(checker.Outcome) {
+			if s.client.isLoading {
+				s.client.readAccount(reader{region: region}, sent.Account, t.accountIDs[sent.Account])
+			}
+		})
+	})
+	return sent
 }
 
 // drawLegs returns a valid list. A payer takes a remainder only in its first leg, so no payers form a cycle.

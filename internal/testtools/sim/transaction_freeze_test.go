@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
 )
 
 // The second payer's shard elects a leader while the first payer's money is reserved, and the first payer is frozen meanwhile.
@@ -41,5 +42,27 @@ func TestBalanceOfAFrozenPayerStaysDuringATransaction(t *testing.T) {
 	r.runFor(3 * time.Second)
 	require.Contains(t, []string{"none", "account_frozen"}, outcome)
 	finalBalance := readBalance()
-	knownbugs.ExpectFailure(t, "freeze-misses-reserved-transaction", func(t require.TestingT) { require.Equal(t, frozenBalance, finalBalance) })
+	require.Equal(t, frozenBalance, finalBalance)
+}
+
+// The second payer borrows from a distant region, while a near one freezes the first.
+func TestRemoteFreezeWaitsForAReservation(t *testing.T) {
+	r := newClockRun(t, 4)
+	r.openAccounts()
+	r.requireWrite(regionUS, pb.Reason_none, `{"create_account": {"id": "us.far", "currency": "USD", "opening_balance": 100, "rights_regions": ["ap"]}}`)
+	r.runFor(2 * time.Second)
+	var outcome string
+	r.startOperation(regionUS, `{"create_transaction": {"id": "us.t", "legs": [{"from": "us.payer", "to": "us.shop", "amount": 10}, {"from": "us.far", "to": "us.shop", "amount": 10}]}}`,
+		func(answered string) { outcome = answered })
+	freezeText := `{"freeze_account": {"account_id": "us.payer", "id": "eu.freeze"}}`
+	operation := new(pb.Operation)
+	require.NoError(t, protojson.Unmarshal([]byte(freezeText), operation))
+	var regions *pb.RegionProgress
+	r.sendOperation(regionEU, operation, "", 310*time.Millisecond, func(_ checker.Attempt, result *pb.Result) { regions = result.GetWrite().GetRegions() })
+	r.runUntil(time.Second, func() bool { return regions != nil })
+	require.Empty(t, outcome)
+	require.Contains(t, regions.GetPending(), "us")
+
+	require.Contains(t, r.executeOperation(regionEU, "%s", freezeText).GetWrite().GetRegions().GetApplied(), "us")
+	require.Equal(t, "990", r.executeOperation(regionUS, `{"get_account": {"id": "us.payer"}}`).GetAccount().GetBalance())
 }

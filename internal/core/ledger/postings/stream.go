@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -13,10 +14,17 @@ import (
 // IsMarker reports whether payload, which must not be empty, is that of a marker.
 func IsMarker(payload []byte) bool { return Kind(payload[0]) == KindMarker }
 
+// unsettledTag precedes a marker's UnsettledTimestamp, in the position of its number, whose varint it cannot start. The value is stored,
+// from version.V6.
+const unsettledTag = "\x80\x00"
+
 // AppendMarker appends the stream record of a cut of origin. The vector ends with the record. It omits the trailing zeros after the
 // cluster's initial regions, so its bytes do not depend on when a shard has learned of a later region.
 func AppendMarker(buffer []byte, marker *cut.Cut, origin, initialRegionCount int) []byte {
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(KindMarker)), marker.Vector[origin])
+	if marker.UnsettledTimestamp != 0 {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, unsettledTag...), marker.UnsettledTimestamp)
+	}
 	buffer = binary.AppendUvarint(buffer, marker.Number)
 	components := marker.Vector[:]
 	for len(components) > initialRegionCount && components[len(components)-1] == 0 {
@@ -32,7 +40,12 @@ func AppendMarker(buffer []byte, marker *cut.Cut, origin, initialRegionCount int
 func DecodeMarker(payload []byte, regionCount int) (cut.Cut, error) {
 	reader := codec.NewReader(payload[1:])
 	base := reader.ReadUint64()
-	marker := cut.Cut{Number: reader.ReadUvarint(math.MaxUint64)}
+	var marker cut.Cut
+	if bytes.HasPrefix(reader.GetUnread(), []byte(unsettledTag)) {
+		reader.ReadRaw(len(unsettledTag))
+		marker.UnsettledTimestamp = reader.ReadUint64()
+	}
+	marker.Number = reader.ReadUvarint(math.MaxUint64)
 	for origin := 0; origin == 0 || reader.HasMore(); origin++ {
 		if origin == regionCount {
 			return marker, fmt.Errorf("%w: marker %d has more than %d regions", codec.ErrMalformed, marker.Number, regionCount)

@@ -17,6 +17,8 @@ import (
 type Table struct {
 	byID     map[paymentID]*wire.StoredReservation
 	accounts map[postings.AccountKey]accountState
+	// restrictedCount is the number of reservations with a RestrictionTimestamp.
+	restrictedCount int
 	// removalCount is not stored.
 	removalCount uint64
 }
@@ -67,6 +69,9 @@ func (t *Table) Add(reservation *wire.StoredReservation) {
 	if t.byID == nil {
 		t.byID, t.accounts = map[paymentID]*wire.StoredReservation{}, map[postings.AccountKey]accountState{}
 	}
+	if reservation.RestrictionTimestamp != 0 {
+		t.restrictedCount++
+	}
 	account := postings.AccountKey(reservation.Account)
 	state, hasAny := t.accounts[account]
 	if state.sum = state.sum.AddAmount(reservation.Amount); !hasAny {
@@ -82,7 +87,9 @@ func (t *Table) Remove(account postings.AccountKey, name *postings.Name) {
 		return
 	}
 	delete(t.byID, newPaymentID(account, name))
-	t.removalCount++
+	if t.removalCount++; reservation.RestrictionTimestamp != 0 {
+		t.restrictedCount--
+	}
 	if sum := t.accounts[account].sum.AddAmount(-reservation.Amount); sum == (money.Sum{}) {
 		delete(t.accounts, account)
 	} else {
