@@ -19,6 +19,7 @@ type recovery int
 
 const (
 	recoverByReopening recovery = iota
+	recoverByReopeningAtOnce
 	recoverByQuarantine
 	recoverByExiting
 )
@@ -27,6 +28,8 @@ const (
 // quarantine would discard all copies of the data, and a reopen would hide the cause.
 func chooseRecovery(failure error) recovery {
 	switch {
+	case errors.Is(failure, replica.ErrRegionAdded):
+		return recoverByReopeningAtOnce
 	case errors.Is(failure, version.ErrUnsupported), errors.Is(failure, postings.ErrInvariant),
 		errors.Is(failure, replica.ErrWrongDisk), errors.Is(failure, replica.ErrRemoved):
 		return recoverByExiting

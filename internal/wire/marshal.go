@@ -33,3 +33,8 @@ func MarshalInto(buffer []byte, message sizedMessage) []byte {
 
 // NewFailure returns a response with the given code and message.
 func NewFailure(code Code, message string) *Response { return &Response{Code: code, Message: message} }
+
+// NewJoiningFailure returns the answer of a region that is being added.
+func NewJoiningFailure(regionName string) *Response {
+	return NewFailure(Code_UNAVAILABLE, "region "+regionName+" is not open yet; use another region until `escrowdb cluster add-region` has ended")
+}

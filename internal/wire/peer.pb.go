@@ -148,7 +148,12 @@ type Envelope struct {
 	// The least time between two envelopes with calls from the receiver, which is a gateway. Cluster version 6.
 	BatchIntervalUs uint32 `protobuf:"varint,29,opt,name=batch_interval_us,json=batchIntervalUs,proto3" json:"batch_interval_us,omitempty"`
 	// Within a region: the shard count to which the envelope's shard numbers refer, or 0 for the initial one. Cluster version 6.
-	ShardCount    uint32 `protobuf:"varint,200,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,200,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The number of regions for which the sender has room, and that of the committed ones. Each is 0 if it is the initial one.
+	RegionCount          uint32 `protobuf:"varint,210,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
+	CommittedRegionCount uint32 `protobuf:"varint,211,opt,name=committed_region_count,json=committedRegionCount,proto3" json:"committed_region_count,omitempty"`
+	// While an added region is preparing: the sender's groups could do without the receiver.
+	IsSettled     bool `protobuf:"varint,212,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +557,27 @@ func (x *Envelope) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *Envelope) GetRegionCount() uint32 {
+	if x != nil {
+		return x.RegionCount
+	}
+	return 0
+}
+
+func (x *Envelope) GetCommittedRegionCount() uint32 {
+	if x != nil {
+		return x.CommittedRegionCount
+	}
+	return 0
+}
+
+func (x *Envelope) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
 }
 
 // GatewayReport describes the machine of a gateway over the last seconds.
@@ -3389,10 +3415,12 @@ func (x *BalanceAnswer) GetIsKnown() bool {
 
 // LinkStatus is the heartbeat of a link, and acknowledges replication streams. Masks have one bit per region.
 type LinkStatus struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Leader   uint32                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a joining region, the timestamp of the sender's newest posting.
+	LatestTimestamp uint64 `protobuf:"fixed64,210,opt,name=latest_timestamp,json=latestTimestamp,proto3" json:"latest_timestamp,omitempty"`
+	Leader          uint32 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term            uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence        uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Regions whose status the sender has received recently.
 	ReceivingMask uint32 `protobuf:"varint,4,opt,name=receiving_mask,json=receivingMask,proto3" json:"receiving_mask,omitempty"`
 	// Regions with which the sender has a link in both directions.
@@ -3453,6 +3481,13 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
 	return file_internal_wire_peer_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *LinkStatus) GetLatestTimestamp() uint64 {
+	if x != nil {
+		return x.LatestTimestamp
+	}
+	return 0
 }
 
 func (x *LinkStatus) GetLeader() uint32 {
@@ -4326,7 +4361,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x9a\x18\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x95\x19\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -4389,7 +4424,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"relayFrame\x12*\n" +
 	"\x11batch_interval_us\x18\x1d \x01(\rR\x0fbatchIntervalUs\x12 \n" +
 	"\vshard_count\x18\xc8\x01 \x01(\rR\n" +
-	"shardCount\"\x80\x01\n" +
+	"shardCount\x12\"\n" +
+	"\fregion_count\x18\xd2\x01 \x01(\rR\vregionCount\x125\n" +
+	"\x16committed_region_count\x18\xd3\x01 \x01(\rR\x14committedRegionCount\x12\x1e\n" +
+	"\n" +
+	"is_settled\x18\xd4\x01 \x01(\bR\tisSettled\"\x80\x01\n" +
 	"\rGatewayReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x1d\n" +
@@ -4646,9 +4685,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x12\n" +
 	"\x04rise\x18\x03 \x01(\x12R\x04rise\x12\x19\n" +
-	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\x81\x06\n" +
+	"\bis_known\x18\x04 \x01(\bR\aisKnown\"\xad\x06\n" +
 	"\n" +
-	"LinkStatus\x12\x16\n" +
+	"LinkStatus\x12*\n" +
+	"\x10latest_timestamp\x18\xd2\x01 \x01(\x06R\x0flatestTimestamp\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12%\n" +

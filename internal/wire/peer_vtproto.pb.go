@@ -51,6 +51,32 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSettled {
+		i--
+		if m.IsSettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.CommittedRegionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedRegionCount))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.RegionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegionCount))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCount))
 		i--
@@ -3190,6 +3216,14 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LatestTimestamp))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.AwaitsCoverage {
 		i--
 		if m.AwaitsCoverage {
@@ -4231,6 +4265,15 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.ShardCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
+	}
+	if m.RegionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegionCount))
+	}
+	if m.CommittedRegionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedRegionCount))
+	}
+	if m.IsSettled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5306,6 +5349,9 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.AwaitsCoverage {
 		n += 3
+	}
+	if m.LatestTimestamp != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7231,6 +7277,64 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionCount", wireType)
+			}
+			m.RegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedRegionCount", wireType)
+			}
+			m.CommittedRegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedRegionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13830,6 +13934,16 @@ func (m *LinkStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCoverage = bool(v != 0)
+		case 210:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimestamp", wireType)
+			}
+			m.LatestTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LatestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16923,6 +17037,64 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionCount", wireType)
+			}
+			m.RegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedRegionCount", wireType)
+			}
+			m.CommittedRegionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedRegionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23493,6 +23665,16 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCoverage = bool(v != 0)
+		case 210:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTimestamp", wireType)
+			}
+			m.LatestTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LatestTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2709,7 +2709,9 @@ type NodeRecord struct {
 	// The ends of the starts before those in starts that witnessed_starts names.
 	RetainedStarts []*DiskPosition `protobuf:"bytes,32,rep,name=retained_starts,json=retainedStarts,proto3" json:"retained_starts,omitempty"`
 	// The unwritten blocks of the write-ahead log hold filler, and no release that writes zeros can open it. Cluster version 5.
-	HasWalFiller  bool `protobuf:"varint,33,opt,name=has_wal_filler,json=hasWalFiller,proto3" json:"has_wal_filler,omitempty"`
+	HasWalFiller bool `protobuf:"varint,33,opt,name=has_wal_filler,json=hasWalFiller,proto3" json:"has_wal_filler,omitempty"`
+	// The regions after the initial ones for which the replicas have had room, since the configuration file may be older. Cluster version 6.
+	AddedRegions  []byte `protobuf:"bytes,210,opt,name=added_regions,json=addedRegions,proto3" json:"added_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2840,6 +2842,13 @@ func (x *NodeRecord) GetHasWalFiller() bool {
 		return x.HasWalFiller
 	}
 	return false
+}
+
+func (x *NodeRecord) GetAddedRegions() []byte {
+	if x != nil {
+		return x.AddedRegions
+	}
+	return nil
 }
 
 // WitnessedStarts names the starts of a disk that the record of one witness can be of.
@@ -3601,7 +3610,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fstart_number\x18\x02 \x01(\x04R\vstartNumber\x12\x19\n" +
 	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xbd\x05\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xe3\x05\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -3618,7 +3627,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x10rollback_notices\x18\x1e \x03(\v2#.escrowdb.wire.StoredRollbackNoticeR\x0frollbackNotices\x12I\n" +
 	"\x10witnessed_starts\x18\x1f \x03(\v2\x1e.escrowdb.wire.WitnessedStartsR\x0fwitnessedStarts\x12D\n" +
 	"\x0fretained_starts\x18  \x03(\v2\x1b.escrowdb.wire.DiskPositionR\x0eretainedStarts\x12$\n" +
-	"\x0ehas_wal_filler\x18! \x01(\bR\fhasWalFiller\"\x95\x01\n" +
+	"\x0ehas_wal_filler\x18! \x01(\bR\fhasWalFiller\x12$\n" +
+	"\radded_regions\x18\xd2\x01 \x01(\fR\faddedRegions\"\x95\x01\n" +
 	"\x0fWitnessedStarts\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\rR\awitness\x122\n" +
 	"\x15reported_start_number\x18\x02 \x01(\x04R\x13reportedStartNumber\x124\n" +

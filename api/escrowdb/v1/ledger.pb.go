@@ -4609,6 +4609,8 @@ type ReplicaStatus struct {
 	IsCollectingAdvances bool `protobuf:"varint,26,opt,name=is_collecting_advances,json=isCollectingAdvances,proto3" json:"is_collecting_advances,omitempty"`
 	// For the leader of a shard during a split: how many of the 3 replicas of its child have caught up.
 	CurrentChildReplicaCount uint32 `protobuf:"varint,200,opt,name=current_child_replica_count,json=currentChildReplicaCount,proto3" json:"current_child_replica_count,omitempty"`
+	// What a shard's leader lacks for the next step of the addition of a region. It is empty if that is nothing.
+	AdditionWaitCause string `protobuf:"bytes,210,opt,name=addition_wait_cause,json=additionWaitCause,proto3" json:"addition_wait_cause,omitempty"`
 	// The replica lacks history of another region, which it fetches after a partition.
 	LacksHistory  bool `protobuf:"varint,201,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4741,6 +4743,13 @@ func (x *ReplicaStatus) GetCurrentChildReplicaCount() uint32 {
 		return x.CurrentChildReplicaCount
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetAdditionWaitCause() string {
+	if x != nil {
+		return x.AdditionWaitCause
+	}
+	return ""
 }
 
 func (x *ReplicaStatus) GetLacksHistory() bool {
@@ -6323,9 +6332,13 @@ type NodeStatus struct {
 	// answers every request, but is not serving.
 	WithdrawalCause string `protobuf:"bytes,170,opt,name=withdrawal_cause,json=withdrawalCause,proto3" json:"withdrawal_cause,omitempty"`
 	// The state of a split of the shards in this region: preparing, committed, or empty if none is pending.
-	SplitState    string `protobuf:"bytes,200,opt,name=split_state,json=splitState,proto3" json:"split_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SplitState string `protobuf:"bytes,200,opt,name=split_state,json=splitState,proto3" json:"split_state,omitempty"`
+	// The state of each region that is not open, by name: "preparing", "joining", "aborted", "member", "draining" or "retired".
+	RegionStates map[string]string `protobuf:"bytes,210,rep,name=region_states,json=regionStates,proto3" json:"region_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The number of regions for which the node has room. It rises while an added region is preparing.
+	RegionCapacity uint32 `protobuf:"varint,211,opt,name=region_capacity,json=regionCapacity,proto3" json:"region_capacity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -6517,6 +6530,20 @@ func (x *NodeStatus) GetSplitState() string {
 		return x.SplitState
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRegionStates() map[string]string {
+	if x != nil {
+		return x.RegionStates
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetRegionCapacity() uint32 {
+	if x != nil {
+		return x.RegionCapacity
+	}
+	return 0
 }
 
 type Operation struct {
@@ -7887,7 +7914,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"HotAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xc3\x04\n" +
+	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xf4\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -7904,7 +7931,8 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15has_unreplayed_writes\x18\x11 \x01(\bR\x13hasUnreplayedWrites\x120\n" +
 	"\x14unpaid_advance_count\x18\x19 \x01(\x04R\x12unpaidAdvanceCount\x124\n" +
 	"\x16is_collecting_advances\x18\x1a \x01(\bR\x14isCollectingAdvances\x12>\n" +
-	"\x1bcurrent_child_replica_count\x18\xc8\x01 \x01(\rR\x18currentChildReplicaCount\x12$\n" +
+	"\x1bcurrent_child_replica_count\x18\xc8\x01 \x01(\rR\x18currentChildReplicaCount\x12/\n" +
+	"\x13addition_wait_cause\x18\xd2\x01 \x01(\tR\x11additionWaitCause\x12$\n" +
 	"\rlacks_history\x18\xc9\x01 \x01(\bR\flacksHistory\"\xa7\x02\n" +
 	"\x10PeerRegionStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
@@ -8039,7 +8067,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x15witness_wire_versions\x18\x05 \x03(\v21.escrowdb.v1.NodeVersion.WitnessWireVersionsEntryR\x13witnessWireVersions\x1aF\n" +
 	"\x18WitnessWireVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb9\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf5\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -8068,10 +8096,15 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x04slow\x18\xa1\x01 \x01(\bR\x04slow\x12*\n" +
 	"\x10withdrawal_cause\x18\xaa\x01 \x01(\tR\x0fwithdrawalCause\x12 \n" +
 	"\vsplit_state\x18\xc8\x01 \x01(\tR\n" +
-	"splitState\x1a;\n" +
+	"splitState\x12O\n" +
+	"\rregion_states\x18\xd2\x01 \x03(\v2).escrowdb.v1.NodeStatus.RegionStatesEntryR\fregionStates\x12(\n" +
+	"\x0fregion_capacity\x18\xd3\x01 \x01(\rR\x0eregionCapacity\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd5\b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
+	"\x11RegionStatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd5\b\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x11consistency_token\x18\x0f \x01(\tR\x10consistencyToken\x12J\n" +
@@ -8287,7 +8320,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -8397,8 +8430,9 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	nil,                                      // 105: escrowdb.v1.PayerAmounts.ByPayerEntry
 	nil,                                      // 106: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
 	nil,                                      // 107: escrowdb.v1.NodeStatus.CountersEntry
-	(*durationpb.Duration)(nil),              // 108: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 109: google.protobuf.Timestamp
+	nil,                                      // 108: escrowdb.v1.NodeStatus.RegionStatesEntry
+	(*durationpb.Duration)(nil),              // 109: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 110: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	87,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
@@ -8414,10 +8448,10 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	91,  // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
 	3,   // 11: escrowdb.v1.CreateTransactionRequest.durability:type_name -> escrowdb.v1.Durability
 	15,  // 12: escrowdb.v1.Transaction.legs:type_name -> escrowdb.v1.LegOutcome
-	108, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	109, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
 	92,  // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
 	3,   // 15: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	108, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	109, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
 	93,  // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
 	3,   // 18: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
 	94,  // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
@@ -8442,40 +8476,40 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	101, // 38: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	29,  // 39: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	49,  // 40: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	109, // 41: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	110, // 41: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	28,  // 42: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 43: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 44: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 45: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 46: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	109, // 47: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	110, // 47: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
 	102, // 48: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	109, // 49: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	110, // 49: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	16,  // 50: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
 	33,  // 51: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	39,  // 52: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	5,   // 53: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	109, // 54: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	109, // 55: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	110, // 54: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	110, // 55: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
 	103, // 56: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	109, // 57: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	109, // 58: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	109, // 59: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	109, // 60: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	110, // 57: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	110, // 58: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	110, // 59: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	110, // 60: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	47,  // 61: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	109, // 62: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	109, // 63: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	109, // 64: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	110, // 62: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	110, // 63: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	110, // 64: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	33,  // 65: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	109, // 66: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	110, // 66: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 67: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 68: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
 	104, // 69: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	47,  // 70: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	109, // 71: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	110, // 71: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	51,  // 72: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	109, // 73: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	109, // 74: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	110, // 73: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	110, // 74: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
 	61,  // 75: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
 	80,  // 76: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
 	26,  // 77: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
@@ -8485,7 +8519,7 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	64,  // 81: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
 	105, // 82: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
 	5,   // 83: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	108, // 84: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	109, // 84: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
 	63,  // 85: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
 	6,   // 86: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
 	26,  // 87: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
@@ -8501,99 +8535,100 @@ var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
 	77,  // 97: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
 	54,  // 98: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
 	78,  // 99: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	8,   // 100: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	9,   // 101: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	10,  // 102: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	12,  // 103: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	27,  // 104: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	32,  // 105: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	17,  // 106: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	19,  // 107: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	20,  // 108: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	21,  // 109: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	22,  // 110: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	23,  // 111: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	18,  // 112: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	24,  // 113: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	14,  // 114: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
-	80,  // 115: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	7,   // 116: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	82,  // 117: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	26,  // 118: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	28,  // 119: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	33,  // 120: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	83,  // 121: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	85,  // 122: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	84,  // 123: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	8,   // 124: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	27,  // 125: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	30,  // 126: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	9,   // 127: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	10,  // 128: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	12,  // 129: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	14,  // 130: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
-	17,  // 131: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	18,  // 132: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	19,  // 133: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	20,  // 134: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	38,  // 135: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	36,  // 136: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	21,  // 137: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	22,  // 138: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	23,  // 139: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	40,  // 140: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	42,  // 141: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	44,  // 142: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	32,  // 143: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	34,  // 144: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	46,  // 145: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	24,  // 146: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	49,  // 147: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	50,  // 148: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	53,  // 149: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	57,  // 150: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	58,  // 151: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	60,  // 152: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	68,  // 153: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	75,  // 154: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	81,  // 155: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	26,  // 156: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	28,  // 157: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	31,  // 158: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	26,  // 159: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	26,  // 160: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	26,  // 161: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	26,  // 162: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
-	26,  // 163: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 164: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 165: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 166: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	39,  // 167: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	37,  // 168: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	26,  // 169: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	26,  // 170: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	26,  // 171: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	41,  // 172: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	43,  // 173: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	45,  // 174: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	33,  // 175: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	35,  // 176: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	48,  // 177: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	26,  // 178: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	49,  // 179: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	52,  // 180: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	79,  // 181: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	58,  // 182: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	59,  // 183: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	62,  // 184: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	74,  // 185: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	76,  // 186: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	86,  // 187: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	156, // [156:188] is the sub-list for method output_type
-	124, // [124:156] is the sub-list for method input_type
-	124, // [124:124] is the sub-list for extension type_name
-	124, // [124:124] is the sub-list for extension extendee
-	0,   // [0:124] is the sub-list for field type_name
+	108, // 100: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
+	8,   // 101: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	9,   // 102: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	10,  // 103: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	12,  // 104: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	27,  // 105: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	32,  // 106: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	17,  // 107: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	19,  // 108: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	20,  // 109: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	21,  // 110: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	22,  // 111: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	23,  // 112: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	18,  // 113: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	24,  // 114: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	14,  // 115: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
+	80,  // 116: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	7,   // 117: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	82,  // 118: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	26,  // 119: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	28,  // 120: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	33,  // 121: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	83,  // 122: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	85,  // 123: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	84,  // 124: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	8,   // 125: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	27,  // 126: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	30,  // 127: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	9,   // 128: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	10,  // 129: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	12,  // 130: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	14,  // 131: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
+	17,  // 132: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	18,  // 133: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	19,  // 134: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	20,  // 135: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	38,  // 136: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	36,  // 137: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	21,  // 138: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	22,  // 139: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	23,  // 140: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	40,  // 141: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	42,  // 142: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	44,  // 143: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	32,  // 144: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	34,  // 145: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	46,  // 146: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	24,  // 147: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	49,  // 148: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	50,  // 149: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	53,  // 150: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	57,  // 151: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	58,  // 152: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	60,  // 153: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	68,  // 154: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	75,  // 155: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	81,  // 156: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	26,  // 157: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	28,  // 158: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	31,  // 159: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	26,  // 160: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	26,  // 161: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	26,  // 162: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	26,  // 163: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
+	26,  // 164: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 165: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 166: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 167: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	39,  // 168: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	37,  // 169: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	26,  // 170: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	26,  // 171: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	26,  // 172: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	41,  // 173: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	43,  // 174: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	45,  // 175: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	33,  // 176: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	35,  // 177: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	48,  // 178: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	26,  // 179: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	49,  // 180: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	52,  // 181: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	79,  // 182: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	58,  // 183: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	59,  // 184: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	62,  // 185: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	74,  // 186: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	76,  // 187: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	86,  // 188: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	157, // [157:189] is the sub-list for method output_type
+	125, // [125:157] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -8645,7 +8680,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   100,
+			NumMessages:   101,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

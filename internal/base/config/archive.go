@@ -60,13 +60,18 @@ func (c *Cluster) validateArchive() error {
 		}
 	}
 	for _, region := range c.Regions {
-		// The value is omitted because it may contain a password.
-		if !isArchiveURL(c.Archive.URLs[region.Name]) {
-			return fmt.Errorf("the archive URL of region %s is missing or invalid, expected s3://BUCKET[?OPTIONS] without "+
-				"a path or credentials, or file:///DIRECTORY", region.Name)
+		// A region may have been added while the archive was enabled elsewhere.
+		if location, found := c.Archive.URLs[region.Name]; !isArchiveURL(location) && (found || region.Lifecycle.State.IsCommitted()) {
+			return newArchiveURLError(region.Name)
 		}
 	}
 	return nil
+}
+
+// newArchiveURLError omits the value, because it may contain a password.
+func newArchiveURLError(regionName string) error {
+	return fmt.Errorf("the archive URL of region %s is missing or invalid, expected s3://BUCKET[?OPTIONS] without "+
+		"a path or credentials, or file:///DIRECTORY", regionName)
 }
 
 func isArchiveURL(text string) bool {

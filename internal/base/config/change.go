@@ -60,13 +60,14 @@ func (c *Cluster) CheckSameCluster(other *Cluster) error {
 	case other.GetInitialShardCount() != c.GetInitialShardCount():
 		return fmt.Errorf("shard_count is %d and initial_shard_count %d, expected %d and %d: only `escrowdb cluster split-shards` changes them",
 			other.ShardCount, other.InitialShardCount, c.ShardCount, c.InitialShardCount)
-	case len(other.Regions) != len(c.Regions):
-		return fmt.Errorf("regions has %d entries, expected %d: it cannot change", len(other.Regions), len(c.Regions))
-	case other.InitialRegionCount != c.InitialRegionCount:
-		return fmt.Errorf("initial_region_count is %d, expected %d: it cannot change", other.InitialRegionCount, c.InitialRegionCount)
+	case other.GetInitialRegionCount() != c.GetInitialRegionCount():
+		return fmt.Errorf("regions has %d entries and initial_region_count is %d, expected %d and %d: only `escrowdb cluster add-region` changes them",
+			len(other.Regions), other.InitialRegionCount, len(c.Regions), c.InitialRegionCount)
 	}
-	for index, region := range c.Regions {
-		if name := other.Regions[index].Name; name != region.Name {
+	otherRegions := other.ListCommittedRegions()
+	for index, region := range c.ListCommittedRegions() {
+		if index < len(otherRegions) && otherRegions[index].Name != region.Name {
+			name := otherRegions[index].Name
 			return fmt.Errorf("regions[%d]: name is %q, expected %q", index, name, region.Name)
 		}
 	}
@@ -79,7 +80,7 @@ func (c *Cluster) CheckSuccessor(next *Cluster) error {
 	if err := c.CheckSameCluster(next); err != nil {
 		return err
 	}
-	for index, region := range c.Regions {
+	for index, region := range c.Regions[:min(len(c.Regions), len(next.Regions))] {
 		if err := c.checkMembershipSuccessor(next, index); err != nil {
 			return fmt.Errorf("region %s: %w", region.Name, err)
 		}
@@ -105,7 +106,7 @@ func (c *Cluster) checkMembershipSuccessor(next *Cluster, index int) error {
 // MergeAtNode is Merge for a node of region home. If other's membership of home supersedes c's without descending from
 // it, the result keeps c's, and conflict says why.
 func (c *Cluster) MergeAtNode(other *Cluster, home int) (merged *Cluster, conflict error) {
-	if compareMemberships(&c.Regions[home], &other.Regions[home]) < 0 {
+	if home < len(other.Regions) && compareMemberships(&c.Regions[home], &other.Regions[home]) < 0 {
 		conflict = c.checkMembershipSuccessor(other, home)
 	}
 	return c.mergeRegions(other, func(region int) bool { return region != home || conflict == nil }), conflict
@@ -118,7 +119,7 @@ func (c *Cluster) MergeSettings(other *Cluster) *Cluster {
 
 // ListChangedRegions returns the regions of which next has a later membership that MergeSettings omits.
 func (c *Cluster) ListChangedRegions(next *Cluster) (regions []int) {
-	for index, region := range c.Regions {
+	for index, region := range c.Regions[:min(len(c.Regions), len(next.Regions))] {
 		if changed := &next.Regions[index]; region.hasSameRestore(changed) && changed.Version > region.Version {
 			regions = append(regions, index)
 		}
@@ -131,6 +132,9 @@ func (c *Cluster) ListChangedRegions(next *Cluster) (regions []int) {
 func (c *Cluster) CheckRequest(next *Cluster, home int) (needsCommit bool, err error) {
 	if err := c.CheckSameCluster(next); err != nil {
 		return false, err
+	}
+	if len(next.Regions) < len(c.Regions) {
+		return false, fmt.Errorf("regions has %d entries, expected %d: %w", len(next.Regions), len(c.Regions), ErrConcurrentChange)
 	}
 	changedRegions := c.ListChangedRegions(next)
 	if index := slices.IndexFunc(changedRegions, func(region int) bool { return region != home }); index >= 0 {

@@ -42,8 +42,8 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 	var rejected, replacement token.Token
 	var lostName string
 	for _, position := range sent.Positions {
-		if int(position.Region) >= len(c.Regions) {
-			return nil, fmt.Errorf("the consistency token names region %d, and this node knows only %d regions", position.Region, len(c.Regions))
+		if count := len(c.ListCommittedRegions()); int(position.Region) >= count {
+			return nil, fmt.Errorf("the consistency token names region %d, and this node knows only %d regions", position.Region, count)
 		}
 		region, present := &c.Regions[position.Region], c.GetTokenOrigin(int(position.Region))
 		switch {
@@ -65,7 +65,7 @@ func (c *Cluster) ResolveToken(resolved []token.Position, sent token.Token, now 
 	positionCount := len(resolved)
 	for _, vector := range sent.Vectors {
 		timestamps, regionName := c.decodeVector(vector, now)
-		for region, timestamp := range timestamps[:len(c.Regions)] {
+		for region, timestamp := range timestamps[:c.GetInitialRegionCount()] {
 			if timestamp == 0 {
 				continue
 			}

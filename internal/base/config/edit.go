@@ -22,6 +22,8 @@ func (c *Cluster) CheckEdit(next *Cluster) error {
 		return fmt.Errorf("version is %d, expected more than the running version %d", next.Version, c.Version)
 	case next.ShardCount != c.ShardCount:
 		return fmt.Errorf("shard_count is %d, expected %d: only `escrowdb cluster split-shards` changes it", next.ShardCount, c.ShardCount)
+	case len(next.Regions) != len(c.Regions) || next.GetLifecycles() != c.GetLifecycles():
+		return errors.New("the list of regions or a lifecycle differs: only `escrowdb cluster add-region` and `retire-region` change them")
 	case next.GetClusterVersion() < c.GetClusterVersion():
 		return fmt.Errorf("cluster_version is %d, expected at least %d", next.GetClusterVersion(), c.GetClusterVersion())
 	}

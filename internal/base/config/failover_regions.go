@@ -21,8 +21,8 @@ func (c *Cluster) ListFailoverRegions() (indexes []int) {
 func (c *Cluster) validateFailoverRegions() error {
 	for _, home := range slices.Sorted(maps.Keys(c.FailoverRegions)) {
 		failover := c.FailoverRegions[home]
-		_, hasHome := c.FindRegion(home)
-		if _, hasFailover := c.FindRegion(failover); !hasHome || !hasFailover || failover == home {
+		_, hasHome := c.FindCommittedRegion(home)
+		if _, hasFailover := c.FindCommittedRegion(failover); !hasHome || !hasFailover || failover == home {
 			return fmt.Errorf("failover_regions maps %q to %q, expected the names of two different regions", home, failover)
 		} else if c.ClusterVersion < version.V6 {
 			return fmt.Errorf("failover_regions needs cluster version %d; run `escrowdb cluster upgrade` first", version.V6)

@@ -139,7 +139,15 @@ func describeChanges(previous, next *Cluster, record changeRecorder) {
 		record(next.ArchiveStamp.Version, "change the archive settings")
 	}
 	for index := range next.Regions {
-		describeRegionChanges(&previous.Regions[index], &next.Regions[index], describeGroupChange(previous, next, index), record)
+		region := &next.Regions[index]
+		if index >= len(previous.Regions) || region.Restore.Count == 0 && !region.hasSameRestore(&previous.Regions[index]) {
+			record(region.Restore.Version, "add region %s", region.Name)
+			continue
+		}
+		if region.Lifecycle != previous.Regions[index].Lifecycle {
+			record(uint64(region.Lifecycle.Version), "set the state of region %s to %s", region.Name, region.Lifecycle.State)
+		}
+		describeRegionChanges(&previous.Regions[index], region, describeGroupChange(previous, next, index), record)
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	RegionDraining
 	// RegionRetired means that the region's streams have ended, and that its successor is the home of its accounts.
 	RegionRetired
+	// RegionPreparing precedes RegionJoining: the nodes of the other regions reopen their replicas with room for the region.
+	RegionPreparing
 )
 
 // regionStates lists each state's name and rank. A region's rank never falls, so it can return to an earlier state only of the same rank.
@@ -31,7 +33,7 @@ var regionStates = [...]struct {
 	name string
 	rank int
 }{
-	RegionJoining: {"joining", 0}, RegionAborted: {"aborted", 0}, RegionMember: {"member", 1},
+	RegionPreparing: {"preparing", 0}, RegionJoining: {"joining", 0}, RegionAborted: {"aborted", 0}, RegionMember: {"member", 1},
 	RegionOpen: {"open", 2}, RegionDraining: {"draining", 2}, RegionRetired: {"retired", 3},
 }
 
@@ -62,13 +64,23 @@ func (s *RegionState) UnmarshalText(text []byte) error {
 func (s RegionState) IsMember() bool { return s.HasLinks() && s != RegionJoining }
 
 // HasLinks reports whether the region's nodes run, and exchange streams with the others.
-func (s RegionState) HasLinks() bool { return s != RegionAborted && s != RegionRetired }
+func (s RegionState) HasLinks() bool {
+	return s != RegionPreparing && s != RegionAborted && s != RegionRetired
+}
+
+// IsCommitted reports whether the region is or has been a member.
+func (s RegionState) IsCommitted() bool {
+	return s != RegionPreparing && s != RegionJoining && s != RegionAborted
+}
+
+// IsBeforeOpening reports whether the region has been added, and has never been open.
+func (s RegionState) IsBeforeOpening() bool { return !s.IsCommitted() || s == RegionMember }
 
 // IsOpen reports whether the region takes new payments and accounts, and may be sent rights.
 func (s RegionState) IsOpen() bool { return s == RegionOpen }
 
 // IsChanging reports whether the region's addition or retirement has begun and not ended.
-func (s RegionState) IsChanging() bool { return s.HasLinks() && !s.IsOpen() }
+func (s RegionState) IsChanging() bool { return s.HasLinks() && !s.IsOpen() || s == RegionPreparing }
 
 // Lifecycle is a region's state. It is no part of the region's membership, since it also changes while that region is down. The zero
 // value is that of an initial region, and any other needs version.V6.
@@ -96,7 +108,7 @@ type Lifecycles [MaxRegions]Lifecycle
 // they are no members.
 func NewLifecycles(regionCount int) (lifecycles Lifecycles) {
 	for region := regionCount; region < MaxRegions; region++ {
-		lifecycles[region].State = RegionJoining
+		lifecycles[region].State = RegionPreparing
 	}
 	return lifecycles
 }
@@ -126,6 +138,33 @@ func (l *Lifecycles) CountMembers() (count int) {
 		}
 	}
 	return count
+}
+
+// CountCommitted returns the number of regions that satisfy RegionState.IsCommitted. They are the first ones.
+func (l *Lifecycles) CountCommitted() (count int) {
+	for count < MaxRegions && l[count].State.IsCommitted() {
+		count++
+	}
+	return count
+}
+
+// CountAdmitted returns the number of regions that a layout must cover: the committed ones, and one that is joining.
+func (l *Lifecycles) CountAdmitted() int {
+	count := l.CountCommitted()
+	if count < MaxRegions && l[count].State == RegionJoining {
+		count++
+	}
+	return count
+}
+
+// ListOtherMembers returns the members other than region, starting after it.
+func (l *Lifecycles) ListOtherMembers(region int) (members []int) {
+	for distance := 1; distance < MaxRegions; distance++ {
+		if other := (region + distance) % MaxRegions; l.IsMember(other) {
+			members = append(members, other)
+		}
+	}
+	return members
 }
 
 // GetLifecycles returns the Lifecycle of each region.
@@ -159,7 +198,7 @@ func (c *Cluster) checkNoChangingRegion(exceptRegion int) error {
 	for index, region := range c.Regions {
 		if state := region.Lifecycle.State; index != exceptRegion && state.IsChanging() {
 			command := "retire-region"
-			if state == RegionJoining || state == RegionMember {
+			if state.IsBeforeOpening() {
 				command = "add-region"
 			}
 			return fmt.Errorf("region %s has the state %q; finish or abort that with `escrowdb cluster %s`", region.Name, state, command)
@@ -174,6 +213,8 @@ func (c *Cluster) validateLifecycle(region int) error {
 		return nil
 	case int(lifecycle.Successor) >= len(c.Regions):
 		return fmt.Errorf("lifecycle.successor_index is %d, expected less than %d", lifecycle.Successor, len(c.Regions))
+	case region < len(c.Regions)-1 && !lifecycle.State.IsCommitted():
+		return fmt.Errorf("lifecycle.state is %q, which only the last region can have", lifecycle.State)
 	case region < c.GetInitialRegionCount() && lifecycle.Merge(Lifecycle{}) != lifecycle:
 		return fmt.Errorf("lifecycle.state is %q, which an initial region cannot have", lifecycle.State)
 	}

@@ -8,7 +8,7 @@ import (
 
 func TestLifecycleMergeNeverLowersTheRank(t *testing.T) {
 	ascending := []Lifecycle{
-		{State: RegionJoining}, {State: RegionJoining, Version: 1}, {State: RegionAborted, Version: 2}, {State: RegionMember, Version: 2},
+		{State: RegionPreparing}, {State: RegionJoining, Version: 1}, {State: RegionAborted, Version: 2}, {State: RegionMember, Version: 2},
 		{}, {State: RegionDraining, Successor: 1, Version: 1}, {State: RegionOpen, Version: 2}, {State: RegionRetired, Successor: 1, Version: 2},
 	}
 	for index, earlier := range ascending {

@@ -17,6 +17,7 @@ func (c *Cluster) ComputeDigest() uint64 { return xxhash.Sum64(encodeJSON(c.Clon
 //   - A region's membership is that with the later restore, and then the higher Region.Version. The region's
 //     coordinator commits one membership per version, so the later one descends from the earlier.
 //   - A restored region is open if either side has opened it after that restore.
+//   - An added region stays. Of two additions at one index, a committed one wins, and otherwise the later one.
 //   - A region's Lifecycle is the later one, whichever membership is kept.
 //   - A token stays unless either side has revoked it. Revoked certificates and the history are unions. Versions and ShardCount take the maximum.
 //   - A node's addresses, a token's settings, the rights policy and each setting of the archive are those with the later Stamp.
@@ -33,15 +34,17 @@ func (c *Cluster) mergeRegions(source *Cluster, isAccepted func(region int) bool
 	}
 	merged.mergeArchive(other)
 	merged.CommitSplit(other.ShardCount)
-	for index := range merged.Regions {
+	merged.appendMissingRegions(other)
+	for index := range min(len(c.Regions), len(other.Regions)) {
 		kept, discarded := &merged.Regions[index], &other.Regions[index]
-		if compareMemberships(kept, discarded) < 0 && isAccepted(index) {
+		if kept.isOtherAddition(discarded) || !discarded.isOtherAddition(kept) && compareMemberships(kept, discarded) < 0 && isAccepted(index) {
 			*kept, *discarded = *discarded, *kept
 		}
 		kept.mergeAddresses(discarded)
 		kept.mergeRestoreState(discarded)
 		kept.Lifecycle = kept.Lifecycle.Merge(discarded.Lifecycle)
 	}
+	merged.removeUnusedArchiveURLs()
 	switch merged.recordEdits(); merged.ComputeDigest() {
 	case c.ComputeDigest():
 		return c

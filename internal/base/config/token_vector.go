@@ -8,7 +8,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/version"
 )
 
-// This file gives the consistency tokens of format 1 their meaning.
+// This file gives the consistency tokens of format 1 their meaning. They cover the initial regions, since version.V6 issues none.
 
 // With over 14 regions, a vector has no room for a loss mark. Earlier releases returned a marked component instead, in the middle of the
 // gap of a restore. Its offset gives the timestamp of the write that was sent with the lost token.
@@ -30,15 +30,15 @@ func GetMaxTokenRounding(regionCount int) uint64 {
 
 // EncodeVector returns the token of format 1 for timestamps, which are indexed by region.
 func (c *Cluster) EncodeVector(timestamps token.Vector) token.Vector {
-	for region := range c.Regions {
+	for region := range c.GetInitialRegionCount() {
 		restore, timestamp := &c.Regions[region].Restore, timestamps[region]
 		timestamps[region] = restore.EncodeToken(timestamp)
 		// The embedding of the history ID must not round a component into a gap.
-		if len(c.Regions) == token.MaxComponents && timestamp != 0 && restore.EncodeToken(timestamp+token.MaxRounding) != timestamps[region]+token.MaxRounding {
+		if c.GetInitialRegionCount() == token.MaxComponents && timestamp != 0 && restore.EncodeToken(timestamp+token.MaxRounding) != timestamps[region]+token.MaxRounding {
 			timestamps[region] = restore.EncodeToken(timestamp + token.MaxRounding)
 		}
 	}
-	timestamps[len(c.Regions)] = c.GetHistoryID()
+	timestamps[c.GetInitialRegionCount()] = c.GetHistoryID()
 	return timestamps
 }
 
@@ -49,7 +49,7 @@ func (c *Cluster) AddWriteVector(sent token.Token, region int, timestamp uint64)
 	var lossMark uint64
 	if last := len(sent.Vectors) - 1; last >= 0 {
 		surviving, lostName := c.decodeVector(sent.Vectors[last], timestamp)
-		if lostName == "" || hasRoomForLossMark(len(c.Regions)) {
+		if lostName == "" || hasRoomForLossMark(c.GetInitialRegionCount()) {
 			if lossMark = c.getLossMark(sent.Vectors[last]); lostName != "" {
 				// It must exceed every mark that was reported before the last restore.
 				lossMark = max(lossMark, 2*uint64(c.CountRestores())) | 1
@@ -62,17 +62,17 @@ func (c *Cluster) AddWriteVector(sent token.Token, region int, timestamp uint64)
 }
 
 func (c *Cluster) getLossMark(vector token.Vector) uint64 {
-	if !hasRoomForLossMark(len(c.Regions)) {
+	if !hasRoomForLossMark(c.GetInitialRegionCount()) {
 		return 0
 	}
-	return vector[len(c.Regions)+1]
+	return vector[c.GetInitialRegionCount()+1]
 }
 
 // encodeMarkedVector is EncodeVector with a lossMark, which is 0 unless the vector has room for one.
 func (c *Cluster) encodeMarkedVector(timestamps token.Vector, lossMark uint64) token.Vector {
 	vector := c.EncodeVector(timestamps)
 	if lossMark != 0 {
-		vector[len(c.Regions)+1] = lossMark
+		vector[c.GetInitialRegionCount()+1] = lossMark
 	}
 	return vector
 }
@@ -92,7 +92,7 @@ func (c *Cluster) AddVector(sent token.Token, added token.Vector) token.Token {
 
 // hidesLostWrite reports whether merged has a valid component in place of a lost one of vector.
 func (c *Cluster) hidesLostWrite(merged, vector token.Vector) bool {
-	for region := range c.Regions {
+	for region := range c.GetInitialRegionCount() {
 		restore := &c.Regions[region].Restore
 		_, wasLost := restore.DecodeToken(vector[region])
 		if _, isLost := restore.DecodeToken(merged[region]); wasLost && !isLost {
@@ -104,7 +104,7 @@ func (c *Cluster) hidesLostWrite(merged, vector token.Vector) bool {
 
 // IsForeignVector reports whether vector has a component that this cluster cannot have issued by now.
 func (c *Cluster) IsForeignVector(vector token.Vector, now time.Time) bool {
-	historyID, rest := vector[len(c.Regions)], vector[len(c.Regions)+1:]
+	historyID, rest := vector[c.GetInitialRegionCount()], vector[c.GetInitialRegionCount()+1:]
 	if len(rest) > 0 && rest[0] < token.MinHistoryID {
 		rest = rest[1:] // The loss mark.
 	}
@@ -119,7 +119,7 @@ func (c *Cluster) IsForeignVector(vector token.Vector, now time.Time) bool {
 	for _, change := range c.History { // In case the clock is behind.
 		latest = max(latest, change.UnixMilliseconds*int64(time.Millisecond))
 	}
-	for region := range c.Regions {
+	for region := range c.GetInitialRegionCount() {
 		if timestamp, isLost := c.Regions[region].Restore.DecodeToken(vector[region]); !isLost && timestamp > uint64(latest)+tokenShiftMargin/2 {
 			return true
 		}
@@ -129,9 +129,9 @@ func (c *Cluster) IsForeignVector(vector token.Vector, now time.Time) bool {
 
 // decodeVector returns the timestamps, by region, that cover all that survives of vector. lostName names a region that may have lost a write of it.
 func (c *Cluster) decodeVector(vector token.Vector, now uint64) (timestamps token.Vector, lostName string) {
-	historyID := vector[len(c.Regions)]
+	historyID := vector[c.GetInitialRegionCount()]
 	hasLossMark := c.getLossMark(vector)%2 == 1
-	for index := range c.Regions {
+	for index := range c.GetInitialRegionCount() {
 		region := &c.Regions[index]
 		timestamp, isLost := c.decodeComponent(&region.Restore, vector[index], historyID, now)
 		if timestamps[index] = timestamp; isLost || hasLossMark && lostName == "" && len(region.Restore.LostPeriods) > 0 {
@@ -151,7 +151,7 @@ func (c *Cluster) decodeComponent(restore *Restore, component, historyID, now ui
 	last, presentID, written := restore.getLastPeriod(), c.GetHistoryID(), restore.unmarkComponent(component)
 	switch {
 	case written != 0 && historyID != presentID: // The offset of another history's mark has no meaning here.
-	case written != 0 && !hasRoomForLossMark(len(c.Regions)):
+	case written != 0 && !hasRoomForLossMark(c.GetInitialRegionCount()):
 		writtenTimestamp, _ := restore.DecodeToken(written)
 		return max(timestamp, writtenTimestamp), true
 	case isLost || presentID == 0:

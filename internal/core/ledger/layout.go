@@ -42,14 +42,16 @@ func AppendLayout(entry []byte, layout *wire.Layout) []byte {
 	return codec.AppendBytes(append(entry, commandLayout), wire.Marshal(layout))
 }
 
-// AppendMissingLayout appends the layout with the regions of the replica's options and with lifecycles, unless the shard has committed it.
+// AppendMissingLayout appends the layout with lifecycles, unless the shard has committed it. It leaves out a region that is only preparing,
+// since another replica may have no room for that.
 func (l *Ledger) AppendMissingLayout(entry []byte, lifecycles *config.Lifecycles) []byte {
-	if int(l.layout.GetRegionCount()) == l.options.RegionCount && !l.History.LacksLifecycles(lifecycles) {
+	regionCount := min(max(lifecycles.CountAdmitted(), l.History.CountRegions()), l.options.RegionCount)
+	if int(l.layout.GetRegionCount()) == regionCount && !l.History.LacksLifecycles(lifecycles) {
 		return entry
 	}
 	layout := l.options.GetLayout()
+	layout.ShardCount, layout.RegionCount = uint32(l.CountShards()), uint32(regionCount)
 	setLifecycles(layout, lifecycles)
-	layout.ShardCount = uint32(l.CountShards())
 	return AppendLayout(entry, layout)
 }
 
@@ -85,7 +87,7 @@ func (l *Ledger) RaiseLayout(next *wire.Layout) error {
 			postings.ErrInvariant, next.InitialShardCount, next.InitialRegionCount, limit.InitialShardCount, limit.InitialRegionCount)
 	}
 	if next.RegionCount > limit.RegionCount {
-		return fmt.Errorf("the shard has %d regions, but the configuration only %d; start the node with the current one", next.RegionCount, limit.RegionCount)
+		return fmt.Errorf("the layout has %d regions, and the replica has room for %d: %w", next.RegionCount, limit.RegionCount, history.ErrRegionAdded)
 	}
 	if int(next.RegionCount) > l.History.CountRegions() {
 		l.Files.AbortImage() // All accounts of an image have the same number of shares.

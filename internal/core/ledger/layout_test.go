@@ -102,7 +102,7 @@ func TestLayoutMustFitConfiguration(t *testing.T) {
 	restartWithAddedRegion(c)
 	target := c.GetShard(US)
 	entry := target.AppendMissingLayout(nil, new(config.NewLifecycles(target.History.CountOrigins())))
-	require.ErrorContains(t, OpenReplica(t, smallerOptions, memfs.New(), nil, nil).Apply(entry), "start the node with the current one")
+	require.ErrorIs(t, OpenReplica(t, smallerOptions, memfs.New(), nil, nil).Apply(entry), history.ErrRegionAdded)
 	sizedCut := ledger.AppendSizedCut(nil, &cut.Cut{Number: 1}, RegionCount+1)
 	require.ErrorIs(t, OpenReplica(t, target.Options, memfs.New(), nil, nil).Apply(sizedCut), codec.ErrMalformed)
 
@@ -110,7 +110,7 @@ func TestLayoutMustFitConfiguration(t *testing.T) {
 	c.ApplyEntry(target, ledger.AppendLayout(nil, smallerOptions.GetLayout()))
 	require.Equal(t, RegionCount+1, target.History.CountRegions())
 	_, err := ledger.Open(smallerOptions, target.EncodeState(), nil)
-	require.ErrorContains(t, err, "state has 3 origins")
+	require.ErrorIs(t, err, history.ErrRegionAdded)
 	require.ErrorContains(t, target.RaiseLayout(&wire.Layout{ShardCount: 1, InitialShardCount: 1, RegionCount: 2, InitialRegionCount: 2}), "created with 1 shards")
 }
 

@@ -214,7 +214,7 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 	if l.Accounts.HasAccount(key) && !l.Accounts.IsForeign(key) {
 		spare := max(0, l.getSpendableShare(key).AddAmount(-reserve).Clamp())
 		postings.VisitShareList(requested, func(region int, amount int64) {
-			if region != l.options.Region && region < l.History.CountRegions() {
+			if region != l.options.Region && region < l.History.CountRegions() && l.History.GetLifecycles().IsOpen(region) {
 				amount = min(amount, spare-grant.Amount)
 				amounts[region] += amount
 				grant.Amount += amount

@@ -46,12 +46,14 @@ type Table struct {
 	// BeforeSend, if set, may add to a message that goes to the region hop.
 	BeforeSend func(hop int, message *wire.RegionMessage)
 
-	turn     Environment
-	outbox   *outbox.Outbox
-	shard    int
-	term     uint64
-	peers    []peerLink
-	sequence uint64
+	turn   Environment
+	outbox *outbox.Outbox
+	// lifecycles belongs to the shard's layout.
+	lifecycles *config.Lifecycles
+	shard      int
+	term       uint64
+	peers      []peerLink
+	sequence   uint64
 	// runningTime is the result of getRunningTime at tickTime. resumeTime is that of the last tick that ended a stall.
 	tickTime, runningTime, resumeTime time.Duration
 }
@@ -75,10 +77,33 @@ type peerLink struct {
 }
 
 // NewTable returns the links of the leader of shard in term.
-func NewTable(environment Environment, messages *outbox.Outbox, shard int, term uint64) *Table {
+func NewTable(environment Environment, messages *outbox.Outbox, lifecycles *config.Lifecycles, shard int, term uint64) *Table {
 	initial := peerLink{lastReceiveTime: environment.Now, detector: newFailureDetector(environment.Now)}
 	peers := slices.Repeat([]peerLink{initial}, environment.RegionCount)
-	return &Table{turn: environment, outbox: messages, shard: shard, term: term, peers: peers, tickTime: environment.Now, runningTime: environment.Now}
+	return &Table{
+		turn: environment, outbox: messages, lifecycles: lifecycles, shard: shard, term: term, peers: peers,
+		tickTime: environment.Now, runningTime: environment.Now,
+	}
+}
+
+// IsMember is config.RegionState.IsMember in the shard's layout. Any other region is Unreachable, and nothing waits for it.
+func (t *Table) IsMember(region int) bool { return t.lifecycles.IsMember(region) }
+
+// HasOtherMembers reports whether a region other than this one, which must be a member, is one too.
+func (t *Table) HasOtherMembers() bool { return t.lifecycles.CountMembers() > 1 }
+
+// HasLink reports whether this shard exchanges messages with region.
+func (t *Table) HasLink(region int) bool {
+	return region != t.turn.Region && t.lifecycles.HasLinks(region) && t.lifecycles.HasLinks(t.turn.Region)
+}
+
+// resetIdlePeer forgets a peer without a link, whose terms may start again, and keeps the timeouts of one that is no member from running.
+func (t *Table) resetIdlePeer(region int) {
+	if peer := &t.peers[region]; !t.IsMember(region) {
+		if peer.detector = newFailureDetector(t.runningTime); !t.HasLink(region) || !t.IsReceiving(region) {
+			peer.status = nil
+		}
+	}
 }
 
 // getRunningTime returns the monotonic time less this node's stalls, in which it could not receive.
@@ -97,7 +122,7 @@ func (t *Table) RequestStatus(region int) { t.peers[region].nextStatusTime = 0 }
 
 // IsReceiving reports whether statuses arrive from region.
 func (t *Table) IsReceiving(region int) bool {
-	return region != t.turn.Region && t.turn.Now-t.peers[region].lastReceiveTime < directTimeout
+	return t.HasLink(region) && t.turn.Now-t.peers[region].lastReceiveTime < directTimeout
 }
 
 // IsDirect reports whether messages pass in both directions between this region and another.
@@ -112,7 +137,7 @@ func (t *Table) FindRoute(region int) (int, bool) {
 		return region, true
 	}
 	for relay := range t.peers {
-		if t.IsDirect(relay) && HasRegion(t.peers[relay].status.GetDirectMask(), region) {
+		if t.IsMember(relay) && t.IsDirect(relay) && HasRegion(t.peers[relay].status.GetDirectMask(), region) {
 			return relay, true
 		}
 	}
@@ -135,7 +160,7 @@ func (t *Table) IsStalled(region int, startTime time.Duration) bool {
 // getHealthSince returns peerAlive until the wait after startTime, and after a stall of this node, is over. The silence before
 // those does not suffice, since the link may have healed meanwhile.
 func (t *Table) getHealthSince(region int, startTime time.Duration) peerHealth {
-	if !t.hasWaitedFor(region, max(startTime, t.resumeTime)) || t.isResuming() {
+	if !t.IsMember(region) || !t.hasWaitedFor(region, max(startTime, t.resumeTime)) || t.isResuming() {
 		return peerAlive
 	}
 	_, found := t.FindRoute(region)
@@ -163,7 +188,7 @@ func (t *Table) ObserveCatchUp() {
 func (t *Table) GetState(region int) State {
 	hop, found := t.FindRoute(region)
 	switch {
-	case t.peers[region].detector.getHealth(t.getRunningTime(), found) == peerSilent:
+	case !t.IsMember(region) || t.peers[region].detector.getHealth(t.getRunningTime(), found) == peerSilent:
 		return Unreachable
 	case hop != region:
 		return Relayed
@@ -220,6 +245,7 @@ func (t *Table) Tick(fillStatus func(region int, status *wire.LinkStatus)) (isHe
 	}
 	t.runningTime, t.tickTime = t.getRunningTime(), t.turn.Now
 	for region := range t.peers {
+		t.resetIdlePeer(region)
 		t.pollProbes(region)
 	}
 	for region := range t.peers {
@@ -227,7 +253,7 @@ func (t *Table) Tick(fillStatus func(region int, status *wire.LinkStatus)) (isHe
 			isHealed = true
 			t.ObserveCatchUp()
 		}
-		if region != t.turn.Region && t.turn.Now >= t.peers[region].nextStatusTime {
+		if t.HasLink(region) && t.turn.Now >= t.peers[region].nextStatusTime {
 			t.sendStatus(region, fillStatus)
 		}
 	}
@@ -298,8 +324,11 @@ func (t *Table) ReceiveStatus(region int, status *wire.LinkStatus) (Update, bool
 	peer, leader := &t.peers[region], config.NodeID(status.Leader)
 	previous := peer.status
 	isOld := status.Term < previous.GetTerm() || (status.Term == previous.GetTerm() && status.Sequence <= previous.GetSequence())
-	if isOld || leader.Region() != region || t.turn.Cluster.GetNode(leader) == nil || len(status.Cursors) != len(t.peers) {
+	if isOld || leader.Region() != region || t.turn.Cluster.GetNode(leader) == nil || len(status.Cursors) < t.turn.Cluster.GetInitialRegionCount() {
 		return Update{}, false
+	}
+	for len(status.Cursors) < len(t.peers) { // The peer has no room yet for an added region.
+		status.Cursors = append(status.Cursors, new(wire.Cursor))
 	}
 	wasReceiving, wasDirect := t.IsReceiving(region), t.IsDirect(region)
 	if !wasReceiving || status.Term != previous.GetTerm() {

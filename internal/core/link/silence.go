@@ -9,7 +9,7 @@ const probedTimeout = 500 * time.Millisecond
 // pollProbes updates silentTime. A change goes to the other peers at once.
 func (t *Table) pollProbes(region int) {
 	peer, silentTime := &t.peers[region], time.Duration(0)
-	if region != t.turn.Region && !t.IsReceiving(region) && t.turn.GetProbeSilence != nil {
+	if t.HasLink(region) && !t.IsReceiving(region) && t.turn.GetProbeSilence != nil {
 		if age, isSilent := t.turn.GetProbeSilence(region); isSilent {
 			silentTime, peer.echoTime = max(0, t.turn.Now-age), t.turn.Now
 		}
@@ -42,7 +42,7 @@ func (t *Table) hasWaitedFor(region int, startTime time.Duration) bool {
 		return false
 	}
 	for relay := range t.peers {
-		if t.IsReceiving(relay) && !HasRegion(t.peers[relay].status.GetSilentMask(), region) {
+		if t.IsMember(relay) && t.IsReceiving(relay) && !HasRegion(t.peers[relay].status.GetSilentMask(), region) {
 			return false
 		}
 	}

@@ -54,17 +54,32 @@ type disk struct {
 
 func newNodeRecord(cluster *config.Cluster, node config.NodeID) *wire.NodeRecord {
 	layout := fmt.Sprint(cluster.GetInitialShardCount(), node)
-	for _, region := range cluster.Regions {
+	for _, region := range cluster.Regions[:cluster.GetInitialRegionCount()] {
 		layout += " " + region.Name
-	}
-	if cluster.InitialRegionCount > 0 {
-		layout += fmt.Sprint(" ", cluster.InitialRegionCount)
 	}
 	return &wire.NodeRecord{
 		FormatVersion: cluster.GetClusterVersion(),
 		ClusterId:     cluster.ID, NodeName: cluster.GetNode(node).Name, Layout: xxhash.Sum64String(layout),
 		RestoreVersion: cluster.Regions[node.Region()].Restore.Version,
 	}
+}
+
+// openNodeDisk is openDisk for any node. It adds to options.Cluster the regions that only the disk has.
+func openNodeDisk(options *Options) (*disk, map[uint32][][]byte, error) {
+	if options.Cluster.IsGateway(options.Node) {
+		return newGatewayDisk(options), nil, nil
+	}
+	opened, records, err := openDisk(options)
+	if err != nil {
+		return nil, nil, err
+	}
+	cluster, err := opened.includeStoredRegions(options.Cluster)
+	if err == nil && cluster != options.Cluster {
+		if options.Cluster = cluster; options.OnCluster != nil {
+			options.OnCluster(cluster)
+		}
+	}
+	return opened, records, err
 }
 
 // openDisk opens the write-ahead log, creating it on an empty disk, and returns the groups' records.

@@ -7,6 +7,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/raftgroup"
 	"woodhaven.example/escrowdb/internal/core/witness"
 	"woodhaven.example/escrowdb/internal/storage"
@@ -25,16 +26,35 @@ func getFirstTerm(restoreCount uint64) uint64 { return restoreCount<<restoreTerm
 // GetRestoreCount returns the number of restores of its region that precede a Raft term.
 func GetRestoreCount(term uint64) uint64 { return term >> restoreTermBits }
 
-// Format prepares an empty disk as one of a new cluster. It must not be used for a node that has lost its disk.
+// Format prepares an empty disk as one of a new cluster, or of a region that is being added. It must not be used for a node that has lost its disk.
 // It does nothing for a gateway, which stores nothing.
 func Format(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
 	if cluster.IsGateway(node) {
 		return nil
 	}
-	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool { return len(region.Groups) > 0 }) {
+	if region, found := cluster.FindUncommittedRegion(); found && region == node.Region() {
+		return formatAddedNode(fs, cluster, node)
+	}
+	if slices.ContainsFunc(cluster.Regions, func(region config.Region) bool {
+		return len(region.Groups) > 0 || region.Lifecycle != config.Lifecycle{}
+	}) {
 		return errors.New("the cluster is not new, since its membership has changed: start the node on an empty data directory instead")
 	}
 	return FormatWithCheckpoints(fs, cluster, node, make([]Checkpoint, cluster.GetGroupTable(node.Region()).CountGroups()))
+}
+
+// formatAddedNode starts the shards with the cluster's present layout, since their region is not in the initial one.
+func formatAddedNode(fs storage.FS, cluster *config.Cluster, node config.NodeID) error {
+	if region := &cluster.Regions[node.Region()]; region.Version != region.Restore.Version {
+		return errors.New("the region is not new, since its membership has changed: start the node on an empty data directory instead")
+	}
+	var checkpoints []Checkpoint
+	for shard := range cluster.ShardCount {
+		options := ledger.NewOptions(cluster, node.Region(), shard)
+		options.Lifecycles = new(config.NewLifecycles(options.InitialRegionCount)) // The nodes may have different versions of the configuration.
+		checkpoints = append(checkpoints, Checkpoint{State: wire.Marshal(&wire.LedgerState{Layout: options.GetLayout()})})
+	}
+	return FormatWithCheckpoints(fs, cluster, node, append(checkpoints, Checkpoint{}))
 }
 
 // FormatWithCheckpoints prepares a disk of a new or restored region. checkpoints is indexed by group, and fs must hold

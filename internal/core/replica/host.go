@@ -42,6 +42,7 @@ type Host struct {
 	startup    startup
 	membership membership
 	split      splitState
+	reopening  reopening
 	verifier   *diskVerifier
 	repairer   *repairer
 	idleShare  background.IdleShare
@@ -87,9 +88,14 @@ func (c coordinatorReplica) Tick() { c.adoptMembership(c.GetMembership()) }
 
 // NewHost opens a node's disk. The node serves once its witnesses have vouched for the disk.
 func NewHost(options Options) (*Host, error) {
+	opened, records, err := openNodeDisk(&options)
+	if err != nil {
+		return nil, err
+	}
 	h := &Host{
 		Context: turn.NewContext(options.Cluster, options.Node, options.Tuning, options.Random, options.Logger),
-		options: options, fragments: outbox.Assembler{},
+		options: options, fragments: outbox.Assembler{}, disk: opened, isGateway: options.Cluster.IsGateway(options.Node),
+		reopening:  reopening{settledPeers: map[config.NodeID]settledPeer{}},
 		membership: membership{sendTimes: map[config.NodeID]time.Duration{}},
 	}
 	h.GetProbeSilence = options.GetProbeSilence
@@ -102,13 +108,6 @@ func NewHost(options Options) (*Host, error) {
 	h.ApplyTimer = turn.ApplyTimer{ReadClock: options.Clock.Elapsed}
 	h.supportedVersions, h.archive = version.GetSupported(), newArchiveCache(h.Context, options.Archive)
 	h.router = router.New(router.NewEnvironment(h.Context), h.outbox)
-	var records map[uint32][][]byte
-	var err error
-	if h.isGateway = h.IsGateway(h.Node); h.isGateway {
-		h.disk = newGatewayDisk(&options)
-	} else if h.disk, records, err = openDisk(&options); err != nil {
-		return nil, err
-	}
 	h.ClusterVersion = h.disk.record.FormatVersion
 	h.verifier = &diskVerifier{
 		Context: h.Context, fs: options.FS, disk: h.disk, outbox: h.outbox, skipsCheck: options.SkipWitnessCheck, confirmedGroups: map[int]bool{},
@@ -191,7 +190,7 @@ func (h *Host) receiveEnvelope(from config.NodeID, payload []byte) *wire.Envelop
 		}
 		h.raiseClusterVersion(envelope.ClusterVersion)
 	}
-	if !h.exchangeConfiguration(from, envelope) {
+	if !h.exchangeConfiguration(from, envelope) || !h.receiveRegionCounts(from, envelope) {
 		return nil
 	}
 	if h.isGateway {
@@ -241,7 +240,7 @@ func (h *Host) Tick() {
 		return
 	}
 	h.tickStartup()
-	if !h.startup.running {
+	if h.tickReopening(); !h.startup.running || h.Err != nil {
 		return
 	}
 	if h.reconcileReplicas(); h.Err != nil {
@@ -374,6 +373,7 @@ func (h *Host) updateHeader() {
 // fillHeader sets the fields of an outgoing envelope that describe this node.
 func (h *Host) fillHeader(to config.NodeID, bulk bool, envelope *wire.Envelope) {
 	h.stampVersions(envelope)
+	h.stampRegionCounts(envelope)
 	if h.isGateway {
 		return
 	} else if h.IsGateway(to) {

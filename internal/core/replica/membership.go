@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -47,7 +48,7 @@ func (h *Host) adoptCluster() error {
 	if cluster.GetNode(h.Node).State == config.NodeRemoved {
 		return ErrRemoved
 	}
-	return h.checkRestore()
+	return cmp.Or(h.checkRestore(), h.followAddition())
 }
 
 func (h *Host) assignWitnesses() {

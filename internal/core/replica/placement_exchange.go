@@ -20,7 +20,7 @@ func (h *Host) summarizePlacements() *wire.PlacementSummary {
 }
 
 func (h *Host) hasSameSettings(summary *wire.PlacementSummary) bool {
-	return summary.SettingsDigest == h.membership.settingsDigest && len(summary.Regions) == h.RegionCount
+	return summary.SettingsDigest == h.membership.settingsDigest && len(summary.Regions) == len(h.Cluster.Regions)
 }
 
 // answerPlacementRequest sends what the configuration of from lacks. After a move of a replica, that is one region's groups:

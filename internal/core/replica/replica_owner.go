@@ -46,6 +46,7 @@ func (h *Host) encodeBaseRecord(key uint32) (_ []byte, err error) {
 
 func (h *Host) getLedgerOptions(shard int) ledger.Options {
 	options := ledger.NewOptions(h.Cluster, h.Region, shard)
+	options.RegionCount = h.RegionCount
 	options.FS, options.Archive, options.IsPaced = h.options.FS, h.archive, true
 	options.ImageArrivals, options.Index.MemtableEntries = h.Tuning.ImageArrivals, h.Tuning.MemtableEntries
 	return options

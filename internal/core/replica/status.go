@@ -23,7 +23,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 		Ready:    isOperational,
 		Counters: h.GetCounters(), ShardCount: uint32(h.ShardCount), Closed: h.Cluster.IsClosed(h.Region),
 		ConfigurationVersion: h.Cluster.Version, MembershipVersion: h.getMembershipVersion(), Nodes: h.listServingNodes(),
-		RevokedCertificates: h.Cluster.RevokedCertificates,
+		RevokedCertificates: h.Cluster.RevokedCertificates, RegionStates: map[string]string{}, RegionCapacity: uint32(h.RegionCount),
 	}
 	status.Slow, status.LateShare = lateness.IsHarmful(h.groupNode.own), float64(h.groupNode.own.GetLateShare())
 	status.Version = &pb.NodeVersion{
@@ -52,8 +52,15 @@ func (h *Host) getStatus() *pb.NodeStatus {
 			status.Replicas = append(status.Replicas, h.getReplicaStatus(group))
 		}
 	}
+	status.Serving = status.Serving && !h.Lifecycles[h.Region].State.IsBeforeOpening()
 	for index, region := range h.Cluster.Regions {
-		status.Regions = append(status.Regions, region.Name)
+		state := region.Lifecycle.State
+		if state.IsCommitted() {
+			status.Regions = append(status.Regions, region.Name)
+		}
+		if !state.IsOpen() {
+			status.RegionStates[region.Name] = state.String()
+		}
 		if peer := h.getPeerStatus(index); peer != nil {
 			status.Peers = append(status.Peers, peer)
 		}
@@ -89,7 +96,7 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 		status.HasUnreplayedWrites = h.shards[group].Restores.HasUnreplayedWrites()
 		status.UnpaidAdvanceCount = uint64(h.shards[group].Restores.CountDebtors())
 		if leader := h.findShardLeader(uint32(group)); leader != nil {
-			status.IsCollectingAdvances = leader.IsCollectingDebts()
+			status.IsCollectingAdvances, status.AdditionWaitCause = leader.IsCollectingDebts(), leader.FindAdditionWaitCause()
 		} else {
 			status.IsCollectingAdvances = status.UnpaidAdvanceCount > 0
 		}
@@ -106,7 +113,7 @@ func (h *Host) getPeerStatus(region int) *pb.PeerRegionStatus {
 	worst := link.Direct
 	for shard := range h.shards {
 		leader := h.findShardLeader(uint32(shard))
-		if leader == nil || region == h.Region {
+		if leader == nil || region == h.Region || !h.Lifecycles.IsMember(region) {
 			continue
 		}
 		if status == nil {

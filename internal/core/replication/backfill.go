@@ -59,11 +59,16 @@ func (r *Replicator) getPeerHistoryEnd(peer, origin int) uint64 {
 // GetReplicatedOffset returns the offset before which some other region has every record of this one. It has no limit if there is
 // no other region.
 func (r *Replicator) GetReplicatedOffset() (offset uint64) {
-	if len(r.incoming) == 1 {
+	if r.links.IsMember(r.turn.Region) && !r.links.HasOtherMembers() {
 		return math.MaxUint64
 	}
+	if !r.ledger.History.GetLifecycles()[r.turn.Region].State.IsCommitted() {
+		return math.MaxUint64 // Its stream has only markers.
+	}
 	for peer := range r.incoming {
-		offset = max(offset, r.getPeerHistoryEnd(peer, r.turn.Region))
+		if r.links.IsMember(peer) {
+			offset = max(offset, r.getPeerHistoryEnd(peer, r.turn.Region))
+		}
 	}
 	return offset
 }
@@ -71,7 +76,7 @@ func (r *Replicator) GetReplicatedOffset() (offset uint64) {
 // chooseBackfillSource returns origin if that can send, and otherwise the first peer that can send the records at offset.
 func (r *Replicator) chooseBackfillSource(origin int, offset uint64) int {
 	canSend := func(peer int) bool {
-		return r.links.IsDirect(peer) && !link.HasRegion(r.links.GetStatus(peer).GetUnreadableBackfillMask(), origin)
+		return r.links.IsMember(peer) && r.links.IsDirect(peer) && !link.HasRegion(r.links.GetStatus(peer).GetUnreadableBackfillMask(), origin)
 	}
 	for peer := range r.incoming {
 		if !canSend(origin) && canSend(peer) && r.getPeerHistoryEnd(peer, origin) > offset {

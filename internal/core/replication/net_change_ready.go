@@ -108,13 +108,19 @@ func (s *ReadySums) Tick() {
 // retainBacklogStart keeps what a catch-up reads besides the sums: the records from the stored offset of peer to its exact one, or a
 // backlog that is too short for ready sums.
 func (s *ReadySums) retainBacklogStart(peer, origin int) {
-	if peer != origin && peer != s.turn.Region && s.ledger.History.GetArchive() != nil && s.ledger.Files.IsCurrent() {
+	if s.isPeer(peer, origin) && s.ledger.History.GetArchive() != nil && s.ledger.Files.IsCurrent() {
 		size := (readyLagFactor+1)*s.turn.Tuning.NetChangeThreshold + 2*netchange.ScanChunkSize
 		err := s.ledger.History.GetArchive().RunAttempt(&s.backlogWorkingSets[peer][origin], func() error {
 			return s.ledger.History.RetainBacklogStart(peer, origin, size, s.isCutOff(peer))
 		})
 		s.turn.RecordFailure(archive.IgnoreMiss(err))
 	}
+}
+
+// isPeer reports whether this replica may have to send peer a net change of origin.
+func (s *ReadySums) isPeer(peer, origin int) bool {
+	lifecycles := s.ledger.History.GetLifecycles()
+	return peer != origin && peer != s.turn.Region && lifecycles.IsMember(peer) && lifecycles.IsMember(s.turn.Region)
 }
 
 // runStep is a background.Step.
@@ -127,7 +133,7 @@ func (s *ReadySums) runStep() (hasMore bool) {
 	for distance := range s.turn.RegionCount {
 		origin := (s.turn.Region + distance) % s.turn.RegionCount
 		for peer := range s.turn.RegionCount {
-			if peer == origin || peer == s.turn.Region {
+			if !s.isPeer(peer, origin) {
 				continue
 			}
 			if err := s.keepRangeReady(peer, origin, &budget); errors.Is(err, netchange.ErrOwnershipUnknown) {

@@ -65,7 +65,7 @@ func TestTransferThatItsSourceAbandonedExpires(t *testing.T) {
 	for number := range byte(100) {
 		receiveRecord(t, l, number+2)
 		l.turn.Now += time.Minute
-		l.links = link.NewTable(link.Environment{Clock: l.turn.Clock, Topology: l.turn.Topology}, nil, 0, 1)
+		l.links = link.NewTable(link.Environment{Clock: l.turn.Clock, Topology: l.turn.Topology}, nil, l.ledger.History.GetLifecycles(), 0, 1)
 		l.stageNetChanges()
 	}
 	require.False(t, l.ledger.History.IsAbsorbingNetChanges())

@@ -37,9 +37,13 @@ type outgoingNetChange struct {
 func (n *outgoingNetChange) isStarted() bool { return n.encoder != nil }
 
 // needsNetChange decides between a net change and plain records, for a subscriber. A stream that has started to
-// flow stays plain however far it lags, unless this shard lacks the records.
+// flow stays plain however far it lags, unless this shard lacks the records. A joining region gets no net change.
 func (r *Replicator) needsNetChange(peer, origin int) bool {
 	outgoing, cursor := &r.outgoing[peer][origin], r.getPeerCursor(peer, origin)
+	if !r.links.IsMember(peer) {
+		outgoing.isFlowing = true
+		return false
+	}
 	limit, span := r.ledger.History.GetNetChangeLimit(origin), r.ledger.History.GetSpan(origin, cursor.Offset)
 	if encoder := outgoing.netChange.encoder; encoder != nil && cursor.Offset >= encoder.RangeEnd.Offset {
 		outgoing.live, outgoing.netChange, outgoing.isFlowing = outgoing.netChange.tail, outgoingNetChange{}, true
@@ -142,7 +146,7 @@ func (r *Replicator) getSendDeadline(peer int) time.Duration {
 		return 0 // The link may have healed in an earlier term.
 	}
 	for region := range r.incoming {
-		if region != r.turn.Region && !r.links.IsReceiving(region) {
+		if region != r.turn.Region && r.links.IsMember(region) && !r.links.IsReceiving(region) {
 			return healTime + netChangeSendPeriod/2 // Peer may have to relay them.
 		}
 	}

@@ -140,8 +140,13 @@ func (r *Replicator) isHealing(peer int) bool {
 	return r.links.IsReceiving(peer) && r.turn.Now-r.incoming[peer].silentTime < healSpread
 }
 
+// takesStream is false for a region whose addition is not committed, so an aborted one leaves nothing behind.
+func (r *Replicator) takesStream(origin int) bool {
+	return origin != r.turn.Region && r.ledger.History.GetLifecycles()[origin].State.IsCommitted()
+}
+
 func (r *Replicator) canSendStream(peer, origin int) bool {
-	return r.links.IsDirect(peer) && !link.HasRegion(r.links.GetStatus(peer).GetUnreadableMask(), origin)
+	return r.links.IsMember(peer) && r.links.IsDirect(peer) && !link.HasRegion(r.links.GetStatus(peer).GetUnreadableMask(), origin)
 }
 
 // markUnreadable tells peer, while the store is down, to take the records of origin that this replica has deleted from another region.
@@ -223,7 +228,7 @@ func (r *Replicator) FillStatus(peer int, status *wire.LinkStatus) {
 		if encoder := r.outgoing[peer][origin].netChange.encoder; encoder != nil && r.isSubscribed(peer, origin) {
 			status.OutgoingNetChangeIds = append(status.OutgoingNetChangeIds, encoder.ID)
 		}
-		if r.markUnreadable(peer, origin, status); origin == r.turn.Region {
+		if r.markUnreadable(peer, origin, status); !r.takesStream(origin) {
 			continue
 		}
 		if incoming.source = r.chooseSource(origin); incoming.source == peer && !r.isStagingPaused(origin) && !r.isDraining(origin) {
@@ -399,7 +404,7 @@ func reportStreamError(environment Environment, shard, peer, origin int, err err
 // ReceiveBatch takes a batch of any stream from peer.
 func (r *Replicator) ReceiveBatch(peer int, encoded *wire.StreamBatch) {
 	origin := int(encoded.Origin)
-	if origin >= len(r.incoming) || origin == r.turn.Region {
+	if origin >= len(r.incoming) || !r.takesStream(origin) {
 		return
 	}
 	var err error
@@ -425,7 +430,7 @@ func (r *Replicator) ReceiveBatch(peer int, encoded *wire.StreamBatch) {
 func (r *Replicator) receiveLiveBatch(origin int, batch stream.Batch) error {
 	incoming := &r.incoming[origin]
 	records, err := incoming.proposed.Accept(batch)
-	records = r.turn.DropUndecodable(records, r.turn.RegionCount)
+	records = r.turn.DropUndecodable(records, r.ledger.History.CountRegions())
 	switch {
 	case errors.Is(err, stream.ErrGap):
 		return err

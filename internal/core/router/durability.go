@@ -12,7 +12,7 @@ func (r *Router) checkDurability(request *wire.Request) *wire.Response {
 	switch {
 	case !request.Terms.GetNeedsTwoRegions():
 		return nil
-	case r.turn.RegionCount == 1:
+	case len(r.turn.OtherMembers) == 0:
 		failure := wire.NewFailure(wire.Code_INVALID, "invalid durability two_regions: the cluster has only one region")
 		failure.Details = &pb.ErrorDetails{Cause: pb.ErrorCause_invalid_field, Field: "durability"}
 		return failure

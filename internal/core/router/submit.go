@@ -21,6 +21,8 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 	switch {
 	case failure != nil:
 		done(index, failure)
+	case !r.turn.Lifecycles[r.turn.Region].State.IsCommitted():
+		done(index, wire.NewJoiningFailure(r.turn.Cluster.Regions[r.turn.Region].Name))
 	case request.Operation == wire.Operation_TRANSACTION && r.turn.ClusterVersion < version.V6:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, version.Require(r.turn.ClusterVersion, version.V6, "a transaction").Error()))
 	case !request.IsWrite() && r.countPending() >= maxPendingCallsForReads,

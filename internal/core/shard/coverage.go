@@ -87,7 +87,7 @@ func (t *coverageTracker) tryAnswer(operation *call.Operation) bool {
 func (t *coverageTracker) updateCoverage() {
 	hasChanged := false
 	for peer := range t.turn.RegionCount {
-		if peer == t.turn.Region {
+		if peer == t.turn.Region || !t.links.IsMember(peer) {
 			continue
 		}
 		received, local := t.links.GetStatus(peer).GetCoverage(), t.ledger.History.GetCoverage(peer)

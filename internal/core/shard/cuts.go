@@ -58,7 +58,11 @@ func (t *cutTracker) receiveCuts(cuts []*wire.Cut) {
 			if t.topology.ClusterVersion < version.V6 {
 				appendCut = ledger.AppendCut
 			}
-			open.Entry, t.proposedNumber = appendCut(open.Entry, &next, t.topology.RegionCount), next.Number
+			regionCount := t.topology.RegionCount
+			for regionCount > t.ledger.History.CountRegions() && next.Vector[regionCount-1] == 0 {
+				regionCount-- // The layout may lack an added region.
+			}
+			open.Entry, t.proposedNumber = appendCut(open.Entry, &next, regionCount), next.Number
 			t.proposePause(encoded)
 			t.credits.ProposeTrims()
 		}

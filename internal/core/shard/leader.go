@@ -6,6 +6,7 @@ import (
 
 	"woodhaven.example/escrowdb/internal/base/slab"
 	"woodhaven.example/escrowdb/internal/base/timing"
+	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -79,6 +80,8 @@ type Leader struct {
 	coverage      *coverageTracker
 	clockLag      clockLag
 	hintFences    hintFences
+	// acknowledgements has, by member, its own component of the first marker in this term that depends on this region.
+	acknowledgements cut.Vector
 	// pausedWrites wait for the end of a pause.
 	pausedWrites []*call.Operation
 
@@ -121,7 +124,7 @@ func newLeader(services Services, state *ledger.Ledger, group leaderGroup, clock
 	l.proposer = proposal.New(proposal.NewEnvironment(context), state, group, clock)
 	l.credits = credit.NewExchange(credit.NewEnvironment(context), l.outbox, state, l.proposer, group, l.reply)
 	l.creditBarrier = credit.NewBarrier(l.credits)
-	l.links = link.NewTable(link.NewEnvironment(context), l.outbox, l.shard, group.GetTerm())
+	l.links = link.NewTable(link.NewEnvironment(context), l.outbox, state.History.GetLifecycles(), l.shard, group.GetTerm())
 	l.replication = replication.New(sums, backfill, group, l.links, l.proposer)
 	l.barrier = barrier.New(barrier.NewEnvironment(context), state, l.links, l.reply)
 	l.borrower, l.lender, l.placer = borrow.New(borrow.Options{
@@ -219,6 +222,9 @@ func (l *Leader) fillStatus(region int, status *wire.LinkStatus) {
 	l.replication.FillStatus(region, status)
 	l.coverage.fillStatus(region, status)
 	status.HasExpiryBacklog = l.accountExpiry.hasBacklog()
+	if !l.links.IsMember(region) {
+		status.LatestTimestamp = l.ledger.History.GetLatest(l.turn.Region)
+	}
 }
 
 // sweepWaiters expires or repeats the work for which no event has arrived.
@@ -264,7 +270,7 @@ func (l *Leader) ReceiveCuts(cuts []*wire.Cut) { l.cuts.receiveCuts(cuts) }
 // ReceiveRegionMessage takes a message from the same shard in another region. Both its regions must be in range.
 func (l *Leader) ReceiveRegionMessage(message *wire.RegionMessage) {
 	peer := int(message.FromRegion)
-	if peer == l.turn.Region {
+	if !l.links.HasLink(peer) {
 		return
 	}
 	if int(message.ToRegion) != l.turn.Region {

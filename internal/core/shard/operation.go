@@ -138,7 +138,7 @@ func (l *Leader) replyToCaller(operation *call.Operation, response *wire.Respons
 		return
 	}
 	if l.progress.withholdReply(operation, response) {
-		if l.turn.RegionCount > 1 {
+		if l.links.HasOtherMembers() {
 			// A reply without a response makes the router admit another freeze in its stead.
 			l.outbox.SendReply(operation.Caller.Node, operation.CallID, nil)
 		}

@@ -41,7 +41,7 @@ func (t *progressTracker) withholdReply(operation *call.Operation, response *wir
 func (t *progressTracker) handleTick() {
 	t.waiters.Poll(t.clock.Now, func(waiter progressWaiter) bool {
 		for region := range t.topology.RegionCount {
-			if t.topology.Lifecycles.IsMember(region) && !t.ledger.IsAppliedIn(region, waiter.posting) &&
+			if t.links.IsMember(region) && !t.ledger.IsAppliedIn(region, waiter.posting) &&
 				(region == t.topology.Region || t.links.GetState(region) != link.Unreachable) {
 				return false
 			}
@@ -52,6 +52,6 @@ func (t *progressTracker) handleTick() {
 }
 
 func (t *progressTracker) sendReply(waiter progressWaiter) {
-	waiter.response.Regions, waiter.operation.CrossRegion = query.DescribeProgress(t.topology, t.ledger, waiter.posting), t.topology.RegionCount > 1
+	waiter.response.Regions, waiter.operation.CrossRegion = query.DescribeProgress(t.topology, t.ledger, waiter.posting), t.links.HasOtherMembers()
 	t.reply(waiter.operation, waiter.response)
 }

@@ -27,6 +27,8 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 	case l.turn.Cluster.IsClosed(l.turn.Region) && operation.Replay == nil:
 		l.turn.Counters["closed_rejections"]++
 		l.reply(operation, call.NewClosedFailure(l.turn.Cluster.Regions[l.turn.Region].Name))
+	case l.ledger.History.GetLifecycles()[l.turn.Region].State.IsBeforeOpening():
+		l.reply(operation, wire.NewJoiningFailure(l.turn.Cluster.Regions[l.turn.Region].Name))
 	case l.isHistoryFull:
 		l.rejectForFullHistory(operation)
 	case operation.Operation == wire.Operation_SET_HINT:
@@ -64,7 +66,7 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 	switch operation.Operation {
 	case wire.Operation_OPEN:
 		currency, regions := money.PackCurrency(operation.Currency), operation.Terms.GetRightsRegions()
-		shares := l.placer.Policy.SplitOpening(currency, operation.Amount, postings.NewRegionList(regions))
+		shares := l.placer.SplitOpening(currency, operation.Amount, postings.NewRegionList(regions))
 		write.Kind, write.OpensFrozen = postings.KindOpening, operation.Frozen
 		l.detailBuffer = postings.AppendOpeningDetail(l.detailBuffer, currency, shares[:], regions...)
 	case wire.Operation_SET_RIGHTS_REGIONS:

@@ -11,11 +11,14 @@ import (
 
 // Topology is the node's current view of the cluster.
 type Topology struct {
-	Cluster             *config.Cluster
-	Node                config.NodeID
+	Cluster *config.Cluster
+	Node    config.NodeID
+	// RegionCount is the number of regions for which the node has room, that of its configuration when it opened.
 	Region, RegionCount int
 	// Lifecycles is that of Cluster. A shard's leader commits it to the layout, and decides by history.Store.GetLifecycles.
 	Lifecycles config.Lifecycles
+	// OtherMembers is Lifecycles.ListOtherMembers of Region.
+	OtherMembers []int
 	// ShardCount is the number of shards that serve this region's accounts, as far as the node knows. It rises by a split.
 	ShardCount int
 	// GroupTable is that of this region. During a split, it has twice ShardCount shard groups.
@@ -47,6 +50,7 @@ func (t *Topology) AdoptCluster(cluster *config.Cluster) {
 	previous, leaders := t.GroupTable, t.Leaders
 	t.Cluster, t.Placement, t.GroupTable = cluster, cluster.PlaceAllGroups(), cluster.GetGroupTable(t.Region)
 	t.Lifecycles = cluster.GetLifecycles()
+	t.OtherMembers = t.Lifecycles.ListOtherMembers(t.Region)
 	for ; t.ShardGroupCount < t.MinShardGroupCount; t.ShardGroupCount *= 2 {
 		groups := t.Placement[t.Region]
 		t.Placement[t.Region] = slices.Concat(groups[:t.ShardGroupCount], groups)

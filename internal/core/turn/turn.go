@@ -44,7 +44,7 @@ type Counters = map[string]uint64
 // NewContext returns the Context of a node that knows no leader.
 func NewContext(cluster *config.Cluster, node config.NodeID, tuning Tuning, random *rand.Rand, logger *slog.Logger) *Context {
 	c := &Context{
-		Clock: Clock{WallTime: walltime.NewAgreement(node, len(cluster.Regions))},
+		Clock: Clock{WallTime: walltime.NewAgreement(node)},
 		Topology: Topology{
 			Node: node, Region: node.Region(), RegionCount: len(cluster.Regions), ShardCount: cluster.CountRegionShards(node.Region()),
 			ClusterVersion: cluster.GetClusterVersion(),

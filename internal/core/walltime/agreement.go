@@ -53,7 +53,7 @@ type Agreement struct {
 
 	own epoch
 	// regions holds each region's clock.
-	regions []interval
+	regions [config.MaxRegions]interval
 	// agreed is the last time on which a majority of the regions agreed, and hasMajority means that it still does.
 	agreed      epoch
 	hasMajority bool
@@ -69,8 +69,8 @@ type Agreement struct {
 }
 
 // NewAgreement returns the Agreement of a node that has received no peer's time.
-func NewAgreement(self config.NodeID, regionCount int) *Agreement {
-	return &Agreement{self: self, peers: map[config.NodeID]*peerClock{}, regions: make([]interval, regionCount), alarms: alarmTable{}}
+func NewAgreement(self config.NodeID) *Agreement {
+	return &Agreement{self: self, peers: map[config.NodeID]*peerClock{}, alarms: alarmTable{}}
 }
 
 // UpdateTime takes a reading of this node's clocks, and recomputes the agreement if that is due. It must precede the
@@ -87,16 +87,19 @@ func (a *Agreement) UpdateTime(cluster *config.Cluster, wallTime int64, now time
 	}
 	a.own, a.updateTime = own, now+updateInterval
 	a.updateRegions(cluster, now)
-	known := slices.DeleteFunc(slices.Clone(a.regions), func(clock interval) bool { return !clock.isKnown() })
-	for _, clock := range known {
-		a.lowest = min(a.lowest, clock.low)
+	var known []interval
+	lifecycles := cluster.GetLifecycles()
+	for region, clock := range a.regions {
+		if clock.isKnown() && lifecycles.IsMember(region) {
+			known, a.lowest = append(known, clock), min(a.lowest, clock.low)
+		}
 	}
 	// The process started after the cluster was created, which bounds the error of a region that is alone and ahead.
 	if createTime, isKnown := cluster.GetCreateTime(); isKnown {
 		a.lowest = min(a.lowest, epoch(createTime.UnixNano()))
 	}
 	var majority interval
-	if majority, a.hasMajority = findQuorumTime(known, len(a.regions)/2+1); !a.hasMajority {
+	if majority, a.hasMajority = findQuorumTime(known, lifecycles.CountMembers()/2+1); !a.hasMajority {
 		a.floor = max(a.floor, majority.low)
 		return true
 	}

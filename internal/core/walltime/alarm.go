@@ -45,7 +45,7 @@ func (a *Agreement) UpdateAlarms(cluster *config.Cluster, committed cut.Timestam
 		countCondition("the wall clock is behind the other nodes")
 	}
 	region := a.getRegionClock()
-	for index, clock := range a.regions {
+	for index, clock := range a.regions[:len(cluster.Regions)] {
 		if region != 0 && clock.isKnown() && (clock.low-region).Abs() > maxRegionError {
 			countCondition(fmt.Sprintf("the clock of region %s differs from this region's", cluster.Regions[index].Name))
 		}

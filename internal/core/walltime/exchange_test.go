@@ -20,7 +20,7 @@ type testProcess struct {
 }
 
 func startProcess(id config.NodeID, startTime time.Duration) *testProcess {
-	return &testProcess{NewAgreement(id, 1), startTime}
+	return &testProcess{NewAgreement(id), startTime}
 }
 
 func (p *testProcess) readClocks(trueTime time.Duration) (now time.Duration) {

@@ -26,7 +26,7 @@ type fixture struct {
 
 func newFixture() *fixture {
 	region := config.Region{Nodes: []config.Node{{Zone: "a"}, {Zone: "b"}, {Zone: "c"}, {Zone: "a"}, {Zone: "a"}}}
-	return &fixture{Agreement: NewAgreement(0, 3), cluster: config.Cluster{Regions: []config.Region{region, region, region}}}
+	return &fixture{Agreement: NewAgreement(0), cluster: config.Cluster{Regions: []config.Region{region, region, region}}}
 }
 
 type clockErrors map[config.NodeID]time.Duration

@@ -35,7 +35,9 @@ type Assignment struct {
 	cluster *config.Cluster
 	// nodes lists, by region, the nodes that are neither removed nor gateways, and dedicated those of them that only witness.
 	nodes, dedicated [][]config.NodeID
-	groupPeers       map[config.NodeID][]config.NodeID
+	// remoteRegions lists, by region, those that have its counterparts. Only members witness each other.
+	remoteRegions [config.MaxRegions][]int
+	groupPeers    map[config.NodeID][]config.NodeID
 	// groupSpares lists, for each replica, the spares that are assigned to its groups.
 	groupSpares map[config.NodeID][]config.NodeID
 }
@@ -45,6 +47,12 @@ func NewAssignment(cluster *config.Cluster, placements [][][]config.NodeID) *Ass
 	a := &Assignment{
 		cluster: cluster, nodes: make([][]config.NodeID, len(cluster.Regions)), dedicated: make([][]config.NodeID, len(cluster.Regions)),
 		groupPeers: map[config.NodeID][]config.NodeID{}, groupSpares: map[config.NodeID][]config.NodeID{},
+	}
+	lifecycles := cluster.GetLifecycles()
+	for region := range cluster.Regions {
+		if others := lifecycles.ListOtherMembers(region); lifecycles.IsMember(region) {
+			a.remoteRegions[region] = others[:min(remoteWitnessCount, len(others))]
+		}
 	}
 	for id, node := range cluster.IterateNodes() {
 		if region := id.Region(); !node.Gateway {
@@ -101,8 +109,8 @@ func (a *Assignment) ListWitnessedGroups(witness config.NodeID, groups [][]confi
 
 // ListCounterparts returns the remote witnesses that follow node closely enough to vouch for it. Its other remote witnesses only expose it.
 func (a *Assignment) ListCounterparts(node config.NodeID) (counterparts []config.NodeID) {
-	for distance := 1; distance <= min(remoteWitnessCount, len(a.nodes)-1); distance++ {
-		remote := a.nodes[(node.Region()+distance)%len(a.nodes)]
+	for _, region := range a.remoteRegions[node.Region()] {
+		remote := a.nodes[region]
 		counterparts = append(counterparts, remote[node.Index()%len(remote)])
 	}
 	return counterparts

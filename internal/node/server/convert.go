@@ -296,16 +296,16 @@ func (c *Converter) checkID(id string) error {
 	if err := ids.ValidateName(name); err != nil {
 		return err
 	}
-	if _, found := c.cluster.FindRegion(region); found {
+	if _, found := c.getRunningCluster().FindCommittedRegion(region); found {
 		return nil
 	}
 	return fmt.Errorf("unknown region prefix, expected one of %s", c.formatRegionNames())
 }
 
 func (c *Converter) formatRegionNames() string {
-	names := make([]string, len(c.cluster.Regions))
+	names := make([]string, len(c.getRunningCluster().ListCommittedRegions()))
 	for index := range names {
-		names[index] = c.cluster.Regions[index].Name
+		names[index] = c.getRunningCluster().Regions[index].Name
 	}
 	return strings.Join(names, ", ")
 }

@@ -213,7 +213,7 @@ func (c *Converter) renderFeedPosition(request *wire.Request, response *wire.Res
 // getPublicRestoreCount adds the time of the last restore of all regions in Unix seconds, since that may have discarded restores. Only a
 // consumer that changes its region compares the result.
 func (c *Converter) getPublicRestoreCount(count uint32) uint32 {
-	if len(c.cluster.Regions) == 1 {
+	if len(c.getRunningCluster().ListCommittedRegions()) == 1 {
 		return count
 	}
 	return count + uint32(c.getServedCluster().GetHistoryID()/1000)

@@ -72,7 +72,7 @@ func probeClient(ctx context.Context, source *call, deadline time.Time) error {
 // ConvertPlacementHint converts to a SET_HINT request.
 func (c *Converter) ConvertPlacementHint(source *pb.PlacementHint, target *wire.Request) error {
 	target.Operation, target.Account = wire.Operation_SET_HINT, source.GetAccountId()
-	region, found := c.cluster.FindRegion(cmp.Or(source.GetRegion(), c.cluster.Regions[c.region].Name))
+	region, found := c.getRunningCluster().FindCommittedRegion(cmp.Or(source.GetRegion(), c.cluster.Regions[c.region].Name))
 	switch {
 	case !found:
 		return newFieldError("region", source.GetRegion(), "expected a region of the cluster")
@@ -89,7 +89,7 @@ func (c *Converter) ConvertPlacementHint(source *pb.PlacementHint, target *wire.
 
 func (c *Converter) renderHint(request *wire.Request, _ *wire.Response) *pb.PlacementHint {
 	return &pb.PlacementHint{
-		AccountId: request.Account, Region: c.cluster.Regions[request.Hint.Region].Name,
+		AccountId: request.Account, Region: c.getRunningCluster().Regions[request.Hint.Region].Name,
 		Amount: request.Hint.Amount, DurationSeconds: request.Hint.DurationSeconds,
 	}
 }

@@ -29,12 +29,12 @@ func (c *Converter) formatToken(payload []byte, scope string) string {
 
 func (c *Converter) parseToken(field, text, scope string) (payload []byte, err error) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(data) <= 1+tokenHashSize || int(data[0]&^hasHistoryIDBit) >= len(c.cluster.Regions) {
+	if err != nil || len(data) <= 1+tokenHashSize || int(data[0]&^hasHistoryIDBit) >= len(c.getRunningCluster().ListCommittedRegions()) {
 		return nil, newFieldError(field, text, "expected the next_%s of an earlier response", field)
 	}
 	if region := int(data[0] &^ hasHistoryIDBit); region != c.region {
 		return nil, newFieldError(field, text, "it is valid in region %s only, and this is region %s",
-			c.cluster.Regions[region].Name, c.cluster.Regions[c.region].Name)
+			c.getRunningCluster().Regions[region].Name, c.cluster.Regions[c.region].Name)
 	}
 	payload = data[1 : len(data)-tokenHashSize]
 	var historyID uint64

@@ -73,7 +73,7 @@ func (c *Converter) fillAccount(state *wire.AccountState, account *pb.Account) *
 		rights = make(map[string]string, len(state.Shares))
 	}
 	for region, share := range state.Shares {
-		rights[c.cluster.Regions[region].Name] = share
+		rights[c.getRunningCluster().Regions[region].Name] = share
 	}
 	reference, metadata := annotation.Decode(state.Annotation)
 	*account = pb.Account{
@@ -116,7 +116,7 @@ func (c *Converter) fillWriteResponse(request *wire.Request, response *wire.Resp
 
 // listReplicatedRegions returns the names of the regions that have a write, its owner first.
 func (c *Converter) listReplicatedRegions(response *wire.Response) []string {
-	regions := c.cluster.Regions
+	regions := c.getRunningCluster().Regions
 	names := append(make([]string, 0, len(regions)), regions[response.Origin].Name)
 	for index := range regions {
 		if response.ReplicatedRegionMask>>index&1 != 0 && index != int(response.Origin) {

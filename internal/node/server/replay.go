@@ -150,7 +150,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 	switch isRefused := answer.GetStatus() == pb.Status_refused; {
 	case target.Operation == wire.Operation_GET_ACCOUNT || target.Operation == wire.Operation_GET_PAYMENT:
 		return newFieldError("request", target.Operation, "expected a write")
-	case len(regionNames) > len(c.cluster.Regions) || slices.ContainsFunc(regionNames, c.isUnknownRegion):
+	case len(regionNames) > len(c.getRunningCluster().ListCommittedRegions()) || slices.ContainsFunc(regionNames, c.isUnknownRegion):
 		return newFieldError("replayed_regions.names", regionNames, "expected names of the cluster's regions")
 	case len(source.GetReplayedRegions().GetAccountIds()) > MaxReplayWrites:
 		return newFieldError("replayed_regions.account_ids length", len(source.ReplayedRegions.AccountIds), "expected at most %d", MaxReplayWrites)
@@ -211,7 +211,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 			return err
 		}
 		ownerName, _ := ids.Split(writeID)
-		owner, _ := c.cluster.FindRegion(ownerName)
+		owner, _ := c.getRunningCluster().FindCommittedRegion(ownerName)
 		if target.Replay.Timestamp, target.Replay.IsUpperBound = findTokenTimestamp(answer.ConsistencyToken, owner), true; target.Replay.Timestamp == 0 {
 			return newFieldError("answer.timestamp", 0, "expected the timestamp or the consistency_token that the write was confirmed with")
 		}
@@ -220,7 +220,7 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 }
 
 func (c *Converter) isUnknownRegion(name string) bool {
-	_, found := c.cluster.FindRegion(name)
+	_, found := c.getRunningCluster().FindCommittedRegion(name)
 	return !found
 }
 

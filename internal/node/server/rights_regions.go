@@ -25,7 +25,7 @@ func (c *Converter) ConvertSetRightsRegions(source *pb.SetRightsRegionsRequest, 
 
 func (c *Converter) convertRightsRegions(names []string, target *wire.Request) error {
 	for index, name := range names {
-		region, found := c.cluster.FindRegion(name)
+		region, found := c.getRunningCluster().FindCommittedRegion(name)
 		if !found {
 			return newFieldError(fmt.Sprintf("rights_regions[%d]", index), name, "expected one of %s", c.formatRegionNames())
 		}

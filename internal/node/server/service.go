@@ -95,8 +95,8 @@ func (s *service) GetStatus(ctx context.Context, message *pb.GetStatusRequest) (
 		}
 		cluster := s.cluster.Load()
 		answer := &pb.NodeStatus{Name: cluster.GetNodeOrTombstone(s.node).Name, Version: &pb.NodeVersion{ClusterVersion: cluster.GetClusterVersion()}}
-		for index := range cluster.Regions {
-			answer.Regions = append(answer.Regions, cluster.Regions[index].Name)
+		for _, region := range cluster.ListCommittedRegions() {
+			answer.Regions = append(answer.Regions, region.Name)
 		}
 		return answer, nil
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
@@ -8,12 +9,15 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
+// ErrRegionAdded means that the replica must be reopened with the regions of the current configuration.
+var ErrRegionAdded = errors.New("a region has been added")
+
 // GetLifecycles returns the states of the regions in the shard's layout, which the caller must not modify.
 func (s *Store) GetLifecycles() *config.Lifecycles { return &s.lifecycles }
 
-// LacksLifecycles reports whether a region whose logs the replica has opened has a later state in lifecycles than in the layout.
+// LacksLifecycles reports whether a region of the layout has a later state in lifecycles than in the layout.
 func (s *Store) LacksLifecycles(lifecycles *config.Lifecycles) bool {
-	for region, committed := range s.lifecycles[:s.CountOrigins()] {
+	for region, committed := range s.lifecycles[:s.regionCount] {
 		if committed != lifecycles[region] && committed.Merge(lifecycles[region]) != committed {
 			return true
 		}

@@ -4,7 +4,6 @@ package history
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -79,8 +78,16 @@ func (s *Store) GetLatest(origin int) cut.Timestamp { return s.origins[origin].l
 // GetMarker returns the last marker in the stream of origin.
 func (s *Store) GetMarker(origin int) cut.Cut { return s.origins[origin].marker }
 
-// GetCutFloor returns the lowest component of the applied cut.
-func (s *Store) GetCutFloor() cut.Timestamp { return slices.Min(s.cut.Vector[:s.regionCount]) }
+// GetCutFloor returns the lowest component of the applied cut among this region and the members.
+func (s *Store) GetCutFloor() cut.Timestamp {
+	floor := s.cut.Vector[s.region]
+	for region, timestamp := range s.cut.Vector[:s.regionCount] {
+		if s.lifecycles.IsMember(region) {
+			floor = min(floor, timestamp)
+		}
+	}
+	return floor
+}
 
 // GetHistoryFloor returns a timestamp below those of all postings of origin that the history lacks.
 func (s *Store) GetHistoryFloor(origin int) cut.Timestamp {
@@ -112,7 +119,10 @@ func DecodeState(encoded []byte, shard int, logs LogTable) (*wire.LedgerState, [
 		return nil, nil, fmt.Errorf("decode state of shard %d: %w", shard, err)
 	}
 	regionCount := cmp.Or(int(state.Layout.GetRegionCount()), logs.InitialRegionCount)
-	if regionCount < logs.InitialRegionCount || regionCount > logs.MaxRegionCount || (len(state.Origins) > 0 && len(state.Origins) != regionCount) {
+	if regionCount > logs.MaxRegionCount {
+		return nil, nil, fmt.Errorf("state has %d regions, and the replica has room for %d: %w", regionCount, logs.MaxRegionCount, ErrRegionAdded)
+	}
+	if regionCount < logs.InitialRegionCount || (len(state.Origins) > 0 && len(state.Origins) != regionCount) {
 		return nil, nil, fmt.Errorf("state has %d origins, the configuration has %d initial regions and %d in all",
 			len(state.Origins), logs.InitialRegionCount, logs.MaxRegionCount)
 	}

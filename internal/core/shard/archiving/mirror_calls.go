@@ -55,7 +55,7 @@ func getStoreDuration(reply *wire.MirrorChunk) time.Duration {
 }
 
 func (m *mirrorCalls) isEnabled() bool {
-	return m.turn.RegionCount > 1
+	return len(m.turn.OtherMembers) > 0
 }
 
 func (m *mirrorCalls) sendChunk(to config.NodeID, chunk *wire.MirrorChunk) {
@@ -76,7 +76,7 @@ func (m *mirrorCalls) encodeChunk(action wire.MirrorChunk_Action, part archive.M
 // getReplica returns a replica in another region. The next region has the regionIndex 0. The preferred leader has the last index, since
 // the store's requests would delay its payments.
 func (m *mirrorCalls) getReplica(regionIndex, index int) config.NodeID {
-	nodes := m.turn.GetShardNodes((m.turn.Region+1+regionIndex%(m.turn.RegionCount-1))%m.turn.RegionCount, m.ledger.GetShard())
+	nodes := m.turn.GetShardNodes(m.turn.OtherMembers[regionIndex%len(m.turn.OtherMembers)], m.ledger.GetShard())
 	return nodes[(index+1)%len(nodes)]
 }
 
@@ -90,8 +90,8 @@ func (m *mirrorCalls) startCall(to config.NodeID, action wire.MirrorChunk_Action
 
 // fetchPart is an archive.MirrorFetcher. It asks one replica in every other region, and takes the first intact reply.
 func (m *mirrorCalls) fetchPart(part archive.MirrorPart, done func(payload []byte, err error)) {
-	index, pendingCount := m.readerIndex, m.turn.RegionCount-1
-	for regionIndex := range m.turn.RegionCount - 1 {
+	index, pendingCount := m.readerIndex, len(m.turn.OtherMembers)
+	for regionIndex := range m.turn.OtherMembers {
 		m.startCall(m.getReplica(regionIndex, index), wire.MirrorChunk_READ, part, nil, func(reply *wire.MirrorChunk) {
 			payload := part.Decode(reply.GetData())
 			switch pendingCount--; {

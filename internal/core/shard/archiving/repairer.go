@@ -233,9 +233,9 @@ func (r *repairer) continueChunk(chunk *pendingChunk) (isPending bool) {
 		return false
 	}
 	chunk.requestCount, chunk.requestTime, chunk.resendInterval = chunk.requestCount+1, r.turn.Now, r.window.getResendInterval()
-	for region := range r.turn.RegionCount {
+	for _, region := range r.turn.OtherMembers {
 		isAsked := r.sourceRegion == nil || region == *r.sourceRegion || chunk.requestCount > 1
-		if nodes := r.turn.GetShardNodes(region, r.ledger.GetShard()); region != r.turn.Region && isAsked {
+		if nodes := r.turn.GetShardNodes(region, r.ledger.GetShard()); isAsked {
 			sendMessage(r.outbox, nodes[chunk.replicaIndex%len(nodes)], &wire.SegmentUpload{Shard: uint32(r.ledger.GetShard()), Chunk: chunk.request})
 		}
 	}

@@ -73,6 +73,11 @@ func (b *Barrier) RecordCheckAnswer(peer int, nonce uint64, progress *Progress) 
 		progress.answeredNonces = make([]uint64, len(b.peers))
 	}
 	progress.answeredNonces[peer], progress.answeredNonces[b.turn.Region] = max(progress.answeredNonces[peer], nonce), b.lastNonce
+	for region := range b.peers {
+		if !b.links.IsMember(region) {
+			progress.answeredNonces[region] = b.lastNonce
+		}
+	}
 	earlierNonce := progress.passedNonce
 	progress.passedNonce = slices.Min(progress.answeredNonces)
 	return progress.passedNonce > earlierNonce

@@ -285,7 +285,7 @@ func (b *Barrier) IsCovered(ticket Ticket, peer int) bool {
 
 func (b *Barrier) getPeerState(ticket Ticket, peer int) peerState {
 	switch {
-	case peer == b.turn.Region || ticket.hasPassed || b.peers[peer].coveredNonce >= ticket.nonce:
+	case peer == b.turn.Region || ticket.hasPassed || b.peers[peer].coveredNonce >= ticket.nonce || !b.links.IsMember(peer):
 		return peerCovered
 	case b.links.IsUnreachable(peer, ticket.time):
 		return peerUnreachable
@@ -310,7 +310,7 @@ func (b *Barrier) IsPending(ticket Ticket) bool {
 func (b *Barrier) GetLastPassedTicket() Ticket {
 	passed := Ticket{nonce: math.MaxUint64}
 	for peer := range b.peers {
-		if peer != b.turn.Region {
+		if peer != b.turn.Region && b.links.IsMember(peer) {
 			passed.nonce = min(passed.nonce, b.peers[peer].coveredNonce)
 		}
 	}

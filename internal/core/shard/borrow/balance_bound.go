@@ -221,6 +221,9 @@ func (b *Borrower) queryBalance(queue *debitQueue, hasFailedBound bool) {
 	query := &balanceQuery{sendTime: b.turn.Now, debitCount: b.debitCount, position: b.ledger.History.GetArrivalCount()}
 	view := b.getView(queue.key)
 	for region := range b.turn.RegionCount {
+		if !b.links.IsMember(region) {
+			continue
+		}
 		if query.addAmount(view.Shares[region], true); !view.Reachable[region] {
 			query.bound.skippedMask |= 1 << region
 		} else if region != b.turn.Region {

@@ -34,6 +34,17 @@ func newPlacer(borrower *Borrower, lender *Lender) *Placer {
 	return p
 }
 
+// SplitOpening is that of the policy, except that this region keeps the shares of those that are not open.
+func (p *Placer) SplitOpening(currency money.Currency, balance int64, regions postings.RegionList) rights.Amounts {
+	shares := p.Policy.SplitOpening(currency, balance, regions)
+	for region, share := range shares[:p.turn.RegionCount] {
+		if region != p.turn.Region && !p.ledger.History.GetLifecycles().IsOpen(region) {
+			shares[region], shares[p.turn.Region] = 0, shares[p.turn.Region]+share
+		}
+	}
+	return shares
+}
+
 // GetView implements rights.Shard.
 func (p *Placer) GetView(key postings.AccountKey) rights.View { return p.borrower.getView(key) }
 

@@ -57,7 +57,10 @@ func (q *debitQueue) appendDebit(debit *waitingDebit) {
 // covers, refuses those that nothing covers, and asks for the rights that the rest need.
 func (b *Borrower) reviewQueue(queue *debitQueue) {
 	pass := b.startReview(queue)
-	queue.isUnchanged = !slices.Contains(pass.view.Reachable[:b.turn.RegionCount], false)
+	queue.isUnchanged = true
+	for region, isReachable := range pass.view.Reachable[:b.turn.RegionCount] {
+		queue.isUnchanged = queue.isUnchanged && (isReachable || !b.links.IsMember(region))
+	}
 	pass.local -= b.payRecentDebits(queue, pass.local)
 	if len(queue.debits) <= shortQueueLength+visitsPerArrival*queue.arrivalCount+int((b.turn.Now-queue.completeReviewTime)/visitInterval) {
 		b.reviewAllDebits(queue, &pass)

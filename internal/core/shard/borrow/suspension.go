@@ -59,6 +59,9 @@ func (b *Borrower) resumeQueues(isCatchingUp bool) {
 	state.isHealthy = !isCatchingUp && state.netChangeCount == last.netChangeCount && b.ledger.GetOverdueDeadline() == 0
 	state.hasRecentCuts = true
 	for region := range b.turn.RegionCount {
+		if !b.links.IsMember(region) {
+			continue
+		}
 		state.isHealthy = state.isHealthy && !b.turn.Cluster.IsClosed(region) && (region == b.turn.Region || b.isPeerHealthy(region))
 		state.hasRecentCuts = state.hasRecentCuts && (region == b.turn.Region || b.hasRecentCut(region))
 	}

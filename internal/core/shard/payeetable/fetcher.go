@@ -79,10 +79,11 @@ func (f *fetcher) replaceTable() {
 func (f *fetcher) adoptTable(table *Table, startKeys []uint32, clock uint64) {
 	f.table = table
 	// The table may have been stored at another shard count. A cursor then takes the lowest keys of the stored ancestor or descendants.
-	stored := slices.Collect(slices.Chunk(startKeys, len(f.cursors[0].startKeys)))
+	// It may also have fewer regions, of which the last key names the last.
+	stored := slices.Collect(slices.Chunk(startKeys, postings.AccountKey(startKeys[len(startKeys)-1]).GetOwner()+1))
 	for shard, progress := range f.cursors {
 		for relative := shard % len(stored); relative < len(stored); relative += len(f.cursors) {
-			for owner, key := range stored[relative] {
+			for owner, key := range stored[relative][:min(len(stored[relative]), len(progress.startKeys))] {
 				if relative < len(f.cursors) || key < progress.startKeys[owner] {
 					progress.startKeys[owner] = key
 				}

@@ -63,7 +63,7 @@ type tableWrite struct {
 // and a split changes none.
 func formatIdentity(topology *turn.Topology) string {
 	restoreVersion := topology.Cluster.Regions[topology.Region].Restore.Version
-	return fmt.Sprintf("%s %d %d %d %d", topology.Cluster.ID, topology.Region, topology.RegionCount, topology.InitialShardCount, restoreVersion)
+	return fmt.Sprintf("%s %d %d %d %d", topology.Cluster.ID, topology.Region, topology.Cluster.GetInitialRegionCount(), topology.InitialShardCount, restoreVersion)
 }
 
 // runOnLane passes the error of work to done, instead of stopping the node.

@@ -83,7 +83,8 @@ func (r *Reader) describeAccount(state *wire.AccountState, accountID string, acc
 	}
 	text.WriteString(account.Currency.String())
 	state.Id, state.Currency, state.Held, state.Frozen = accountID, text.String(), "0", account.Frozen
-	state.Balance, state.Shares = formatSum(account.GetBalance()), slices.Grow(state.Shares, r.turn.RegionCount)[:r.turn.RegionCount]
+	regionCount := r.ledger.History.GetLifecycles().CountCommitted()
+	state.Balance, state.Shares = formatSum(account.GetBalance()), slices.Grow(state.Shares, regionCount)[:regionCount]
 	if state.Available = state.Balance; account.Held.Clamp() != 0 {
 		state.Held, state.Available = formatSum(account.Held), formatSum(account.GetAvailable())
 	}

@@ -9,12 +9,14 @@ import (
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
+	"woodhaven.example/escrowdb/internal/core/shard/shardtest"
 	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
 func TestAccountSumsAreDecimalBeyondInt64(t *testing.T) {
-	reader := Reader{turn: Environment{Topology: &turn.Topology{RegionCount: 3}}}
+	fixture := shardtest.NewFixture(t, 3, 1)
+	reader := Reader{turn: Environment{Topology: &turn.Topology{RegionCount: 3}}, ledger: fixture.Ledger}
 	account := accounts.Account{Currency: money.PackCurrency("USD"), Held: money.NewSum(100)}
 	account.Shares[0], account.Shares[2] = money.NewSum(math.MaxInt64).AddAmount(1), money.NewSum(2)
 	response, err := reader.NewAccountResponse(&call.Operation{Request: &wire.Request{Account: "us.a"}}, &account)

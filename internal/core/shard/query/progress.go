@@ -11,7 +11,7 @@ func DescribeProgress(topology *turn.Topology, shard *ledger.Ledger, posting led
 	regions := new(pb.RegionProgress)
 	for region := range topology.RegionCount {
 		switch name := topology.Cluster.Regions[region].Name; {
-		case !topology.Lifecycles.IsMember(region):
+		case !shard.History.GetLifecycles().IsMember(region):
 		case shard.IsAppliedIn(region, posting):
 			regions.Applied = append(regions.Applied, name)
 		default:

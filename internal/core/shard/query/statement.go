@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
@@ -77,7 +76,7 @@ func (r *Reader) fixPeriod(key postings.AccountKey, requested *wire.StatementQue
 	if query.End == 0 {
 		query.End = max(query.Start, r.ledger.GetClock()+1)
 	}
-	query.Final = slices.Min(r.ledger.History.GetCut().Vector[:r.turn.RegionCount]) >= query.End-1
+	query.Final = r.ledger.History.GetCutFloor() >= query.End-1
 	return query
 }
 

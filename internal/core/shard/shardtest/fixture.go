@@ -49,7 +49,7 @@ func NewFixture(t *testing.T, regionCount, shardCount int) *Fixture {
 	}, nil, nil)
 	require.NoError(t, err)
 	f.Outbox = outbox.New(outbox.NewEnvironment(f.Turn), nil)
-	f.Links = link.NewTable(link.NewEnvironment(f.Turn), f.Outbox, 0, 1)
+	f.Links = link.NewTable(link.NewEnvironment(f.Turn), f.Outbox, f.Ledger.History.GetLifecycles(), 0, 1)
 	f.Proposer = proposal.New(proposal.NewEnvironment(f.Turn), f.Ledger, f, new(walltime.ShardClock))
 	return f
 }

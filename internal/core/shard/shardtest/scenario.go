@@ -120,7 +120,7 @@ func (s *Scenario) startTerm() {
 	clock := new(walltime.ShardClock)
 	clock.ObserveCommitted(s.Ledger.GetClock(), s.Turn.Now)
 	s.term, s.reads = s.term+1, nil
-	s.Entries, s.Links = nil, link.NewTable(link.NewEnvironment(s.Turn), s.Outbox, 0, s.term)
+	s.Entries, s.Links = nil, link.NewTable(link.NewEnvironment(s.Turn), s.Outbox, s.Ledger.History.GetLifecycles(), 0, s.term)
 	s.Proposer = proposal.New(proposal.NewEnvironment(s.Turn), s.Ledger, s.Fixture, clock)
 	callIfSet(s.component.StartTerm)
 }

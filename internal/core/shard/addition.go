@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
+)
+
+// maxJoiningLag is by how much the cut of a joining region may trail a member's newest posting at the commit, from which on the members' refusals wait for it.
+const maxJoiningLag = cut.Timestamp(2 * time.Second)
+
+// FindAdditionWaitCause returns what the shard lacks for the next step of the addition of a region, or "".
+func (l *Leader) FindAdditionWaitCause() string {
+	history, regions := &l.ledger.History, l.turn.Cluster.Regions
+	added := len(regions) - 1
+	state := l.turn.Lifecycles[added].State
+	switch {
+	case state != config.RegionJoining && state != config.RegionMember:
+		return ""
+	case history.GetLifecycles()[added] != l.turn.Lifecycles[added]:
+		return fmt.Sprintf("has not committed that region %s is %s", regions[added].Name, state)
+	case l.turn.Region != added:
+		return ""
+	}
+	for _, member := range l.turn.OtherMembers {
+		if cause := l.findMemberWaitCause(member, state); cause != "" {
+			return fmt.Sprintf(cause, regions[member].Name)
+		}
+	}
+	return ""
+}
+
+// findMemberWaitCause returns a format for the name of member.
+//
+// A region adopts a cut of this one only once all its shards have committed the membership, before which they take no marker. So its first marker
+// that depends on this region proves that its barriers include this region, and follows every statement that it has declared final without.
+func (l *Leader) findMemberWaitCause(member int, state config.RegionState) string {
+	marker, applied := l.ledger.History.GetMarker(member), l.ledger.History.GetCut().Vector[member]
+	if marker.Vector[l.turn.Region] != 0 && l.acknowledgements[member] == 0 {
+		l.acknowledgements[member] = marker.Vector[member]
+	}
+	switch status := l.links.GetStatus(member); {
+	case status == nil || !l.links.IsDirect(member):
+		return "has no link to region %s"
+	case state == config.RegionMember && (l.acknowledgements[member] == 0 || applied < l.acknowledgements[member]):
+		return "waits until all shards of region %s count this region"
+	case applied == 0 || applied+maxJoiningLag < status.GetLatestTimestamp():
+		return "is catching up with region %s"
+	}
+	return ""
+}
