@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,15 +45,12 @@ func TestMain(m *testing.M) {
 	if testing.Short() {
 		return
 	}
-	err := longtests.LeaveToOtherPackage(longtests.EndToEndPattern)
-	if err == nil {
-		workDirectory, err = os.MkdirTemp("", "escrowdb-e2e-")
-	}
-	if err != nil {
+	var err error
+	if workDirectory, err = os.MkdirTemp("", "escrowdb-e2e-"); err != nil {
 		fmt.Println(err)
 		os.Exit(1)
 	}
-	exitCode := m.Run()
+	exitCode := longtests.RunExclusively(m, "../longtests")
 	if err = stopSharedCluster(); err == nil && exitCode == 0 {
 		err = os.RemoveAll(workDirectory)
 	}
@@ -62,8 +60,19 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// listSources makes a cached result of the tests depend on all sources. The test cache does not see the inputs of a go command that a
+// test runs. It does see the directories that a test lists.
+func listSources() error {
+	for _, directory := range []string{"api", "client", "cmd", "internal"} {
+		if err := filepath.WalkDir(filepath.Join(moduleRoot, directory), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 var buildBinary = sync.OnceValues(func() (string, error) {
-	if err := longtests.ListSources(moduleRoot); err != nil {
+	if err := listSources(); err != nil {
 		return "", err
 	}
 	path := filepath.Join(workDirectory, "escrowdb")
@@ -135,10 +144,11 @@ func stopSharedCluster() error {
 	return cluster.stopProcesses(syscall.SIGKILL)
 }
 
-// startProcesses creates or resumes the cluster, and waits for its endpoints file. Any other cluster first stops the shared
-// one, which takes most of a core even while it is idle.
+// startProcesses creates or resumes the cluster, and waits for its endpoints file. Any other cluster than the shared one makes
+// its test a long one. It first stops the shared cluster, which takes most of a core even while it is idle.
 func (c *devCluster) startProcesses(t *testing.T, flags ...string) {
 	if c != sharedCluster {
+		longtests.SkipUnlessTimeoutSuffices(t)
 		require.NoError(t, stopSharedCluster())
 	}
 	endpointsPath, logPath := devcluster.GetEndpointsPath(c.directory), filepath.Join(c.directory, "dev.log")

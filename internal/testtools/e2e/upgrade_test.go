@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // buildPreviousVersion builds this source with version.Latest lowered by one. It first stops the shared cluster, whose
@@ -50,6 +51,7 @@ func (c *devCluster) waitForOutput(t *testing.T, pattern string, arguments ...st
 }
 
 func TestRollingUpgrade(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	currentPath, err := buildBinary()
 	require.NoError(t, err)
 	previousPath := buildPreviousVersion(t)

@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/config/configtest"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -63,6 +64,7 @@ func TestGatewayKnowsItsClockLagAndSetsNoClock(t *testing.T) {
 }
 
 func TestGatewayReachesALeaderAroundABrokenLink(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	for _, isOneWay := range []bool{false, true} {
 		t.Run(fmt.Sprint("one way ", isOneWay), func(t *testing.T) {
 			r, gateway := startGatewayRun(t)

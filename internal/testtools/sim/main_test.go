@@ -1,8 +1,7 @@
 package sim
 
 import (
-	"flag"
-	"log"
+	"os"
 	"runtime"
 	"testing"
 
@@ -14,11 +13,8 @@ import (
 const ballastPerCore = 256 << 20
 
 func TestMain(m *testing.M) {
-	flag.Parse()
-	if err := longtests.LeaveToOtherPackage(longtests.SimulatorPattern); err != nil {
-		log.Fatal(err)
-	}
 	ballast := make([]byte, runtime.GOMAXPROCS(0)*ballastPerCore)
-	m.Run()
+	exitCode := longtests.RunExclusively(m, "../longtests")
 	runtime.KeepAlive(ballast)
+	os.Exit(exitCode)
 }

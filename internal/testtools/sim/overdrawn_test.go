@@ -14,6 +14,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // overdraftLoad has each of three regions credit an account with 100 every creditInterval, and debit it twice as often.
@@ -104,6 +105,7 @@ func findLowestBalance(changes []balanceChange, startTime, endTime time.Duration
 }
 
 func TestOverdrawnAccountOfAllRegionsRefusesItsExcessDebits(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	for _, load := range []overdraftLoad{
 		{200 * time.Millisecond, 15 * time.Second, false, 100},

@@ -13,6 +13,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 // forEachArchivingSeed calls test once each shard of region 0 has two restore points.
@@ -52,6 +53,7 @@ func TestRestoreFromRestorePointsAndSalvagedDisksLosesNothing(t *testing.T) {
 
 // The region's restore points are far ahead of its peers' copies, and of each other.
 func TestRestoreOfAnIsolatedRegionKeepsItsRestorePoints(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	forEachArchivingSeed(t, func(r restoreRun) {
 		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation}}
 		loss.changeIsolation(1)
@@ -161,6 +163,7 @@ func TestRestoreOfEveryRegionStartsAtRestorePoints(t *testing.T) {
 }
 
 func TestRestorePointsWaitForTheSegmentsOfAnOutage(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	f := startArchiveFixture(t)
 	f.regions[regionUS].store.fault, f.client.isLoading = storeDown, true
 	// The backlog then exceeds one object. The first restore points that have failed are due again soon afterwards.

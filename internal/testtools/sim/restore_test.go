@@ -14,6 +14,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/rebuild"
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 var restoreSeedCount = flag.Uint64("restore-seeds", 2, "number of seeds of each restore test")
@@ -40,6 +41,9 @@ func runRestoreSeedsWith(t *testing.T, options Options, localHistory uint64, tes
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if seed != 1 {
+				longtests.SkipUnlessTimeoutSuffices(t)
+			}
 			t.Parallel()
 			options := options
 			options.Seed = seed

@@ -10,6 +10,7 @@ import (
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -96,6 +97,7 @@ func TestPlacementSurvivesPartitionAndRestart(t *testing.T) {
 
 // The regions find the account busy at different debits, so only some of their estimates include a large debit at home.
 func TestRightsOfNewlyBusyAccountDoNotBounce(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	const balance = 1_000_000
 	for seed := uint64(4); seed < 6; seed++ {

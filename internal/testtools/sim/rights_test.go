@@ -140,6 +140,7 @@ func TestLargeDebitIsNotStarvedBySmallOnes(t *testing.T) {
 }
 
 func TestRightsFollowDemand(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	const period = 2 * time.Second
 	run := startOneShard(t, 1, formatHotWorkload(500, fmt.Sprintf("opening_demand: 12s, drift: {period: %v, sigma: 4}", period)))
 	run.runLoad(5 * period)
@@ -148,6 +149,7 @@ func TestRightsFollowDemand(t *testing.T) {
 }
 
 func TestRightsDoNotBounceUnderSteadyDemand(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	run := startOneShard(t, 1, formatHotWorkload(500, "opening_demand: 60s, regions: {us: 1, eu: 8, sa: 2, ap: 5, af: 3}"))
 	// The first grants correct an estimate from few debits.
 	run.runLoad(10 * time.Second)

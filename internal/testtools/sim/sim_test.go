@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
@@ -15,6 +16,9 @@ func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if seed > 2 {
+				longtests.SkipUnlessTimeoutSuffices(t)
+			}
 			t.Parallel()
 			result := Run(Options{Seed: seed, Faults: ListFaults()})
 			require.NoError(t, result.Err, "replay with: go run ./cmd/escrowsim --seed %d --log", seed)

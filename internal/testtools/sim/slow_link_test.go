@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -24,6 +25,7 @@ func (r *scriptedRun) getWorstLag() (lag time.Duration, missingSize uint64) {
 }
 
 func TestBacklogCrossesASlowLinkOnce(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	const bytesPerSecond, shardCount = 64 << 10, 4
 	for name, test := range map[string]struct {

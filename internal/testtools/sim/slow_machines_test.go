@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
@@ -57,6 +58,7 @@ func (r *scriptedRun) getLocalShare(start, end time.Duration) float64 {
 }
 
 func TestSlowLeaderHandsOverWithinTwoSeconds(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	for name, test := range map[string]struct {
 		options       Options
 		isCoordinator bool

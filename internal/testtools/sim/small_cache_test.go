@@ -16,6 +16,7 @@ import (
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/node/server"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
@@ -56,6 +57,7 @@ func startEvictingFixture(t *testing.T, netChangeAge time.Duration) (_ *archiveF
 }
 
 func TestLaggingRegionCatchesUpWhileTheCacheEvictsEveryPage(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	for name, netChangeAge := range map[string]time.Duration{"records": time.Hour, "net change": time.Second} {
 		t.Run(name, func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
 	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
@@ -141,6 +142,7 @@ func TestEveryWriteIsReplayedOnceAfterALossDuringASplit(t *testing.T) {
 
 // TestSplitPausesPaymentsBriefly commits the split with all regions connected, and with one that gets the commit while it is cut off.
 func TestSplitPausesPaymentsBriefly(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	for _, isCutOff := range []bool{false, true} {
 		t.Run(fmt.Sprint("isCutOff=", isCutOff), func(t *testing.T) {
 			t.Parallel()

@@ -7,9 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/testtools/checker"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 func TestThinAccountsWaitForLocalCredits(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	const seconds = 5
 	run := startOneShard(t, 1, "{extends: circular, name: thin, accounts: 8}")
 	run.runLoad(seconds * time.Second)

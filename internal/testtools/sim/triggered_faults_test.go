@@ -6,11 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
 
 // An event is a counter of the Host, so renaming that counter would otherwise disable its trigger unnoticed.
 func TestEveryPhaseTriggersItsEvents(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	spec, err := workload.Load("retail")
 	require.NoError(t, err)

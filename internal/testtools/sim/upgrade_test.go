@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"woodhaven.example/escrowdb/internal/base/version"
+	"woodhaven.example/escrowdb/internal/testtools/longtests"
 )
 
 func TestClusterVersionRisesUnderLoad(t *testing.T) {
@@ -26,6 +27,7 @@ func TestClusterVersionRisesUnderLoad(t *testing.T) {
 }
 
 func TestClusterStoresDataLikeAGrownOne(t *testing.T) {
+	longtests.SkipUnlessTimeoutSuffices(t)
 	t.Parallel()
 	s := newSimulation(Options{Seed: grownSeedInterval, Faults: []string{"partition", "power_loss", "empty_disk", "archive"}})
 	require.NoError(t, s.catchFailure(s.runPhases))
