@@ -50,7 +50,7 @@ type Cut struct {
 	NetChangeEpoch uint64
 	// UnsettledTimestamp is set only in a marker, and describes its shard. It is 0, or the lowest timestamp of a freeze or closure whose
 	// account still has an earlier reservation, which a transaction may debit.
-	UnsettledTimestamp Timestamp
+	UnsettledTimestamp Timestamp `json:",omitzero"` // The checksum of a released backup covers the JSON encoding of its cuts.
 }
 
 // Decode converts from the wire format; nil is the cut before the first.
