@@ -76,6 +76,7 @@ func newRootCommand() *cobra.Command {
 	set.IntVar(&f.options.GatewayCount, "gateways", 0, "gateways per region with --workload, which get all requests without --route-to-leaders")
 	set.IntVar(&f.options.ShardCount, "shards", 0, "shards with --workload (default 4)")
 	set.IntVar(&f.options.RegionCount, "regions", 0, "regions with --workload (default 5)")
+	set.IntVar(&f.options.MemorySize, "node-memory", 0, "bytes of memory of a node, which limit its payee table (default: 4 GiB, or drawn)")
 	set.BoolVar(&f.options.IsSingleCore, "single-core", false, "with --workload, pace the nodes as on one-core machines")
 	set.BoolVar(&f.options.RouteToLeaders, "route-to-leaders", false, "send each operation to its shard's preferred leader, as the SDK does")
 	set.BoolVar(&f.options.ChargesCPU, "charge-cpu", false, "with --single-core, charge CPU time for each packet, sync and operation")

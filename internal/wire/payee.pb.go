@@ -156,6 +156,167 @@ func (x *PayeePage) GetIsLast() bool {
 	return false
 }
 
+// PayeeQuery asks a node for the keys and currencies of accounts. Cluster version 6.
+type PayeeQuery struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AccountIds []string               `protobuf:"bytes,1,rep,name=account_ids,json=accountIds,proto3" json:"account_ids,omitempty"`
+	// The sender leads a shard, and the receiver is its delegate, which asks other nodes for the accounts that it lacks.
+	IsDelegated   bool `protobuf:"varint,2,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayeeQuery) Reset() {
+	*x = PayeeQuery{}
+	mi := &file_internal_wire_payee_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayeeQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayeeQuery) ProtoMessage() {}
+
+func (x *PayeeQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_payee_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayeeQuery.ProtoReflect.Descriptor instead.
+func (*PayeeQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_payee_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PayeeQuery) GetAccountIds() []string {
+	if x != nil {
+		return x.AccountIds
+	}
+	return nil
+}
+
+func (x *PayeeQuery) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
+// PayeeAnswer answers any accounts of the receiver's PayeeQueries. Cluster version 6.
+type PayeeAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first three fields have one element per account that was found.
+	AccountIds []string `protobuf:"bytes,1,rep,name=account_ids,json=accountIds,proto3" json:"account_ids,omitempty"`
+	Keys       []uint32 `protobuf:"varint,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	Currencies []uint32 `protobuf:"varint,3,rep,packed,name=currencies,proto3" json:"currencies,omitempty"`
+	// A time after the openings of account_ids.
+	Clock uint64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	// These accounts may exist too. Only their shard's leader can deny that.
+	MissingIds []string `protobuf:"bytes,5,rep,name=missing_ids,json=missingIds,proto3" json:"missing_ids,omitempty"`
+	// The sender's payee table has the hashes whose first slice_depth bits are those of its home segment.
+	SliceDepth uint32 `protobuf:"varint,6,opt,name=slice_depth,json=sliceDepth,proto3" json:"slice_depth,omitempty"`
+	// That table lacks a part of its slice.
+	IsIncomplete bool `protobuf:"varint,7,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The answer is for a query with is_delegated.
+	IsDelegated   bool `protobuf:"varint,8,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayeeAnswer) Reset() {
+	*x = PayeeAnswer{}
+	mi := &file_internal_wire_payee_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayeeAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayeeAnswer) ProtoMessage() {}
+
+func (x *PayeeAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_payee_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayeeAnswer.ProtoReflect.Descriptor instead.
+func (*PayeeAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_wire_payee_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PayeeAnswer) GetAccountIds() []string {
+	if x != nil {
+		return x.AccountIds
+	}
+	return nil
+}
+
+func (x *PayeeAnswer) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *PayeeAnswer) GetCurrencies() []uint32 {
+	if x != nil {
+		return x.Currencies
+	}
+	return nil
+}
+
+func (x *PayeeAnswer) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *PayeeAnswer) GetMissingIds() []string {
+	if x != nil {
+		return x.MissingIds
+	}
+	return nil
+}
+
+func (x *PayeeAnswer) GetSliceDepth() uint32 {
+	if x != nil {
+		return x.SliceDepth
+	}
+	return 0
+}
+
+func (x *PayeeAnswer) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *PayeeAnswer) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
 var File_internal_wire_payee_proto protoreflect.FileDescriptor
 
 const file_internal_wire_payee_proto_rawDesc = "" +
@@ -170,7 +331,26 @@ const file_internal_wire_payee_proto_rawDesc = "" +
 	"\tstart_key\x18\x02 \x01(\rR\bstartKey\x12\x1a\n" +
 	"\baccounts\x18\x03 \x01(\fR\baccounts\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLastB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"P\n" +
+	"\n" +
+	"PayeeQuery\x12\x1f\n" +
+	"\vaccount_ids\x18\x01 \x03(\tR\n" +
+	"accountIds\x12!\n" +
+	"\fis_delegated\x18\x02 \x01(\bR\visDelegated\"\x82\x02\n" +
+	"\vPayeeAnswer\x12\x1f\n" +
+	"\vaccount_ids\x18\x01 \x03(\tR\n" +
+	"accountIds\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x1e\n" +
+	"\n" +
+	"currencies\x18\x03 \x03(\rR\n" +
+	"currencies\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x1f\n" +
+	"\vmissing_ids\x18\x05 \x03(\tR\n" +
+	"missingIds\x12\x1f\n" +
+	"\vslice_depth\x18\x06 \x01(\rR\n" +
+	"sliceDepth\x12#\n" +
+	"\ris_incomplete\x18\a \x01(\bR\fisIncomplete\x12!\n" +
+	"\fis_delegated\x18\b \x01(\bR\visDelegatedB*Z(woodhaven.example/escrowdb/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_payee_proto_rawDescOnce sync.Once
@@ -184,10 +364,12 @@ func file_internal_wire_payee_proto_rawDescGZIP() []byte {
 	return file_internal_wire_payee_proto_rawDescData
 }
 
-var file_internal_wire_payee_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_wire_payee_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_payee_proto_goTypes = []any{
 	(*PayeeRequest)(nil), // 0: escrowdb.wire.PayeeRequest
 	(*PayeePage)(nil),    // 1: escrowdb.wire.PayeePage
+	(*PayeeQuery)(nil),   // 2: escrowdb.wire.PayeeQuery
+	(*PayeeAnswer)(nil),  // 3: escrowdb.wire.PayeeAnswer
 }
 var file_internal_wire_payee_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -208,7 +390,7 @@ func file_internal_wire_payee_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_payee_proto_rawDesc), len(file_internal_wire_payee_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,6 +121,17 @@ func (g *Group) needsSlowerFollower(now time.Duration) bool {
 		!slices.Contains(g.membership.currentFollowers, getNodeID(faster.id))
 }
 
+// GetFasterFollower returns the follower that gets every round at once, or another current one, or else this node.
+func (g *Group) GetFasterFollower() config.NodeID {
+	current := g.membership.currentFollowers
+	if faster := g.deferral.followers[0].id; faster != 0 && slices.Contains(current, getNodeID(faster)) {
+		return getNodeID(faster)
+	} else if len(current) > 0 {
+		return current[0]
+	}
+	return g.Self
+}
+
 func (g *Group) sendDeferredAppends() {
 	d := &g.deferral
 	for _, deferred := range d.appends {

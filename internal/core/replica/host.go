@@ -283,6 +283,7 @@ func (h *Host) Flush() error {
 			h.dispatchEnvelope(h.Node, local)
 			h.outbox.ReleaseLocal(local)
 		}
+		h.directory.FlushLookups()
 		for _, replica := range h.replicas {
 			if h.startup.running && h.Err == nil {
 				replica.Flush()

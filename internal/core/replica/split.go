@@ -109,7 +109,7 @@ func (h *Host) adoptShardCount(count int) {
 	h.pulses = h.newPulses()
 	clear(h.Leaders[:count])
 	h.LeaderVersion++
-	h.directory.ObserveShardCount()
+	h.directory.AddShards()
 	for _, hosted := range h.shards {
 		if hosted != nil {
 			hosted.ObserveShardCount()

@@ -96,7 +96,7 @@ func (l *Leader) proposeCapture(operation *call.Operation) {
 func (l *Leader) setCapturePayee(operation *call.Operation, payeeID []byte, response *wire.Response) {
 	payees := []*pb.Payee{{To: string(payeeID)}}
 	l.setPayeeShards(operation, payees)
-	if payee, found := l.directory.findPayee(payees[0].To); found {
+	if payee, found := l.directory.FindPayee(payees[0].To); found {
 		operation.ResolvedPayees[0] = payee
 	}
 	l.attachCapturePayees(operation, payees, response)

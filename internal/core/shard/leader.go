@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/slab"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -38,6 +39,7 @@ type leaderGroup interface {
 	credit.Log
 	replication.FollowerLister
 	PostponeHandback()
+	GetFasterFollower() config.NodeID
 	childLister
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/ledger"
@@ -17,18 +19,54 @@ func (l *Leader) resolvePayees(operation *call.Operation) {
 // resolvePayeeList is resolvePayees for payees that the request need not name.
 func (l *Leader) resolvePayeeList(operation *call.Operation, payees []*pb.Payee) {
 	operation.ResolvedPayees = operation.PayeeStorage[:0]
-	var unresolved, shards []int
-	var requests []*wire.Request
+	var unresolved []int
 	for index, requested := range payees {
-		payee, found := l.directory.findPayee(requested.To)
+		payee, found := l.directory.FindPayee(requested.To)
 		if operation.ResolvedPayees = append(operation.ResolvedPayees, payee); !found {
-			unresolved, shards = append(unresolved, index), append(shards, l.turn.GetShard(requested.To))
-			requests = append(requests, &wire.Request{Operation: wire.Operation_RESOLVE_PAYEE, Account: requested.To, Replay: operation.Replay})
+			unresolved = append(unresolved, index)
 		}
 	}
+	if slices.ContainsFunc(unresolved, func(index int) bool { return l.directory.NeedsDelegate(payees[index].To) }) {
+		l.askDelegate(operation, payees, unresolved)
+	} else {
+		l.askPayeeLeaders(operation, payees, unresolved)
+	}
+}
+
+// askDelegate resolves the payees with the indexes in unresolved through a follower, and leaves the missing ones to their leaders.
+func (l *Leader) askDelegate(operation *call.Operation, payees []*pb.Payee, unresolved []int) {
+	l.turn.Counters["payee_delegations"]++
+	// The write takes room in the window meanwhile. Otherwise a batch would pass the admission as a whole.
+	l.admission.ObserveProposed(operation)
+	var missing []int
+	remainingCount := len(unresolved)
+	for _, index := range unresolved {
+		l.directory.RequestPayee(l.group.GetFasterFollower(), payees[index].To, func(payee ledger.Payee, found bool) {
+			if l.turn.Err != nil || l.hasEnded {
+				return
+			}
+			if operation.ResolvedPayees[index] = payee; !found {
+				missing = append(missing, index)
+			}
+			if remainingCount--; remainingCount == 0 {
+				l.admission.ObserveWithdrawn(operation)
+				slices.Sort(missing)
+				l.askPayeeLeaders(operation, payees, missing)
+			}
+		})
+	}
+}
+
+// askPayeeLeaders resolves the payees with the indexes in unresolved at their shards' leaders, and then proposes the write.
+func (l *Leader) askPayeeLeaders(operation *call.Operation, payees []*pb.Payee, unresolved []int) {
 	if len(unresolved) == 0 {
 		l.proposeFirstAttempt(operation)
 		return
+	}
+	shards, requests := make([]int, len(unresolved)), make([]*wire.Request, len(unresolved))
+	for position, index := range unresolved {
+		shards[position] = l.turn.GetShard(payees[index].To)
+		requests[position] = &wire.Request{Operation: wire.Operation_RESOLVE_PAYEE, Account: payees[index].To, Replay: operation.Replay}
 	}
 	l.turn.Counters["payee_lookups"]++
 	l.callAll(operation, shards, requests, func(responses []*wire.Response) {
@@ -37,8 +75,7 @@ func (l *Leader) resolvePayeeList(operation *call.Operation, payees []*pb.Payee)
 				Shard: shards[position], Key: postings.AccountKey(response.Payee.GetKey()),
 				Currency: money.Currency(response.Payee.GetCurrency()),
 			}
-			l.turn.ObservedClock = max(l.turn.ObservedClock, response.Payee.GetClock())
-			l.directory.cache.add(requests[position].Account, payee)
+			l.directory.AddPayee(requests[position].Account, payee, response.Payee.GetClock())
 			operation.ResolvedPayees[unresolved[position]] = payee
 			operation.CrossRegion = operation.CrossRegion || response.CrossRegion
 		}

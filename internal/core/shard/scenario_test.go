@@ -51,6 +51,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func (s *leaderScenario) ListCurrentFollowers() []config.NodeID { return nil }
+func (s *leaderScenario) GetFasterFollower() config.NodeID      { return s.Turn.Node }
 func (s *leaderScenario) PostponeHandback()                     {}
 
 func (s *leaderScenario) startTerm() {

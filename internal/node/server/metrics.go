@@ -31,6 +31,7 @@ var gaugeHelpTexts = map[string]string{
 	"quarantined_disks":    "Number of quarantine-* subdirectories of the data directory.",
 	"payee_table_entries":  "Number of accounts of other shards in the payee table.",
 	"payee_table_bytes":    "Size of the payee table.",
+	"payee_table_slices":   "Number of equal parts of the region's accounts, of which the payee table has one.",
 	"disk_used_bytes":      "Allocated size of the shards' files.",
 	"disk_available_bytes": "Free space in the data directory's file system.",
 	"disk_seconds_left":    "Time until the disk is full, at the growth of the last hour.",

@@ -18,6 +18,7 @@ const (
 	residentGauge    = "resident_bytes"
 	diskGauge        = "disk_used_bytes"
 	payeeTableGauge  = "payee_table_entries"
+	payeeSliceGauge  = "payee_table_slices"
 	deadReplicaGauge = "dead_replicas"
 	recreationGauge  = "recreating_groups"
 	// machinePrefix marks the counters that a restart of the process does not reset.
@@ -26,7 +27,7 @@ const (
 
 // isGauge tells a size, such as heap_bytes, from a total, such as wan_bytes_sent.
 func isGauge(counterName string) bool {
-	return strings.HasSuffix(counterName, "_bytes") || slices.Contains([]string{payeeTableGauge, deadReplicaGauge, recreationGauge}, counterName)
+	return strings.HasSuffix(counterName, "_bytes") || slices.Contains([]string{payeeTableGauge, payeeSliceGauge, deadReplicaGauge, recreationGauge}, counterName)
 }
 
 // NodeUsage describes one node from its last sample before the load to its last sample during the load.

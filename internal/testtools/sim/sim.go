@@ -5,6 +5,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -67,6 +68,8 @@ type Options struct {
 	SplitsShards bool
 	// EnvelopeSize overrides that of turn.Tuning.
 	EnvelopeSize int
+	// MemorySize, unless it is 0, replaces that of turn.Tuning.
+	MemorySize int
 	// Log, if set, receives the faults and the nodes' logs, with simulated times.
 	Log io.Writer
 	// Abort, if set, must be buffered. An error in it fails the run before its next event.
@@ -173,6 +176,7 @@ func (s *simulation) catchFailure(run func()) (err error) {
 func (s *simulation) runPhases() {
 	s.scenario = drawScenario(s.random, s.options)
 	s.scenario.tuning.EnvelopeSize = s.options.EnvelopeSize
+	s.scenario.tuning.MemorySize = cmp.Or(s.options.MemorySize, s.scenario.tuning.MemorySize)
 	if s.options.Workload == nil && s.options.Seed/4%2 == 1 {
 		s.scenario.tuning.CutSize = smallCutSize
 	}

@@ -127,6 +127,12 @@ func (q *Queue) ObserveProposed(operation *call.Operation) {
 	q.window.peakCount = max(q.window.peakCount, q.proposedCount)
 }
 
+// ObserveWithdrawn undoes ObserveProposed for a write that is in no entry.
+func (q *Queue) ObserveWithdrawn(operation *call.Operation) {
+	q.proposedCounts[getClientSlot(operation)]--
+	q.proposedCount--
+}
+
 // ObserveApplied takes the writes of an entry, and the time since its first command.
 func (q *Queue) ObserveApplied(operations []*call.Operation, latency time.Duration) {
 	for _, operation := range operations {

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// The table takes at most 1/memoryDivisor of the node's memory. It also leaves a quarter free beside the node's own
-	// accounts.
-	memoryDivisor = 6
+	// The table takes at most 1/memoryDivisor of the node's memory, and with the node's own accounts at most stateMemoryPercent.
+	memoryDivisor, stateMemoryPercent = 2, 70
+	// The cache has 1/cacheDivisor of that, and the slice the rest.
+	cacheDivisor = 16
 	// The last page exceeds the size limit by far less than 1/marginDivisor of the memory. Only the growth of the node's own accounts does more.
 	marginDivisor = 16
 
@@ -39,10 +40,12 @@ type FindLedgerFunc func(shard int) *ledger.Ledger
 // replica is a valid source, and an entry needs no invalidation. Only a restore of the region itself can, and that ends every
 // Host of the region, and fences its messages and stored tables. A restore of another region only appends to the streams that this one has.
 type Exchange struct {
-	turn    Environment
-	source  source
-	fetcher fetcher
-	store   store
+	turn      Environment
+	source    source
+	fetcher   fetcher
+	store     store
+	requester requester
+	delegate  delegate
 	// accountCounts has, by shard, the number of accounts of the node's current replica at the last tick, or -1.
 	accountCounts []int
 	// importAllowance is the number of accounts that may be copied outside the background budget.
@@ -60,7 +63,9 @@ func NewExchange(environment Environment, messages *outbox.Outbox, findLedger Fi
 	for range environment.ShardCount {
 		e.accountCounts = append(e.accountCounts, -1)
 	}
-	e.fetcher.replaceTable()
+	e.fetcher.replaceTable(0)
+	e.requester = requester{turn: environment, outbox: messages, waiters: map[string][]*payeeWaiter{}}
+	e.delegate = newDelegate(environment, messages, &e.fetcher)
 	e.store = store{turn: environment, fetcher: &e.fetcher}
 	return e
 }
@@ -77,14 +82,14 @@ func (e *Exchange) GetTable() *Table { return e.fetcher.table }
 // IsFilling reports whether the Table has room for a shard that it has not yet copied once.
 func (e *Exchange) IsFilling() bool {
 	for shard, progress := range e.fetcher.cursors {
-		if !progress.hasCaughtUp && e.source.findLedger(shard) == nil {
+		if !progress.hasCaughtUp && e.fetcher.needsShard(shard) {
 			return e.store.isLoading || !e.fetcher.isFull()
 		}
 	}
 	return false
 }
 
-// ReceiveMessages takes the requests and pages in an envelope from a node of this region.
+// ReceiveMessages takes the messages of this package in an envelope from a node of this region.
 func (e *Exchange) ReceiveMessages(from config.NodeID, envelope *wire.Envelope) {
 	for _, request := range envelope.PayeeRequests {
 		if int(request.Shard) < e.turn.ShardCount {
@@ -93,6 +98,12 @@ func (e *Exchange) ReceiveMessages(from config.NodeID, envelope *wire.Envelope) 
 	}
 	for _, page := range envelope.PayeePages {
 		e.fetcher.receivePage(page)
+	}
+	for _, query := range envelope.PayeeQueries {
+		e.receiveQuery(from, query)
+	}
+	for _, answer := range envelope.PayeeAnswers {
+		e.receiveAnswer(from, answer)
 	}
 }
 
@@ -107,9 +118,12 @@ func (e *Exchange) Tick() {
 	}
 	e.keepUpWithImport(openedCount * (e.turn.ShardCount - replicaCount) / replicaCount)
 	memorySize := e.turn.Tuning.MemorySize
-	e.fetcher.sizeLimit = min(memorySize/memoryDivisor, max(0, memorySize/4*3-accountCount*accounts.AccountMemorySize))
-	if e.GetTable().GetSize() > e.fetcher.sizeLimit+memorySize/marginDivisor {
-		e.fetcher.replaceTable()
+	sizeLimit := min(memorySize/memoryDivisor, max(0, memorySize/100*stateMemoryPercent-accountCount*accounts.AccountMemorySize))
+	e.fetcher.sizeLimit, e.GetTable().cacheBucketCount = sizeLimit-sizeLimit/cacheDivisor, sizeLimit/cacheDivisor/bucketSize>>partitionBits
+	// After a split, a replica counts foreign accounts too, so only the initial shard count gives a lower bound.
+	e.fetcher.fitSlice(accountCount / replicaCount * max(0, e.turn.InitialShardCount-replicaCount))
+	if e.GetTable().sliceSize > e.fetcher.sizeLimit+memorySize/marginDivisor {
+		e.fetcher.replaceTable(segmentBits)
 	}
 	if e.firstFillEnd == 0 {
 		e.firstFillEnd = e.turn.Now + firstFillPeriod
@@ -135,6 +149,7 @@ func (e *Exchange) Tick() {
 	}
 	e.turn.Counters["payee_table_entries"] = uint64(e.GetTable().CountEntries())
 	e.turn.Counters["payee_table_bytes"] = uint64(e.GetTable().GetSize())
+	e.turn.Counters["payee_table_slices"] = 1 << e.GetTable().slice.depth
 }
 
 // observeReplicas counts the node's replicas, their accounts, and those that were opened since the last tick.
@@ -177,4 +192,5 @@ func (e *Exchange) AddShards() {
 		f.cursors, e.accountCounts = append(f.cursors, parent), append(e.accountCounts, -1)
 	}
 	f.requestedShards, f.pages, e.source.answers = nil, nil, nil
+	f.setDepth(f.table.slice.depth)
 }

@@ -23,6 +23,8 @@ const (
 	maxRequestCount = 4
 	// An answer with backlogAccountCount accounts is followed by the next request at once.
 	backlogAccountCount = pageAccountCount
+	// minEntrySize is the bytes per entry of a partition that is about to grow.
+	minEntrySize = 100 * bucketSize / (slotsPerBucket * maxLoadPercent)
 )
 
 // fetcher requests pages from the followers of other shards, and inserts them.
@@ -31,10 +33,11 @@ type fetcher struct {
 	outbox     *outbox.Outbox
 	findLedger FindLedgerFunc
 	table      *Table
-	// clock is the highest of the inserted pages.
+	// clock is the highest of the inserted pages and answers.
 	clock uint64
-	// sizeLimit is the size of table, in bytes, from which no page is requested or inserted.
-	sizeLimit int
+	// sizeLimit is the size of the table's slice, in bytes, from which no page is requested or inserted. narrowingLimit is the one for
+	// which the slice was chosen.
+	sizeLimit, narrowingLimit int
 	// cursors is indexed by shard.
 	cursors []cursor
 	// dueShards wait for a request, and requestedShards for the end of an answer. No shard is listed twice.
@@ -58,29 +61,75 @@ type cursor struct {
 	insertedCount int
 	// hasCaughtUp means that an answer has once reached the end of the shard's accounts.
 	hasCaughtUp bool
+	// isInSlice means that the table's slice has some of the shard's hashes.
+	isInSlice bool
 }
 
-// replaceTable starts again with an empty table.
-func (f *fetcher) replaceTable() {
+// replaceTable starts again with an empty table for the slice of depth.
+func (f *fetcher) replaceTable(depth int) {
 	shardCount := f.turn.ShardCount
 	f.table, f.cursors, f.dueShards, f.requestedShards, f.pages = NewTable(f.turn.Random), make([]cursor, shardCount), nil, nil, nil
 	// Nodes start at different shards and followers, which spreads their requests.
 	f.polledShard = f.turn.Node.Index() % shardCount
 	for shard := range f.cursors {
 		f.cursors[shard].sourceIndex = f.turn.Node.Index()
-		for owner := range f.turn.RegionCount {
-			f.cursors[shard].startKeys = append(f.cursors[shard].startKeys, uint32(owner))
+		f.cursors[shard].startKeys = make([]uint32, f.turn.RegionCount)
+	}
+	f.setDepth(depth)
+	f.rewindCursors()
+}
+
+// rewindCursors starts to fetch every shard from its first accounts.
+func (f *fetcher) rewindCursors() {
+	f.dueShards, f.requestedShards = nil, nil
+	for shard, progress := range f.cursors {
+		for owner := range progress.startKeys {
+			progress.startKeys[owner] = uint32(owner)
 		}
-		f.dueShards = append(f.dueShards, (f.polledShard+shard)%shardCount)
+		f.dueShards = append(f.dueShards, (f.polledShard+shard)%len(f.cursors))
 	}
 }
 
-// adoptTable replaces the empty table. startKeys is from listStartKeys.
-func (f *fetcher) adoptTable(table *Table, startKeys []uint32, clock uint64) {
-	f.table = table
+func (f *fetcher) setDepth(depth int) {
+	f.table.setSlice(newNodeSlice(f.turn.Node, depth))
+	for shard := range f.cursors {
+		f.cursors[shard].isInSlice = false
+	}
+	for shard := range f.table.slice.iterateShards(f.turn.GetShardMap()) {
+		f.cursors[shard].isInSlice = true
+	}
+}
+
+// fitSlice halves the slice until it is below sizeLimit, also with its share of the expectedCount accounts that the node lacks. It starts
+// again from all accounts only once sizeLimit has grown, so that uneven halves cannot make it alternate.
+func (f *fetcher) fitSlice(expectedCount int) {
+	previous := f.table.slice.depth
+	if previous > 0 && 2*f.sizeLimit > 3*f.narrowingLimit {
+		f.setDepth(0)
+		f.rewindCursors()
+	}
+	for depth := f.table.slice.depth; depth < segmentBits && (f.isFull() || expectedCount*minEntrySize>>depth > f.sizeLimit); depth++ {
+		f.narrowingLimit = f.sizeLimit
+		f.setDepth(depth + 1)
+	}
+	if depth := f.table.slice.depth; depth != previous {
+		f.turn.Logger.Info("the payee table has another share of the region's accounts", "slice_count", 1<<depth, "size_limit", f.sizeLimit)
+	}
+}
+
+// needsShard reports whether the node copies accounts of shard.
+func (f *fetcher) needsShard(shard int) bool {
+	return f.cursors[shard].isInSlice && f.findLedger(shard) == nil
+}
+
+// adoptTable replaces the empty table by the one that m describes.
+func (f *fetcher) adoptTable(table *Table, m *manifest) {
+	table.cacheBucketCount = f.table.cacheBucketCount
+	f.table, f.narrowingLimit = table, m.narrowingLimit
+	f.setDepth(m.sliceDepth)
 	// The table may have been stored at another shard count. A cursor then takes the lowest keys of the stored ancestor or descendants.
 	// It may also have fewer regions, of which the last key names the last.
-	stored := slices.Collect(slices.Chunk(startKeys, postings.AccountKey(startKeys[len(startKeys)-1]).GetOwner()+1))
+	stored := slices.Collect(slices.Chunk(m.startKeys, postings.AccountKey(m.startKeys[len(m.startKeys)-1]).GetOwner()+1))
 	for shard, progress := range f.cursors {
 		for relative := shard % len(stored); relative < len(stored); relative += len(f.cursors) {
 			for owner, key := range stored[relative][:min(len(stored[relative]), len(progress.startKeys))] {
@@ -90,7 +139,7 @@ func (f *fetcher) adoptTable(table *Table, startKeys []uint32, clock uint64) {
 			}
 		}
 	}
-	f.observeClock(clock)
+	f.observeClock(m.clock)
 }
 
 func (f *fetcher) listStartKeys() (startKeys []uint32) {
@@ -105,9 +154,7 @@ func (f *fetcher) observeClock(clock uint64) {
 	f.clock, f.turn.ObservedClock = max(f.clock, clock), max(f.turn.ObservedClock, clock)
 }
 
-func (f *fetcher) isFull() bool {
-	return f.table.GetSize() >= f.sizeLimit || f.table.CountEntries() == maxEntryCount
-}
+func (f *fetcher) isFull() bool { return f.table.sliceSize >= f.sizeLimit }
 
 func (f *fetcher) sendRequests() {
 	// A queued page may be the one that a request waits for.
@@ -121,7 +168,7 @@ func (f *fetcher) sendRequests() {
 		f.pollNextShard()
 	}
 	for ; len(f.dueShards) > 0 && len(f.requestedShards) < maxRequestCount; f.dueShards = f.dueShards[1:] {
-		if shard := f.dueShards[0]; f.findLedger(shard) == nil {
+		if shard := f.dueShards[0]; f.needsShard(shard) {
 			f.sendRequest(shard)
 		}
 	}
@@ -143,7 +190,7 @@ func (f *fetcher) expireRequest(shard int) bool {
 func (f *fetcher) pollNextShard() {
 	for range f.cursors {
 		f.polledShard = (f.polledShard + 1) % len(f.cursors)
-		if shard := f.polledShard; f.findLedger(shard) == nil {
+		if shard := f.polledShard; f.needsShard(shard) {
 			if !slices.Contains(f.requestedShards, shard) && !slices.Contains(f.dueShards, shard) {
 				f.dueShards = append(f.dueShards, shard)
 			}
@@ -192,8 +239,8 @@ func (f *fetcher) insertPage(page *wire.PayeePage) {
 	shard, start := int(page.Shard), postings.AccountKey(page.StartKey)
 	progress := &f.cursors[shard]
 	owner := start.GetOwner()
-	isNext := len(page.Accounts) > 0 && owner < len(progress.startKeys) && page.StartKey == progress.startKeys[owner]
-	if isNext && !f.isFull() {
+	isNext := len(page.Accounts) > 0 && owner < len(progress.startKeys) && page.StartKey == progress.startKeys[owner] && !f.isFull()
+	if isNext {
 		f.observeClock(page.Clock)
 		f.observeOpening()
 		count, end := f.table.insertAccounts(page.Accounts, start)

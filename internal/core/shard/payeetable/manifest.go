@@ -22,7 +22,7 @@ const (
 	footerSize      = 4 + 8
 	maxManifestSize = 1 << 20
 	// formatNumber is stored in the machine's byte order, like the buckets.
-	formatNumber = 1
+	formatNumber = 2
 )
 
 // errOtherIdentity means that the file's entries may name other accounts now.
@@ -33,10 +33,12 @@ type manifest struct {
 	identity string
 	hashKey  [2]uint64
 	// startKeys is that of the cursors, shard after shard, before the first partition was copied. classes and clock were taken after the last.
-	startKeys  []uint32
-	classes    []valueClass
-	clock      uint64
-	partitions []storedPartition
+	startKeys []uint32
+	classes   []valueClass
+	clock     uint64
+	// The cursors are valid for the slice of sliceDepth, which the node chose at the size limit narrowingLimit.
+	sliceDepth, narrowingLimit int
+	partitions                 []storedPartition
 }
 
 // storedPartition describes a partition that has entries.
@@ -57,7 +59,7 @@ func encodeIdentity(identity string) []byte {
 func (m *manifest) appendTo(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = codec.AppendBytes(buffer, encodeIdentity(m.identity))
-	numbers := []uint64{m.hashKey[0], m.hashKey[1], m.clock, uint64(len(m.startKeys))}
+	numbers := []uint64{m.hashKey[0], m.hashKey[1], m.clock, uint64(m.sliceDepth), uint64(m.narrowingLimit), uint64(len(m.startKeys))}
 	for _, key := range m.startKeys {
 		numbers = append(numbers, uint64(key))
 	}
@@ -107,6 +109,7 @@ func readManifest(file storage.File, identity string, sizeLimit int) (*manifest,
 
 func decodeManifest(reader *codec.Reader) *manifest {
 	m := &manifest{hashKey: [2]uint64{reader.ReadUvarint(math.MaxUint64), reader.ReadUvarint(math.MaxUint64)}, clock: reader.ReadUvarint(math.MaxUint64)}
+	m.sliceDepth, m.narrowingLimit = int(reader.ReadUvarint(segmentBits)), int(reader.ReadUvarint(math.MaxInt))
 	for range reader.ReadUvarint(maxManifestSize) {
 		m.startKeys = append(m.startKeys, uint32(reader.ReadUvarint(math.MaxUint32)))
 	}
@@ -115,7 +118,7 @@ func decodeManifest(reader *codec.Reader) *manifest {
 	}
 	for reader.HasMore() && reader.Err() == nil {
 		m.partitions = append(m.partitions, storedPartition{
-			index: int(reader.ReadUvarint(1<<partitionBits - 1)), bucketCount: int(reader.ReadUvarint(maxEntryCount)),
+			index: int(reader.ReadUvarint(1<<partitionBits - 1)), bucketCount: int(reader.ReadUvarint(math.MaxInt32 / slotsPerBucket)),
 			growthCount: int(reader.ReadUvarint(math.MaxUint8)), checksum: reader.ReadUvarint(math.MaxUint64),
 		})
 	}
@@ -145,6 +148,5 @@ func (t *Table) loadPartition(file storage.File, offset int64, stored storedPart
 		return fmt.Errorf("%w: partition %d at offset %d has a wrong checksum or slot count", storage.ErrCorrupt, stored.index, offset)
 	}
 	t.partitions[stored.index] = loaded
-	t.entryCount, t.size = t.entryCount+int(loaded.entryCount), t.size+stored.bucketCount*bucketSize
 	return nil
 }

@@ -35,8 +35,8 @@ func encodeAccounts(state *ledger.Ledger, start postings.AccountKey) (accounts [
 	return accounts, end
 }
 
-// insertAccounts adds the accounts of a page that begins at key start, up to any truncated one. It returns their number, and the
-// key after them.
+// insertAccounts takes the accounts of a page that begins at key start, up to any truncated one, and adds those of the slice. It returns the
+// number that it took, and the key after them.
 func (t *Table) insertAccounts(accountList []byte, start postings.AccountKey) (count int, end postings.AccountKey) {
 	var buffer [accounts.PrefetchBatchSize]entry
 	entries := buffer[:0]
@@ -46,7 +46,10 @@ func (t *Table) insertAccounts(accountList []byte, start postings.AccountKey) (c
 			break
 		}
 		if size > accountHeaderSize {
-			entries = append(entries, entry{t.hashID(accountList[accountHeaderSize:size]), end, money.Currency(binary.LittleEndian.Uint16(accountList))})
+			added := entry{t.hashID(accountList[accountHeaderSize:size]), end, money.Currency(binary.LittleEndian.Uint16(accountList))}
+			if t.isInSlice(added.partitionIndex) {
+				entries = append(entries, added)
+			}
 		}
 		if accountList = accountList[size:]; len(entries) == len(buffer) {
 			t.insertEntries(entries)

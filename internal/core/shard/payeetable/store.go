@@ -114,7 +114,7 @@ func (s *store) continueLoad(file storage.File, offset int64, stored *manifest, 
 		case s.isLoading:
 			s.continueLoad(file, offset, stored, table)
 		default:
-			s.fetcher.adoptTable(table, stored.startKeys, stored.clock)
+			s.fetcher.adoptTable(table, stored)
 			s.storedCount = table.CountEntries()
 			s.turn.Counters["payee_table_loads"]++
 			s.turn.Logger.Info("payee table loaded", "entry_count", table.CountEntries())
@@ -144,13 +144,14 @@ func (s *store) runWriteStep() (hasMore bool) {
 		table := s.fetcher.table
 		s.storedCount, s.write = table.CountEntries(), &tableWrite{
 			table: table, writer: storage.NewCacheWriter(s.FS, FileName),
-			manifest: manifest{identity: s.identity, hashKey: table.hashKey, startKeys: s.fetcher.listStartKeys()},
+			manifest: manifest{identity: s.identity, hashKey: table.hashKey, startKeys: s.fetcher.listStartKeys(), sliceDepth: table.slice.depth},
 		}
 	}
 	write := s.write
 	isLast := write.copyPartitions()
 	if isLast {
 		write.manifest.classes, write.manifest.clock = slices.Clone(write.table.classes), s.fetcher.clock
+		write.manifest.sliceDepth, write.manifest.narrowingLimit = max(write.manifest.sliceDepth, write.table.slice.depth), s.fetcher.narrowingLimit
 		write.buffer = write.manifest.appendTo(write.buffer)
 	}
 	write.isScheduled = true

@@ -1,5 +1,6 @@
-// Package payeetable copies the keys and currencies of the accounts of a region's other shards to a node, so that a transfer
-// needs no message to resolve its payee. journal/payee-table.md has the measurements.
+// Package payeetable resolves the payees of a region's other shards to their keys and currencies. A node copies as many as its memory
+// allows, so that a transfer needs no message. If that is only a slice of them, a leader asks one of its followers for the rest.
+// journal/payee-table.md and journal/payee-slices.md have the measurements.
 package payeetable
 
 import (
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/dchest/siphash"
 
 	"woodhaven.example/escrowdb/internal/base/money"
@@ -19,8 +21,8 @@ import (
 
 const (
 	partitionBits = 12
-	// maxEntryCount bounds the probability of a false match, which is the entry count over 2^92, by 2^-66 per lookup.
-	maxEntryCount = 1 << 26
+	// A segment has 2^keyedPartitionBits consecutive partitions.
+	keyedPartitionBits = partitionBits - segmentBits
 
 	slotsPerBucket = 9
 	bucketSize     = int(unsafe.Sizeof(bucket{}))
@@ -35,9 +37,13 @@ const (
 
 // Table maps account IDs to keys and currencies. It may lack any account.
 //
-// It stores no IDs. An entry is identified by 92 bits of the ID's SipHash-128, whose key never leaves the node: 12 select a
-// partition, and 80 are stored. A partition is an array of buckets with linear probing, and has no pointers. Partitions grow
-// one at a time and at different sizes, so that an insert moves at most a 4,096th of the entries, and the table grows evenly.
+// It stores no IDs. An entry is identified by its segment and 87 bits of the ID's SipHash-128, whose key never leaves the node: 7 select a
+// partition of the segment, and 80 are stored. So a false match has a probability of 2^-63 per lookup at 2^24 accounts per segment, which are
+// 537 million in all. A partition is an array of buckets with linear probing, and has no pointers. Partitions grow one at a time and at
+// different sizes, so that an insert moves at most a 128th of a segment, and the table grows evenly.
+//
+// The partitions outside the table's slice are a cache of the accounts that the node has looked up. They stop growing at cacheBucketCount,
+// and then replace an arbitrary entry.
 //
 // The stored hash is XORed with the entry's key and currency. So an entry that memory has damaged is not found, instead of naming
 // another payee, which all replicas would credit.
@@ -50,7 +56,10 @@ type Table struct {
 	// lastClassIndex is the class of the last insert, which the next one nearly always shares.
 	lastClassIndex uint32
 	entryCount     int
-	size           int
+	slice          hashSlice
+	// sliceSize is the part of size that the partitions of slice occupy.
+	size, sliceSize  int
+	cacheBucketCount int
 }
 
 type partition struct {
@@ -85,7 +94,7 @@ type entry struct {
 	currency money.Currency
 }
 
-// NewTable returns an empty Table. Clients must be unable to predict random.
+// NewTable returns an empty Table whose slice has all accounts. Clients must be unable to predict random.
 func NewTable(random *rand.Rand) *Table {
 	return &Table{hashKey: [2]uint64{random.Uint64(), random.Uint64()}, classIndexes: map[valueClass]uint32{}}
 }
@@ -97,8 +106,9 @@ func (t *Table) CountEntries() int { return t.entryCount }
 func (t *Table) GetSize() int { return t.size }
 
 func (t *Table) hashID(accountID []byte) fingerprint {
+	segment := getSegment(xxhash.Sum64(accountID))
 	first, second := siphash.Hash128(t.hashKey[0], t.hashKey[1], accountID)
-	return fingerprint{hash: first, tag: uint16(second), partitionIndex: uint16(second >> (64 - partitionBits))}
+	return fingerprint{hash: first, tag: uint16(second), partitionIndex: uint16(segment<<keyedPartitionBits) | uint16(second>>(64-keyedPartitionBits))}
 }
 
 // hashString is hashID without a copy of accountID, which the hash only reads.
@@ -186,7 +196,7 @@ func (t *Table) loadBuckets(entries []entry) {
 	runtime.KeepAlive(touched)
 }
 
-// insertEntries adds entries. It omits those that t has, or that exceed maxEntryCount or maxClassCount.
+// insertEntries adds entries. It omits those that t has, or that exceed maxClassCount.
 func (t *Table) insertEntries(entries []entry) {
 	if t.partitions == nil {
 		t.partitions = make([]partition, 1<<partitionBits)
@@ -194,14 +204,20 @@ func (t *Table) insertEntries(entries []entry) {
 	t.loadBuckets(entries)
 	for index := range entries {
 		added := &entries[index]
-		if _, _, found := t.findEntry(added.fingerprint); found || t.entryCount == maxEntryCount || !t.selectClass(valueClass{added.key >> keySuffixBits, added.currency}) {
+		if _, _, found := t.findEntry(added.fingerprint); found || !t.selectClass(valueClass{added.key >> keySuffixBits, added.currency}) {
 			continue
 		}
-		p := &t.partitions[added.partitionIndex]
-		if 100*int(p.entryCount+1) > maxLoadPercent*slotsPerBucket*len(p.buckets) {
+		p, mask := &t.partitions[added.partitionIndex], computeHashMask(added.key, added.currency)
+		value := t.lastClassIndex<<keySuffixBits | uint32(added.key)%(1<<keySuffixBits)
+		switch {
+		case 100*int(p.entryCount+1) <= maxLoadPercent*slotsPerBucket*len(p.buckets):
+		case t.isInSlice(added.partitionIndex) || len(p.buckets) < max(1, t.cacheBucketCount):
 			t.growPartition(added.partitionIndex)
+		default:
+			p.replaceSlot(added.hash, mask, added.tag, value)
+			continue
 		}
-		p.storeSlot(added.hash, computeHashMask(added.key, added.currency), added.tag, t.lastClassIndex<<keySuffixBits|uint32(added.key)%(1<<keySuffixBits))
+		p.storeSlot(added.hash, mask, added.tag, value)
 		p.entryCount++
 		t.entryCount++
 	}
@@ -233,7 +249,7 @@ func (t *Table) growPartition(partitionIndex uint16) {
 	// The partition also uses the capacity that the allocator adds by rounding.
 	p.buckets = slices.Grow([]bucket(nil), bucketCount)
 	p.buckets = p.buckets[:cap(p.buckets)]
-	t.size += (len(p.buckets) - len(previous)) * bucketSize
+	t.addSize(partitionIndex, (len(p.buckets)-len(previous))*bucketSize)
 	for index := range previous {
 		b := &previous[index]
 		for slot, maskedHash := range b.hashes[:b.slotCount] {
@@ -252,4 +268,35 @@ func (p *partition) storeSlot(hash, mask uint64, tag uint16, value uint32) {
 	b := &p.buckets[index]
 	b.hashes[b.slotCount], b.tags[b.slotCount], b.values[b.slotCount] = hash^mask, tag, value
 	b.slotCount++
+}
+
+// replaceSlot overwrites an entry in the home bucket of hash, unless that is empty. No slot count changes, so every probe sequence stays intact.
+func (p *partition) replaceSlot(hash, mask uint64, tag uint16, value uint32) {
+	if b := &p.buckets[p.getHomeIndex(hash)]; b.slotCount > 0 {
+		slot := tag % b.slotCount
+		b.hashes[slot], b.tags[slot], b.values[slot] = hash^mask, tag, value
+	}
+}
+
+func (t *Table) isInSlice(partitionIndex uint16) bool {
+	return t.slice.hasSegment(int(partitionIndex >> keyedPartitionBits))
+}
+
+func (t *Table) addSize(partitionIndex uint16, size int) {
+	if t.size += size; t.isInSlice(partitionIndex) {
+		t.sliceSize += size
+	}
+}
+
+// setSlice frees the partitions outside slice that are larger than the cache can make them.
+func (t *Table) setSlice(slice hashSlice) {
+	t.slice, t.entryCount, t.size, t.sliceSize = slice, 0, 0, 0
+	for index := range t.partitions {
+		p := &t.partitions[index]
+		if !t.isInSlice(uint16(index)) && len(p.buckets) > 2*max(1, t.cacheBucketCount) {
+			*p = partition{}
+		}
+		t.entryCount += int(p.entryCount)
+		t.addSize(uint16(index), len(p.buckets)*bucketSize)
+	}
 }

@@ -1,0 +1,8 @@
+package payeetable
+
+import (
+	"os"
+	"strconv"
+)
+
+var Experiment, _ = strconv.Atoi(os.Getenv("EXPERIMENT"))
