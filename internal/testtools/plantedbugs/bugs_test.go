@@ -136,7 +136,7 @@ var scenarioBugs = []plantedBug{
 		{"core/shard/payeetable/fetcher.go", "f.observeClock(page.Clock)", ""},
 	}},
 	{"stored_payees_leave_clock", "", []substitution{
-		{"core/shard/payeetable/fetcher.go", "	f.observeClock(clock)\n", ""},
+		{"core/shard/payeetable/fetcher.go", "	f.observeClock(m.clock)\n", ""},
 	}},
 	{"stored_payees_outlive_restore", "", []substitution{
 		{"core/shard/payeetable/store.go", "ShardCount, restoreVersion)", "ShardCount, 0*restoreVersion)"},

@@ -65,6 +65,8 @@ func drawScenario(random source, options Options) scenario {
 	}
 	// The drawn traffic is light, so some seeds defer appends for longer than production does.
 	s.tuning.MaxAppendDeferral = [...]time.Duration{0, 20, 60, 0}[options.Seed/3%4] * time.Millisecond
+	// The drawn accounts fit any real memory. With these sizes, payee tables have a slice of them, or none.
+	s.tuning.MemorySize = [...]int{0, 0, 0, 2 << 10, 12 << 10, 20 << 10, 32 << 10}[options.Seed/2%7]
 	// A longer wait would merge ticks into one turn.
 	s.batchDelay = min(s.batchDelay, s.tickInterval)
 	s.cluster = newCluster(s.topology.Regions, drawLogUniform(random, 1, 6), func() int { return drawElement(random, 3, 3, 3, 4, 5, 6) })

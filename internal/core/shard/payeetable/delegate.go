@@ -11,8 +11,12 @@ import (
 	"woodhaven.example/escrowdb/internal/wire"
 )
 
-// holderTimeout is several round trips within a region, and still leaves a payment time for a second attempt.
-const holderTimeout = 8 * time.Millisecond
+const (
+	// holderTimeout is several round trips within a region, and still leaves a payment time for a second attempt.
+	holderTimeout = 8 * time.Millisecond
+	// A saturated delegate gathers the queries of saturatedRoundCount rounds, since its stalls would delay every commit.
+	saturatedRoundCount = 2
+)
 
 // delegate resolves payees for leaders. It asks the holder of a payee's slice, and another one if that is late. After a miss it asks a
 // follower of the payee's shard, which also has the newest accounts.
@@ -86,7 +90,7 @@ func (d *delegate) startLookup(leader config.NodeID, accountID string) {
 // askHolder reports whether the slice of l has a holder other than the last one.
 func (d *delegate) askHolder(l *lookup) bool {
 	holder, found := d.holders.selectHolder(l.accountID)
-	if found = found && holder != l.holder && Experiment&8 == 0; found {
+	if found = found && holder != l.holder; found {
 		d.sendQuery(l, holder)
 	}
 	return found
@@ -134,7 +138,7 @@ func (d *delegate) receiveMiss(from config.NodeID, accountID string) {
 }
 
 func (d *delegate) flush() {
-	if len(d.unsent) > 0 && d.turn.IsDue(d.sendTime+time.Duration(d.turn.Saturation*float64(time.Duration(Experiment>>5)*time.Millisecond))) {
+	if len(d.unsent) > 0 && d.turn.IsDue(d.sendTime+time.Duration(d.turn.Saturation*float64(saturatedRoundCount*d.turn.Tuning.LoadedRoundInterval))) {
 		for _, l := range d.unsent {
 			if l.startTime, d.fresh = d.turn.Now, append(d.fresh, l); !l.hasEnded && !d.askHolder(l) {
 				d.askFollower(l)

@@ -124,7 +124,7 @@ func (f *fetcher) needsShard(shard int) bool {
 
 // adoptTable replaces the empty table by the one that m describes.
 func (f *fetcher) adoptTable(table *Table, m *manifest) {
-	table.cacheBucketCount = f.table.cacheBucketCount
+	table.slice, table.cacheBucketCount = newNodeSlice(f.turn.Node, m.sliceDepth), f.table.cacheBucketCount
 	f.table, f.narrowingLimit = table, m.narrowingLimit
 	f.setDepth(m.sliceDepth)
 	// The table may have been stored at another shard count. A cursor then takes the lowest keys of the stored ancestor or descendants.

@@ -56,15 +56,12 @@ func (e *Exchange) AddPayee(accountID string, payee ledger.Payee, clock cut.Time
 // NeedsDelegate reports whether an account that FindPayee misses may be an old one. A new or unknown one is left to its leader at once.
 func (e *Exchange) NeedsDelegate(accountID string) bool {
 	slice := e.GetTable().slice
-	return Experiment&4 == 0 && slice.depth > 0 && e.turn.ClusterVersion >= version.V6 && e.source.findLedger(e.turn.GetShard(accountID)) == nil &&
+	return slice.depth > 0 && e.turn.ClusterVersion >= version.V6 && e.source.findLedger(e.turn.GetShard(accountID)) == nil &&
 		(!slice.hasSegment(getSegment(xxhash.Sum64String(accountID))) || e.isIncomplete())
 }
 
 // RequestPayee asks delegate for a payee. It calls done in a later turn, without a payee if none is found within delegateTimeout.
 func (e *Exchange) RequestPayee(delegate config.NodeID, accountID string, done func(payee ledger.Payee, found bool)) {
-	if Experiment&16 != 0 {
-		delegate = e.turn.Node
-	}
 	e.requester.requestPayee(delegate, accountID, done)
 }
 

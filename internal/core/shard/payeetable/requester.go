@@ -30,11 +30,7 @@ type payeeWaiter struct {
 func (r *requester) requestPayee(delegate config.NodeID, accountID string, done func(payee ledger.Payee, found bool)) {
 	waiter, earlier := &payeeWaiter{accountID, r.turn.Now + delegateTimeout, done}, r.waiters[accountID]
 	if r.waiters[accountID], r.queue = append(earlier, waiter), append(r.queue, waiter); len(earlier) == 0 {
-		if Experiment&1 == 0 || Experiment&2 != 0 && r.turn.Saturation > 0 {
-			appendToQuery(r.outbox.GetEnvelope(delegate, false), accountID, true)
-		} else {
-			appendToQuery(r.outbox.GetUnpacedEnvelope(delegate), accountID, true)
-		}
+		appendToQuery(r.outbox.GetEnvelope(delegate, false), accountID, true)
 	}
 }
 

@@ -32,6 +32,8 @@ type testRegion struct {
 	// heldPages are withheld from the requester.
 	heldPages  []*wire.PayeePage
 	holdsPages bool
+	// fillsAll lets the other nodes fill their tables too.
+	fillsAll bool
 	// disk and scheduler are the requester's, from its first restart.
 	disk      *memfs.FS
 	scheduler memfs.Scheduler
@@ -45,6 +47,8 @@ type testNode struct {
 	// staleLedger replaces the shard's ledger while the replica is not current.
 	staleLedger          *ledger.Ledger
 	share, backfillShare float64
+	// isSilent drops the messages to the node.
+	isSilent bool
 }
 
 type sentEnvelope struct {
@@ -131,20 +135,33 @@ func (r *testRegion) tickNodes() {
 		node.Tick()
 		node.turn.Background.RunSlice(r.Turn.Now, node.share)
 		node.turn.Backfill.RunSlice(r.Turn.Now, node.backfillShare)
-		node.outbox.Flush(func(config.NodeID, bool, *wire.Envelope) {})
 	}
+	// A lookup's messages take no time, and the others a tick.
+	for hasLookup := true; hasLookup; {
+		for _, node := range r.nodes {
+			node.FlushLookups()
+			node.outbox.Flush(func(config.NodeID, bool, *wire.Envelope) {})
+		}
+		hasLookup = r.deliverEnvelopes()
+	}
+}
+
+func (r *testRegion) deliverEnvelopes() (hasLookup bool) {
 	for _, sent := range r.inFlight {
 		envelope := new(wire.Envelope)
 		require.NoError(r.T, envelope.UnmarshalVT(sent.payload))
-		if sent.from != r.requester {
+		if sent.from != r.requester && !r.fillsAll {
 			envelope.PayeeRequests = nil
 		}
 		if r.logEnvelope(sent, envelope); r.holdsPages {
 			r.heldPages, envelope.PayeePages = append(r.heldPages, envelope.PayeePages...), nil
 		}
-		sent.to.ReceiveMessages(sent.from.turn.Node, envelope)
+		if hasLookup = r.logLookups(sent, envelope) || hasLookup; !sent.to.isSilent {
+			sent.to.ReceiveMessages(sent.from.turn.Node, envelope)
+		}
 	}
 	r.inFlight = nil
+	return hasLookup
 }
 
 func (r *testRegion) logEnvelope(sent sentEnvelope, envelope *wire.Envelope) {
@@ -189,6 +206,9 @@ func (r *testRegion) logStatus() {
 	if clock := r.requester.turn.ObservedClock; clock > 0 {
 		observed = fmt.Sprintf("the clock of shard 0 plus %v", time.Duration(clock-r.Ledger.GetClock()))
 	}
+	if sliceCount := r.requester.turn.Counters["payee_table_slices"]; sliceCount > 1 {
+		observed += fmt.Sprintf("; the table is one of %d slices", sliceCount)
+	}
 	r.LogEventf("%d entries; the observed clock is %s", r.requester.turn.Counters["payee_table_entries"], observed)
 }
 
@@ -213,7 +233,7 @@ func (r *testRegion) configureNode() {
 	if node.staleLedger = nil; r.Command.HasArg("replaying") {
 		node.staleLedger = r.openStaleLedger()
 	}
-	if r.Command.HasArg("share") {
+	if node.isSilent = r.Command.HasArg("silent"); r.Command.HasArg("share") {
 		node.share = float64(r.GetInteger("share")) / 100
 		node.turn.Background.RunSlice(r.Turn.Now, 0) // This drops the accrued time.
 	}
@@ -236,11 +256,15 @@ func (r *testRegion) deliverPages() {
 //
 //	start shards=N                 replaces the nodes; a file starts with 2 shards
 //	open-many shard=N count=N      opens us.sSHARD-0, us.sSHARD-1, ...
-//	node name=NAME [replaying] [share=PERCENT] [backfill-share=PERCENT] [memory=BYTES]
+//	node name=NAME [replaying] [silent] [share=PERCENT] [backfill-share=PERCENT] [memory=BYTES]
 //	hold-pages                     withholds pages from the requester
 //	deliver-pages indexes=(N,...)  delivers those of the withheld pages, and ends hold-pages
 //	find account=ID                looks up an account of shard 0 in the requester's table
 //	restart [restored] [flipped-percent=N] [memory=BYTES]  restarts the requester, with a disk
+//	fill-all memory=BYTES          sets the memory of every node, and lets all fill their tables
+//	open-hashed count=N            opens further accounts us.0, us.1, ..., each on the shard of its hash
+//	resolve accounts=(ID,...)      resolves payees at the requester, with s1b as its delegate
+//	slices                         lists the slice and the entry count of each node
 //	store
 //	status
 //	is-filling
@@ -257,6 +281,10 @@ func TestScenarios(t *testing.T) {
 			"find":          r.findAccount,
 			"is-filling":    func() { r.LogEventf("%t", r.requester.IsFilling()) },
 			"restart":       r.restartRequester,
+			"fill-all":      r.fillAllTables,
+			"open-hashed":   r.openHashedAccounts,
+			"resolve":       r.resolvePayees,
+			"slices":        r.logSlices,
 			"store":         r.logStore,
 			"status":        r.logStatus,
 		}}

@@ -288,12 +288,13 @@ func (t *Table) addSize(partitionIndex uint16, size int) {
 	}
 }
 
-// setSlice frees the partitions outside slice that are larger than the cache can make them.
+// setSlice frees the partitions that leave the slice, and any other outside it that is larger than the cache can make one.
 func (t *Table) setSlice(slice hashSlice) {
+	previous := t.slice
 	t.slice, t.entryCount, t.size, t.sliceSize = slice, 0, 0, 0
 	for index := range t.partitions {
 		p := &t.partitions[index]
-		if !t.isInSlice(uint16(index)) && len(p.buckets) > 2*max(1, t.cacheBucketCount) {
+		if !t.isInSlice(uint16(index)) && (previous.hasSegment(index>>keyedPartitionBits) || len(p.buckets) > 2*max(1, t.cacheBucketCount)) {
 			*p = partition{}
 		}
 		t.entryCount += int(p.entryCount)

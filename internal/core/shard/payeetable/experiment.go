@@ -1,8 +1,0 @@
-package payeetable
-
-import (
-	"os"
-	"strconv"
-)
-
-var Experiment, _ = strconv.Atoi(os.Getenv("EXPERIMENT"))
