@@ -104,6 +104,8 @@ type Options struct {
 	Observer Observer
 	// Progress receives the progress display. Nil disables it.
 	Progress io.Writer
+	// balanceCount replaces verifiedBalanceCount in tests.
+	balanceCount int
 }
 
 func (o *Options) readsInSession() bool { return o.ReadConsistency == pb.Consistency_session.String() }
@@ -165,6 +167,8 @@ type run struct {
 	// payeeCluster sends the workload's reactions, and is nil without any. Its clients share no state with the payers'.
 	payeeCluster *sdkCluster
 
+	// unrecordedCount is the number of accounts whose openings no part records.
+	unrecordedCount int
 	openDuration    time.Duration
 	auditSeconds    []float64
 	auditErrorCount int

@@ -59,6 +59,8 @@ type request struct {
 	sessionToken    string
 	previousRead    checker.ReadIndex
 	needsTwoRegions bool
+	// isUnrecorded marks the opening of an account that the run does not use.
+	isUnrecorded bool
 }
 
 // answer is an attempt's result in the inbox. Receiving it does not touch the request, which another core has cached.
@@ -137,6 +139,7 @@ func (d *dispatcher) startRequest(item *request) {
 	now, consistencyToken := d.Now(), ""
 	item.attempt.Region = item.schedule.Region
 	switch {
+	case item.isUnrecorded:
 	case item.isOpening() && d.ReuseAccounts: // Its amount is not known yet.
 	case item.isOpening():
 		item.writeIndex = d.checker.RecordWrite(item.write, now)
@@ -404,7 +407,9 @@ func (d *dispatcher) handleOpening(item *request, outcome checker.Outcome) {
 		d.retryQueue = append(d.retryQueue, item)
 		return
 	}
-	d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome)
+	if !item.isUnrecorded {
+		d.checker.RecordAnswer(item.writeIndex, item.attempt, outcome)
+	}
 	d.lastFinalAt = item.attempt.AnsweredAt
 	d.openedCount++
 }

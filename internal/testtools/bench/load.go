@@ -134,36 +134,38 @@ func (r *run) openAllAccounts(ctx context.Context, peers peerGroup) error {
 	return nil
 }
 
-// openAccounts opens this part's accounts, each in its home region. With ReuseAccounts, it reads them there instead.
+// openAccounts opens this part's accounts, each in its home region. With ReuseAccounts, it reads the recorded ones there instead.
 func (r *run) openAccounts(ctx context.Context) error {
-	if r.Part.CollectOnly {
-		return nil
+	r.progress.StartPhase("selecting the recorded accounts", progress.UnknownTotal)
+	recorded, err := r.selectRecordedAccounts(ctx)
+	if r.unrecordedCount = recorded.countOmitted(); err != nil || r.Part.CollectOnly {
+		return err
 	}
 	totalCount, accountCount := r.workload.GetOptions().AccountCount, 0
-	for index := range totalCount {
-		if r.workload.HasAccount(r.part, index) {
-			accountCount++
+	findNext := func(index int) int {
+		for index < totalCount && (r.ReuseAccounts && !recorded.hasAccount(index) || !r.workload.HasAccount(r.part, index)) {
+			index++
 		}
+		return index
+	}
+	for index := findNext(0); index < totalCount; index = findNext(index + 1) {
+		accountCount++
 	}
 	r.progress.StartPhase("opening accounts", int64(accountCount))
-	nextIndex := 0
+	index := -1
 	pipeline := startPipeline(ctx, func() *request {
-		for nextIndex < totalCount && !r.workload.HasAccount(r.part, nextIndex) {
-			nextIndex++
-		}
-		if nextIndex == totalCount {
+		if index = findNext(index + 1); index >= totalCount {
 			return nil
 		}
-		account := r.workload.GetAccount(nextIndex)
+		account := r.workload.GetAccount(index)
 		write := checker.Write{
-			Kind: pb.PaymentKind_opening, ID: account.ID, Account: checker.AccountIndex(nextIndex),
+			Kind: pb.PaymentKind_opening, ID: account.ID, Account: checker.AccountIndex(index),
 			Amount: account.OpeningBalance, Currency: r.Spec.Currency,
 		}
-		item := &request{schedule: workload.Operation{Region: account.Home, Account: nextIndex}, write: write}
+		item := &request{schedule: workload.Operation{Region: account.Home, Account: index}, write: write, isUnrecorded: !recorded.hasAccount(index)}
 		if r.ReuseAccounts {
 			item.schedule.Kind = workload.Read
 		}
-		nextIndex++
 		return item
 	})
 	dispatch := r.newDispatcher(r.cluster)

@@ -168,12 +168,12 @@ func (m *statusMonitor) waitForHistory(ctx context.Context, timeout time.Duratio
 	}
 }
 
-// waitForPayeeTables returns once the nodes' payee tables have stopped growing, or after SettleTimeout. Many shards open
+// waitForPayeeTables returns once the nodes' payee tables have stopped growing, or have not been larger for SettleTimeout. Many shards open
 // accounts faster than each node copies them, and under load the copy would take minutes.
 func (r *run) waitForPayeeTables(ctx context.Context) {
 	monitor := newStatusMonitor(r.cluster.clients, r.clock)
 	r.progress.StartPhase("waiting for the payee tables", int64(r.workload.GetOptions().AccountCount))
-	var previousCount uint64
+	var previousCount, highestCount uint64
 	for deadline := r.Now() + r.SettleTimeout; r.Now() < deadline; {
 		monitor.pollAllNodes(ctx)
 		var entryCount, tableCount uint64
@@ -184,7 +184,9 @@ func (r *run) waitForPayeeTables(ctx context.Context) {
 		if entryCount == previousCount || !sleepFor(ctx, payeeTableInterval) {
 			return
 		}
-		previousCount = entryCount
+		if previousCount = entryCount; entryCount > highestCount {
+			highestCount, deadline = entryCount, r.Now()+r.SettleTimeout
+		}
 		r.progress.UpdatePhase(int64(entryCount/max(tableCount, 1)), nil)
 	}
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -95,10 +96,13 @@ type verification struct {
 	peerMetrics []*loadMetrics
 }
 
+func (o *Options) getBalanceCount() int { return cmp.Or(o.balanceCount, verifiedBalanceCount) }
+
 func (r *run) newVerifyOptions() checker.VerifyOptions {
 	return checker.VerifyOptions{
-		BalanceCount: verifiedBalanceCount, StepTimeout: r.SettleTimeout, Seed: r.Seed,
+		BalanceCount: r.getBalanceCount(), StepTimeout: r.SettleTimeout, Seed: r.Seed,
 		BatchSize: verifiedBatchSize, HistoryCount: verifiedHistoryCount, IsConcurrent: true, HasEarlierHistory: r.ReuseAccounts,
+		UnrecordedAccountCount: r.unrecordedCount,
 	}
 }
 

@@ -159,8 +159,11 @@ func (p *checkPass) prefetchRecords(account AccountIndex) {
 }
 
 func (p *checkPass) checkAccount(account AccountIndex) {
-	p.prefetchRecords(account)
 	reads := p.readsByAccount.get(account)
+	if len(reads)+len(p.writesByAccount.get(account)) == 0 {
+		return
+	}
+	p.prefetchRecords(account)
 	p.timeline.reset(scopeAccount, len(p.writesByAccount.get(account)), len(reads))
 	for _, index := range p.writesByAccount.get(account) {
 		p.addWrite(WriteIndex(index), account)

@@ -54,6 +54,8 @@ type VerifyOptions struct {
 	IsConcurrent bool
 	// HasEarlierHistory states that each recorded opening stands for the entries that its account had before the run.
 	HasEarlierHistory bool
+	// UnrecordedAccountCount further accounts are open. No request of the record may name one.
+	UnrecordedAccountCount int
 }
 
 type verifier struct {
@@ -261,7 +263,7 @@ func (v *verifier) replayRecord() {
 
 // verifyAuditCounts compares the converged audit with the record.
 func (v *verifier) verifyAuditCounts(audit *pb.Audit) {
-	var accountCount, paymentCount uint64
+	accountCount, paymentCount := uint64(v.UnrecordedAccountCount), uint64(0)
 	for index := range v.writes.length {
 		write := v.writes.get(index)
 		if write.outcome != Confirmed {
@@ -293,6 +295,9 @@ func (v *verifier) drawSample() []AccountIndex {
 		account := AccountIndex(draw)
 		if v.SampleCount < len(v.openings) {
 			account = AccountIndex(random.IntN(len(v.openings)))
+			for v.UnrecordedAccountCount > 0 && account > 0 && !v.isOpen(account) {
+				account--
+			}
 			if draw%2 == 0 && v.writes.length > 0 {
 				account = v.writes.get(random.IntN(v.writes.length)).account
 			}

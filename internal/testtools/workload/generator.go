@@ -69,9 +69,9 @@ type Part struct {
 	SpansShards bool
 }
 
-// HasAccount reports whether an account belongs to part, when the accounts are divided like their payments at home.
+// HasAccount reports whether part opens an account, when each region's accounts are divided by index. That needs no ID.
 func (w *Workload) HasAccount(part Part, index int) bool {
-	return part.hasRegion(w, w.GetHome(index)) && part.hasCustomer(w, index)
+	return index%max(part.Count, 1) == part.Index && part.hasRegion(w, w.GetHome(index))
 }
 
 func (p *Part) hasCustomer(w *Workload, index int) bool {
