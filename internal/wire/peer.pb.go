@@ -138,6 +138,8 @@ type Envelope struct {
 	BackfillGrants     []*BackfillGrant `protobuf:"bytes,110,rep,name=backfill_grants,json=backfillGrants,proto3" json:"backfill_grants,omitempty"`
 	PayeeRequests      []*PayeeRequest  `protobuf:"bytes,60,rep,name=payee_requests,json=payeeRequests,proto3" json:"payee_requests,omitempty"`
 	PayeePages         []*PayeePage     `protobuf:"bytes,61,rep,name=payee_pages,json=payeePages,proto3" json:"payee_pages,omitempty"`
+	PayeeQueries       []*PayeeQuery    `protobuf:"bytes,62,rep,name=payee_queries,json=payeeQueries,proto3" json:"payee_queries,omitempty"`
+	PayeeAnswers       []*PayeeAnswer   `protobuf:"bytes,63,rep,name=payee_answers,json=payeeAnswers,proto3" json:"payee_answers,omitempty"`
 	// The highest cluster version that the sender has seen. Nothing in the envelope is newer.
 	ClusterVersion uint32 `protobuf:"varint,25,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Absent unless the sender or the receiver is of the release of cluster version 5, and has used a proxy.
@@ -513,6 +515,20 @@ func (x *Envelope) GetPayeeRequests() []*PayeeRequest {
 func (x *Envelope) GetPayeePages() []*PayeePage {
 	if x != nil {
 		return x.PayeePages
+	}
+	return nil
+}
+
+func (x *Envelope) GetPayeeQueries() []*PayeeQuery {
+	if x != nil {
+		return x.PayeeQueries
+	}
+	return nil
+}
+
+func (x *Envelope) GetPayeeAnswers() []*PayeeAnswer {
+	if x != nil {
+		return x.PayeeAnswers
 	}
 	return nil
 }
@@ -4361,7 +4377,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x95\x19\n" +
+	"\x18internal/wire/peer.proto\x12\rescrowdb.wire\x1a\x17internal/wire/hub.proto\x1a\x19internal/wire/payee.proto\x1a\x1einternal/wire/recreation.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/state.proto\"\x96\x1a\n" +
 	"\bEnvelope\x12/\n" +
 	"\x04disk\x18\x01 \x01(\v2\x1b.escrowdb.wire.DiskPositionR\x04disk\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x10R\bwallTime\x122\n" +
@@ -4416,7 +4432,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0fbackfill_grants\x18n \x03(\v2\x1c.escrowdb.wire.BackfillGrantR\x0ebackfillGrants\x12B\n" +
 	"\x0epayee_requests\x18< \x03(\v2\x1b.escrowdb.wire.PayeeRequestR\rpayeeRequests\x129\n" +
 	"\vpayee_pages\x18= \x03(\v2\x18.escrowdb.wire.PayeePageR\n" +
-	"payeePages\x12'\n" +
+	"payeePages\x12>\n" +
+	"\rpayee_queries\x18> \x03(\v2\x19.escrowdb.wire.PayeeQueryR\fpayeeQueries\x12?\n" +
+	"\rpayee_answers\x18? \x03(\v2\x1a.escrowdb.wire.PayeeAnswerR\fpayeeAnswers\x12'\n" +
 	"\x0fcluster_version\x18\x19 \x01(\rR\x0eclusterVersion\x12=\n" +
 	"\froute_status\x18\x1c \x01(\v2\x1a.escrowdb.wire.RouteStatusR\vrouteStatus\x12K\n" +
 	"\x11proxied_envelopes\x18\x1b \x03(\v2\x1e.escrowdb.wire.ProxiedEnvelopeR\x10proxiedEnvelopes\x12:\n" +
@@ -4845,14 +4863,16 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*NodeReport)(nil),            // 53: escrowdb.wire.NodeReport
 	(*PayeeRequest)(nil),          // 54: escrowdb.wire.PayeeRequest
 	(*PayeePage)(nil),             // 55: escrowdb.wire.PayeePage
-	(*RaftEntry)(nil),             // 56: escrowdb.wire.RaftEntry
-	(*RaftSnapshot)(nil),          // 57: escrowdb.wire.RaftSnapshot
-	(*SegmentObjects)(nil),        // 58: escrowdb.wire.SegmentObjects
-	(*Request)(nil),               // 59: escrowdb.wire.Request
-	(*Response)(nil),              // 60: escrowdb.wire.Response
-	(*Cursor)(nil),                // 61: escrowdb.wire.Cursor
-	(*Cut)(nil),                   // 62: escrowdb.wire.Cut
-	(*WitnessRecord)(nil),         // 63: escrowdb.wire.WitnessRecord
+	(*PayeeQuery)(nil),            // 56: escrowdb.wire.PayeeQuery
+	(*PayeeAnswer)(nil),           // 57: escrowdb.wire.PayeeAnswer
+	(*RaftEntry)(nil),             // 58: escrowdb.wire.RaftEntry
+	(*RaftSnapshot)(nil),          // 59: escrowdb.wire.RaftSnapshot
+	(*SegmentObjects)(nil),        // 60: escrowdb.wire.SegmentObjects
+	(*Request)(nil),               // 61: escrowdb.wire.Request
+	(*Response)(nil),              // 62: escrowdb.wire.Response
+	(*Cursor)(nil),                // 63: escrowdb.wire.Cursor
+	(*Cut)(nil),                   // 64: escrowdb.wire.Cut
+	(*WitnessRecord)(nil),         // 65: escrowdb.wire.WitnessRecord
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	46, // 0: escrowdb.wire.Envelope.disk:type_name -> escrowdb.wire.DiskPosition
@@ -4891,60 +4911,62 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	37, // 33: escrowdb.wire.Envelope.backfill_grants:type_name -> escrowdb.wire.BackfillGrant
 	54, // 34: escrowdb.wire.Envelope.payee_requests:type_name -> escrowdb.wire.PayeeRequest
 	55, // 35: escrowdb.wire.Envelope.payee_pages:type_name -> escrowdb.wire.PayeePage
-	6,  // 36: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
-	5,  // 37: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
-	4,  // 38: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
-	56, // 39: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
-	57, // 40: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
-	12, // 41: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
-	11, // 42: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
-	58, // 43: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
-	17, // 44: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
-	58, // 45: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
-	16, // 46: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
-	15, // 47: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
-	0,  // 48: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
-	59, // 49: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
-	20, // 50: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
-	60, // 51: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
-	20, // 52: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
-	61, // 53: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
-	61, // 54: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
-	62, // 55: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
-	28, // 56: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
-	45, // 57: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
-	62, // 58: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
-	62, // 59: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
-	35, // 60: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
-	38, // 61: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
-	39, // 62: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
-	40, // 63: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
-	19, // 64: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
-	21, // 65: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
-	33, // 66: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
-	34, // 67: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
-	32, // 68: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
-	32, // 69: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
-	31, // 70: escrowdb.wire.RegionMessage.account_checks:type_name -> escrowdb.wire.AccountCheck
-	31, // 71: escrowdb.wire.RegionMessage.account_answers:type_name -> escrowdb.wire.AccountCheck
-	38, // 72: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
-	61, // 73: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
-	36, // 74: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
-	44, // 75: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
-	61, // 76: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
-	61, // 77: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
-	61, // 78: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
-	61, // 79: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
-	36, // 80: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
-	61, // 81: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
-	46, // 82: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
-	63, // 83: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
-	63, // 84: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	56, // 36: escrowdb.wire.Envelope.payee_queries:type_name -> escrowdb.wire.PayeeQuery
+	57, // 37: escrowdb.wire.Envelope.payee_answers:type_name -> escrowdb.wire.PayeeAnswer
+	6,  // 38: escrowdb.wire.Envelope.route_status:type_name -> escrowdb.wire.RouteStatus
+	5,  // 39: escrowdb.wire.Envelope.proxied_envelopes:type_name -> escrowdb.wire.ProxiedEnvelope
+	4,  // 40: escrowdb.wire.Envelope.relay_frame:type_name -> escrowdb.wire.RelayFrame
+	58, // 41: escrowdb.wire.RaftMessage.entries:type_name -> escrowdb.wire.RaftEntry
+	59, // 42: escrowdb.wire.RaftMessage.snapshot:type_name -> escrowdb.wire.RaftSnapshot
+	12, // 43: escrowdb.wire.RaftMessage.follower_report:type_name -> escrowdb.wire.FollowerReport
+	11, // 44: escrowdb.wire.RaftMessage.log_end_report:type_name -> escrowdb.wire.LogEndReport
+	60, // 45: escrowdb.wire.SegmentUpload.objects:type_name -> escrowdb.wire.SegmentObjects
+	17, // 46: escrowdb.wire.SegmentUpload.chunk:type_name -> escrowdb.wire.StreamChunk
+	60, // 47: escrowdb.wire.SegmentUpload.checked:type_name -> escrowdb.wire.SegmentObjects
+	16, // 48: escrowdb.wire.SegmentUpload.filter_chunk:type_name -> escrowdb.wire.FilterChunk
+	15, // 49: escrowdb.wire.SegmentUpload.mirror_chunk:type_name -> escrowdb.wire.MirrorChunk
+	0,  // 50: escrowdb.wire.MirrorChunk.action:type_name -> escrowdb.wire.MirrorChunk.Action
+	61, // 51: escrowdb.wire.Call.request:type_name -> escrowdb.wire.Request
+	20, // 52: escrowdb.wire.Call.times:type_name -> escrowdb.wire.CallTimes
+	62, // 53: escrowdb.wire.Reply.response:type_name -> escrowdb.wire.Response
+	20, // 54: escrowdb.wire.Reply.times:type_name -> escrowdb.wire.CallTimes
+	63, // 55: escrowdb.wire.CreditBatch.start:type_name -> escrowdb.wire.Cursor
+	63, // 56: escrowdb.wire.CreditAck.cursor:type_name -> escrowdb.wire.Cursor
+	64, // 57: escrowdb.wire.ShardReport.markers:type_name -> escrowdb.wire.Cut
+	28, // 58: escrowdb.wire.ShardReport.staged_net_changes:type_name -> escrowdb.wire.StagedNetChangeReport
+	45, // 59: escrowdb.wire.ShardReport.split_readiness:type_name -> escrowdb.wire.SplitReadiness
+	64, // 60: escrowdb.wire.StagedNetChangeReport.marker:type_name -> escrowdb.wire.Cut
+	64, // 61: escrowdb.wire.CutBatch.cuts:type_name -> escrowdb.wire.Cut
+	35, // 62: escrowdb.wire.RegionMessage.status:type_name -> escrowdb.wire.LinkStatus
+	38, // 63: escrowdb.wire.RegionMessage.batches:type_name -> escrowdb.wire.StreamBatch
+	39, // 64: escrowdb.wire.RegionMessage.barrier_answer:type_name -> escrowdb.wire.BarrierAnswer
+	40, // 65: escrowdb.wire.RegionMessage.borrow_requests:type_name -> escrowdb.wire.BorrowRequest
+	19, // 66: escrowdb.wire.RegionMessage.calls:type_name -> escrowdb.wire.Call
+	21, // 67: escrowdb.wire.RegionMessage.replies:type_name -> escrowdb.wire.Reply
+	33, // 68: escrowdb.wire.RegionMessage.balance_queries:type_name -> escrowdb.wire.BalanceQuery
+	34, // 69: escrowdb.wire.RegionMessage.balance_answers:type_name -> escrowdb.wire.BalanceAnswer
+	32, // 70: escrowdb.wire.RegionMessage.expiry_queries:type_name -> escrowdb.wire.ExpiryQuery
+	32, // 71: escrowdb.wire.RegionMessage.expiry_answers:type_name -> escrowdb.wire.ExpiryQuery
+	31, // 72: escrowdb.wire.RegionMessage.account_checks:type_name -> escrowdb.wire.AccountCheck
+	31, // 73: escrowdb.wire.RegionMessage.account_answers:type_name -> escrowdb.wire.AccountCheck
+	38, // 74: escrowdb.wire.LinkStatus.gaps:type_name -> escrowdb.wire.StreamBatch
+	63, // 75: escrowdb.wire.LinkStatus.cursors:type_name -> escrowdb.wire.Cursor
+	36, // 76: escrowdb.wire.LinkStatus.catch_ups:type_name -> escrowdb.wire.CatchUpStatus
+	44, // 77: escrowdb.wire.LinkStatus.coverage:type_name -> escrowdb.wire.Coverage
+	63, // 78: escrowdb.wire.CatchUpStatus.tail:type_name -> escrowdb.wire.Cursor
+	63, // 79: escrowdb.wire.CatchUpStatus.missing_start:type_name -> escrowdb.wire.Cursor
+	63, // 80: escrowdb.wire.CatchUpStatus.missing_end:type_name -> escrowdb.wire.Cursor
+	63, // 81: escrowdb.wire.CatchUpStatus.net_change_cursor:type_name -> escrowdb.wire.Cursor
+	36, // 82: escrowdb.wire.BackfillGrant.status:type_name -> escrowdb.wire.CatchUpStatus
+	63, // 83: escrowdb.wire.StreamBatch.start:type_name -> escrowdb.wire.Cursor
+	46, // 84: escrowdb.wire.WitnessAnswer.record:type_name -> escrowdb.wire.DiskPosition
+	65, // 85: escrowdb.wire.WitnessAnswer.region_records:type_name -> escrowdb.wire.WitnessRecord
+	65, // 86: escrowdb.wire.RollbackNotice.region_records:type_name -> escrowdb.wire.WitnessRecord
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
