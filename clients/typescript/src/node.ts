@@ -1,0 +1,274 @@
+import { isIP } from "node:net";
+import { create } from "@bufbuild/protobuf";
+import { status, type ClientDuplexStream, type StatusObject } from "@grpc/grpc-js";
+import { AttemptError, drawBackoff } from "./attempt-error.js";
+import { Channel, type ChannelSettings, type UnaryRequest, type UnaryResponse } from "./channel.js";
+import { getHost, type NodeEndpoint } from "./endpoints.js";
+import { ResultBatchSchema, type ResultBatch } from "./generated/escrowdb/v1/ledger_pb.js";
+import { MAX_REQUEST_TIMEOUT_MS, OperationQueue, RESULT_GRACE_MS, type Attempt } from "./operation-queue.js";
+import type { Settings } from "./options.js";
+
+const TICK_MS = 20;
+/** How long a new stream counts as working before its first answer. A shorter time would add handshakes to a gateway's queue of them. */
+const CONNECT_GRACE_MS = 1000;
+/** How long a connection may give no answer, at its start or past the silence timeout, before it is replaced. */
+const CONNECT_TIMEOUT_MS = 3000;
+/** A resolver asks up to three name servers twice, and waits 5 s for each. */
+const LOOKUP_TIMEOUT_MS = 30_000;
+const MAX_RECONNECT_DELAY_MS = 1000;
+/** The first round trip includes the handshake, and any may include a stall. */
+const MAX_ROUND_TRIP_MS = 500;
+const MAX_BATCH_INTERVAL_MS = 20;
+
+/** What a node needs of its region. */
+export interface NodeOwner extends ChannelSettings {
+  readonly settings: Settings;
+  /** Runs after each change of `isUsable`, `isResponsive` or `isConnecting`. */
+  handleNodeChange(node: Node): void;
+  /** Runs when the `settingsDigest` of the node's messages changes. */
+  handleNewSettings(node: Node): void;
+  canMoveWork(): boolean;
+}
+
+interface UnaryAttempt {
+  readonly dueTime: number;
+  hasResponseBegun: boolean;
+  readonly fail: (failure: AttemptError) => void;
+}
+
+/**
+ * The client's state for one server process: its Execute stream, its pending attempts and its silence.
+ *
+ * A slow operation looks like a lost machine, so a node that sends nothing gets an empty batch, which a running one answers at once.
+ * Silence is counted in ticks, so that a stall of this process does not make every node seem silent.
+ */
+export class Node {
+  /** The node's last message. */
+  advice: ResultBatch = create(ResultBatchSchema);
+  /** Why the node takes no calls, or undefined. */
+  failure: AttemptError | undefined;
+  /** The time in which the last probe was answered, and the shortest such time on this stream. */
+  lastRoundTripMs = 0;
+  #minRoundTripMs: number | undefined;
+
+  readonly #notConnected: AttemptError;
+  readonly #silent: AttemptError;
+  readonly #timedOut: AttemptError;
+  readonly #operations: OperationQueue;
+  readonly #unaryAttempts = new Set<UnaryAttempt>();
+  #connection: { channel: Channel; stream: ClientDuplexStream<Uint8Array, ResultBatch> } | undefined;
+  #isSelected = false;
+  #failureCount = 0;
+  #silenceMs = 0;
+  /** When the unanswered probe was sent. */
+  #probeTime: number | undefined;
+  #nextSendTime = 0;
+  #isSendScheduled = false;
+  #ticker: NodeJS.Timeout | undefined;
+  #reconnectTimer: NodeJS.Timeout | undefined;
+
+  constructor(
+    readonly endpoint: NodeEndpoint,
+    private readonly owner: NodeOwner,
+  ) {
+    this.failure = this.#notConnected = new AttemptError(endpoint.name, status.UNAVAILABLE, "not connected yet");
+    this.#silent = new AttemptError(endpoint.name, status.UNAVAILABLE, "no answer to a probe");
+    this.#timedOut = new AttemptError(endpoint.name, status.DEADLINE_EXCEEDED, "no result within the attempt timeout");
+    this.#operations = new OperationQueue(owner.settings.attemptTimeoutMs);
+  }
+
+  get isResponsive(): boolean {
+    return this.failure === undefined;
+  }
+
+  get isUsable(): boolean {
+    return this.isResponsive && !this.advice.notServing;
+  }
+
+  get isConnecting(): boolean {
+    return this.failure === this.#notConnected;
+  }
+
+  get isSilent(): boolean {
+    return this.failure === this.#silent;
+  }
+
+  get serialNumber(): string {
+    return this.#connection?.channel.serialNumber ?? "";
+  }
+
+  /** Opens the stream, or closes it once the node's work has ended. */
+  setSelected(isSelected: boolean): void {
+    this.#isSelected = isSelected;
+    if (isSelected && !this.#connection && !this.#reconnectTimer) {
+      this.#connect();
+    } else if (!isSelected && this.#isIdle() && (this.#connection ?? this.#reconnectTimer)) {
+      this.close(this.#notConnected);
+    }
+  }
+
+  /** Fails all attempts, and stops every timer. */
+  close(failure: AttemptError): void {
+    const connection = this.#connection;
+    clearInterval(this.#ticker);
+    clearTimeout(this.#reconnectTimer);
+    this.#connection = this.#ticker = this.#reconnectTimer = this.#probeTime = this.#minRoundTripMs = undefined;
+    this.failure = failure;
+    this.#failWork(failure);
+    connection?.stream.cancel();
+    connection?.channel.close();
+  }
+
+  /** Replaces the connection after a back-off. */
+  resetConnection(failure: AttemptError): void {
+    this.close(failure);
+    this.#reconnectTimer = setTimeout(
+      () => {
+        this.#reconnectTimer = undefined;
+        this.setSelected(this.#isSelected);
+      },
+      drawBackoff(++this.#failureCount, MAX_RECONNECT_DELAY_MS),
+    );
+    this.owner.handleNodeChange(this);
+  }
+
+  /** Needs a responsive node. Returns the function that cancels the attempt. */
+  startOperation(attempt: Attempt): () => void {
+    const cancel = this.#operations.addAttempt(attempt);
+    this.#scheduleSend();
+    this.#startTicker();
+    return cancel;
+  }
+
+  /** Needs a responsive node, which works on the request for at most `timeoutMs`. Returns the function that cancels the attempt. */
+  startUnaryCall(request: UnaryRequest, timeoutMs: number, done: (outcome: UnaryResponse | AttemptError) => void): () => void {
+    const requestTimeoutMs = Math.max(1, Math.floor(Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS)));
+    const finish = (outcome: UnaryResponse | AttemptError): void => {
+      if (this.#unaryAttempts.delete(attempt)) done(outcome);
+    };
+    const attempt: UnaryAttempt = {
+      dueTime: performance.now() + requestTimeoutMs + RESULT_GRACE_MS,
+      hasResponseBegun: false,
+      fail: (failure) => {
+        finish(failure);
+        cancel?.();
+      },
+    };
+    this.#unaryAttempts.add(attempt);
+    const headers = { ...request.headers, "request-timeout": `${requestTimeoutMs}ms` };
+    const cancel = this.#connection?.channel.startUnaryCall({ ...request, headers }, () => (attempt.hasResponseBegun = true), finish);
+    this.#startTicker();
+    return () => attempt.fail(this.#timedOut);
+  }
+
+  sendProbe(): void {
+    if (this.#connection && this.#probeTime === undefined) {
+      this.#probeTime = performance.now();
+      this.#connection.stream.write(new Uint8Array());
+      this.#startTicker();
+    }
+  }
+
+  #isIdle(): boolean {
+    return this.#operations.isEmpty && this.#unaryAttempts.size === 0;
+  }
+
+  #connect(): void {
+    const channel = new Channel(this.endpoint.name, this.endpoint.grpc, this.owner);
+    const connection = (this.#connection = { channel, stream: channel.openStream() });
+    connection.stream
+      .on("data", (batch: ResultBatch) => {
+        if (this.#connection === connection) this.#handleBatch(batch);
+      })
+      .on("error", () => undefined) // The status has the same content.
+      .on("status", (result: StatusObject) => {
+        // The results that precede the status are still to be emitted.
+        setImmediate(() => {
+          if (this.#connection === connection) this.resetConnection(AttemptError.fromStatus(this.endpoint.name, result));
+        });
+      });
+    this.#silenceMs = 0;
+    this.sendProbe();
+  }
+
+  #handleBatch(batch: ResultBatch): void {
+    const previous = this.advice;
+    const hasChanged = !this.isResponsive || batch.notServing !== previous.notServing;
+    [this.advice, this.failure, this.#silenceMs, this.#failureCount] = [batch, undefined, 0, 0];
+    if (batch.results.length === 0 && this.#probeTime !== undefined) {
+      this.lastRoundTripMs = performance.now() - this.#probeTime;
+      this.#minRoundTripMs = Math.min(this.#minRoundTripMs ?? MAX_ROUND_TRIP_MS, this.lastRoundTripMs);
+      this.#probeTime = undefined;
+    }
+    for (const result of batch.results) {
+      const error = result.response.case === "error" ? result.response.value : undefined;
+      this.#operations.completeAttempt(Number(result.tag), error ? AttemptError.fromOperationError(this.endpoint.name, error) : result);
+    }
+    this.#scheduleSend();
+    if (hasChanged) this.owner.handleNodeChange(this);
+    if (previous.settingsDigest !== 0 && batch.settingsDigest !== previous.settingsDigest) this.owner.handleNewSettings(this);
+  }
+
+  /** Waits for the end of this turn of the event loop, so that its calls share a message, and for the pace that the node asks for. */
+  #scheduleSend(): void {
+    if (this.#isSendScheduled || !this.#operations.hasUnsent) return;
+    this.#isSendScheduled = true;
+    const delayMs = this.#nextSendTime - performance.now();
+    if (delayMs > 0) setTimeout(this.#sendOperations, delayMs);
+    else setImmediate(this.#sendOperations);
+  }
+
+  readonly #sendOperations = (): void => {
+    const now = performance.now();
+    this.#isSendScheduled = false;
+    for (let batch; (batch = this.#operations.takeBatch(now)); ) {
+      this.#connection?.stream.write(batch);
+      this.#nextSendTime = now + Math.min(this.advice.batchIntervalUs / 1000, MAX_BATCH_INTERVAL_MS);
+    }
+  };
+
+  #startTicker(): void {
+    this.#ticker ??= setInterval(() => this.#handleTick(), TICK_MS);
+  }
+
+  #handleTick(): void {
+    const now = performance.now();
+    this.#operations.failOverdue(now, this.#timedOut);
+    this.#scheduleSend();
+    let isReceiving = false;
+    for (const attempt of this.#unaryAttempts) {
+      if (attempt.hasResponseBegun) isReceiving = true;
+      else if (attempt.dueTime <= now) attempt.fail(this.#timedOut);
+    }
+    if (!this.#isIdle() || this.#probeTime !== undefined) {
+      this.#checkSilence(isReceiving);
+      return;
+    }
+    clearInterval(this.#ticker);
+    [this.#ticker, this.#silenceMs] = [undefined, 0];
+    this.setSelected(this.#isSelected);
+  }
+
+  /** While `isReceiving` a unary response, the answer to a probe can queue behind it, so the node has as long as a new connection. */
+  #checkSilence(isReceiving: boolean): void {
+    this.#silenceMs += TICK_MS;
+    const { silenceTimeoutMs } = this.owner.settings;
+    const isNew = this.#minRoundTripMs === undefined;
+    const timeoutMs = isNew ? CONNECT_GRACE_MS : silenceTimeoutMs + 2 * (this.#minRoundTripMs ?? 0);
+    const needsLookup = isNew && isIP(getHost(this.endpoint.grpc) ?? "") === 0;
+    if (this.#silenceMs >= timeoutMs + CONNECT_TIMEOUT_MS + (needsLookup ? LOOKUP_TIMEOUT_MS : 0)) {
+      this.resetConnection(this.#silent);
+    } else if (this.#silenceMs < timeoutMs || isReceiving) {
+      if (this.#silenceMs >= silenceTimeoutMs / 2) this.sendProbe();
+    } else if (this.isResponsive || this.isConnecting) {
+      this.failure = this.#silent;
+      this.owner.handleNodeChange(this);
+    }
+    if (this.isSilent && this.owner.canMoveWork()) this.#failWork(this.#silent);
+  }
+
+  #failWork(failure: AttemptError): void {
+    this.#operations.failAll(failure);
+    for (const attempt of this.#unaryAttempts) attempt.fail(failure);
+  }
+}

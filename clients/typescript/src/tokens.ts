@@ -1,0 +1,111 @@
+import { InvalidRequestError } from "./errors.js";
+
+const ELEMENT_PATTERN = /^(v2\.c[0-9a-f]{8}\.r\d+(?:\.h\d+)?(?:\.e\d+)?)(\.n\d+\.s\d+(?:\.p(?:\d+|all))?)?\.t([0-9a-f]{16})(?:\.a[0-9a-f]{16})?$/;
+const FORMAT_1_PATTERN = /^[\w-]+$/;
+/** The limits on the elements that name a shard: in a token for the application, and in a client's own. A request may have 128. */
+const COMPACT_SHARD_ELEMENT_COUNT = 8;
+const MAX_SHARD_ELEMENT_COUNT = 64;
+
+/** One element of a consistency token (docs/consistency.md). One of format 1 is its own key and origin, so it is never merged. */
+interface Element {
+  readonly text: string;
+  /** The cluster, region, history and restore. */
+  readonly origin: string;
+  /** The origin and the shards. */
+  readonly key: string;
+  readonly timestamp: string;
+}
+
+function parseToken(token: string): Element[] {
+  if (typeof token !== "string") throw new InvalidRequestError(`consistency token has the type ${typeof token}, expected a string`);
+  return token
+    .split(/[~,]/)
+    .map((text) => text.trim())
+    .filter((text) => text !== "")
+    .map((text) => {
+      const [, origin, shards = "", timestamp = ""] = ELEMENT_PATTERN.exec(text) ?? [];
+      if (origin !== undefined) return { text, origin, key: origin + shards, timestamp };
+      if (FORMAT_1_PATTERN.test(text)) return { text, origin: text, key: text, timestamp };
+      throw new InvalidRequestError(`consistency token has the malformed element ${JSON.stringify(text.slice(0, 200))}`);
+    });
+}
+
+function widenToRegion(element: Element): Element {
+  const { origin, timestamp } = element;
+  return timestamp === "" ? element : { text: `${origin}.t${timestamp}`, origin, key: origin, timestamp };
+}
+
+/** The merge of consistency tokens. */
+export class TokenSet {
+  readonly #regionElements = new Map<string, Element>();
+  readonly #shardElements = new Map<string, Element>();
+  /** Covers everything, with one element for each origin. */
+  readonly #summary = new Map<string, Element>();
+
+  constructor(private readonly maxShardElementCount = MAX_SHARD_ELEMENT_COUNT) {}
+
+  addToken(token: string): void {
+    for (const element of parseToken(token)) this.#addElement(element);
+  }
+
+  /** Removes the origins that a node has rejected, and adds what `replacement` has instead. */
+  replaceRejected(rejected: string, replacement: string): void {
+    const origins = new Set(parseToken(rejected).map((element) => element.origin));
+    for (const elements of [this.#regionElements, this.#shardElements, this.#summary]) {
+      for (const element of elements.values()) {
+        if (origins.has(element.origin)) elements.delete(element.key);
+      }
+    }
+    // The other elements of the replacement are this set's own, but may be widened.
+    for (const element of parseToken(replacement)) {
+      if (!covers(this.#summary, element)) this.#addElement(element);
+    }
+  }
+
+  /** Returns the token with its shards, for which a session read waits less. */
+  formatAll(): string {
+    return formatElements([...this.#regionElements.values(), ...this.#shardElements.values()]);
+  }
+
+  /** Returns the shortest token that covers everything, for a linearizable read. */
+  formatSummary(): string {
+    return formatElements([...this.#summary.values()]);
+  }
+
+  #addElement(element: Element): void {
+    if (covers(this.#regionElements, element)) return;
+    raiseElement(this.#summary, widenToRegion(element));
+    if (element.key === element.origin) {
+      raiseElement(this.#regionElements, element);
+      for (const other of this.#shardElements.values()) {
+        if (covers(this.#regionElements, other)) this.#shardElements.delete(other.key);
+      }
+      return;
+    }
+    raiseElement(this.#shardElements, element);
+    if (this.#shardElements.size > this.maxShardElementCount) {
+      const oldest = [...this.#shardElements.values()].reduce((first, second) => (second.timestamp < first.timestamp ? second : first));
+      this.#addElement(widenToRegion(oldest));
+    }
+  }
+}
+
+function covers(regionElements: Map<string, Element>, element: Element): boolean {
+  const known = regionElements.get(element.origin);
+  return known !== undefined && known.timestamp >= element.timestamp;
+}
+
+function raiseElement(elements: Map<string, Element>, element: Element): void {
+  if (element.text > (elements.get(element.key)?.text ?? "")) elements.set(element.key, element);
+}
+
+function formatElements(elements: Element[]): string {
+  return elements.map((element) => element.text).join("~");
+}
+
+/** Returns a short consistency token that covers the writes of all of `tokens`. */
+export function mergeTokens(...tokens: string[]): string {
+  const merged = new TokenSet(COMPACT_SHARD_ELEMENT_COUNT);
+  for (const token of tokens) merged.addToken(token);
+  return merged.formatAll();
+}
