@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [external, faultsuite, plantedbugs]
+  build-tags: [conformance, external, faultsuite, plantedbugs]
   allow-parallel-runners: true
 
 linters:

@@ -18,6 +18,8 @@ const LOOKUP_TIMEOUT_MS = 30_000;
 const MAX_RECONNECT_DELAY_MS = 1000;
 /** The first round trip includes the handshake, and any may include a stall. */
 const MAX_ROUND_TRIP_MS = 500;
+/** A gateway sends nothing unasked, so one that is not serving gets a probe this often. */
+const RECOVERY_PROBE_INTERVAL_MS = 500;
 const MAX_BATCH_INTERVAL_MS = 20;
 
 /** What a node needs of its region. */
@@ -66,6 +68,7 @@ export class Node {
   #isSendScheduled = false;
   #ticker: NodeJS.Timeout | undefined;
   #reconnectTimer: NodeJS.Timeout | undefined;
+  #recoveryProbeTimer: NodeJS.Timeout | undefined;
 
   constructor(
     readonly endpoint: NodeEndpoint,
@@ -112,6 +115,7 @@ export class Node {
     const connection = this.#connection;
     clearInterval(this.#ticker);
     clearTimeout(this.#reconnectTimer);
+    clearTimeout(this.#recoveryProbeTimer);
     this.#connection = this.#ticker = this.#reconnectTimer = this.#probeTime = this.#minRoundTripMs = undefined;
     this.failure = failure;
     this.#failWork(failure);
@@ -205,6 +209,8 @@ export class Node {
       this.#operations.completeAttempt(Number(result.tag), error ? AttemptError.fromOperationError(this.endpoint.name, error) : result);
     }
     this.#scheduleSend();
+    clearTimeout(this.#recoveryProbeTimer);
+    if (batch.notServing) this.#recoveryProbeTimer = setTimeout(() => this.sendProbe(), RECOVERY_PROBE_INTERVAL_MS);
     if (hasChanged) this.owner.handleNodeChange(this);
     if (previous.settingsDigest !== 0 && batch.settingsDigest !== previous.settingsDigest) this.owner.handleNewSettings(this);
   }

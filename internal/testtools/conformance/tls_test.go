@@ -1,0 +1,80 @@
+//go:build conformance
+
+package conformance
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/credentials"
+)
+
+// testTLS reaches a node through a TLS proxy, since a dev cluster's API is plaintext.
+func (a *apiTest) testTLS(t *testing.T) {
+	read := &pb.GetAccountRequest{Id: a.openAccount(t, "tls", 1)}
+	authority, certificate := issueCertificate(t, "127.0.0.1")
+	otherAuthority, otherHostCertificate := issueCertificate(t, "other.example")
+	for name, test := range map[string]struct {
+		authority    string
+		certificate  tls.Certificate
+		revoked      []string
+		expectedKind string
+	}{
+		"trusted":         {authority, certificate, nil, ""},
+		"other authority": {otherAuthority, certificate, nil, "unavailable"},
+		"other host":      {otherAuthority, otherHostCertificate, nil, "unavailable"},
+		"revoked":         {authority, certificate, []string{credentials.FormatSerialNumber(certificate.Leaf)}, "unavailable"},
+	} {
+		address := startTLSProxy(t, test.certificate, a.endpoints.Regions["us"].Nodes[0].GRPC)
+		remote := a.us.driver.openClient(t, Command{Endpoints: a.saveEndpoints(t, func(endpoints *client.Endpoints) {
+			endpoints.CACertificate, endpoints.RevokedCertificates = test.authority, test.revoked
+			endpoints.Regions = map[string]client.RegionEndpoints{"us": {Nodes: []client.NodeEndpoint{{Name: "proxy", GRPC: address, HTTP: "https://" + address}}}}
+		})})
+		if test.expectedKind != "" {
+			remote = remote.withTimeout(time.Second)
+		}
+		reply := remote.sendRequest("call", "GetAccount", read)
+		require.Equal(t, test.expectedKind, reply.Error.GetKind(), "%s: %+v", name, reply.Error)
+		remote.closeClient(t)
+	}
+}
+
+func issueCertificate(t *testing.T, host string) (authority string, certificate tls.Certificate) {
+	directory, address := t.TempDir(), net.JoinHostPort(host, "1")
+	require.NoError(t, credentials.Generate(directory, &config.Cluster{ID: "proxy"}))
+	path, err := credentials.Issue(directory, &config.Node{Name: "proxy", PeerAddress: address, HTTPAddress: address, GRPCAddress: address})
+	require.NoError(t, err)
+	certificate, err = tls.LoadX509KeyPair(path, path)
+	require.NoError(t, err)
+	authorityPEM, err := credentials.ReadCACertificate(filepath.Dir(path))
+	require.NoError(t, err)
+	return string(authorityPEM), certificate
+}
+
+func startTLSProxy(t *testing.T, certificate tls.Certificate, target string) (address string) {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	copyAndClose := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source) // The client sees any failure as the end of its connection.
+		_, _ = destination.Close(), source.Close()
+	}
+	go func() {
+		for incoming, err := listener.Accept(); err == nil; incoming, err = listener.Accept() {
+			if outgoing, err := net.Dial("tcp", target); err == nil {
+				go copyAndClose(outgoing, incoming)
+				go copyAndClose(incoming, outgoing)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
