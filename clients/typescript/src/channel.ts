@@ -1,8 +1,9 @@
+import { isIP } from "node:net";
 import { checkServerIdentity } from "node:tls";
 import { fromBinary, type DescMethod, type Message } from "@bufbuild/protobuf";
 import { Client as GrpcClient, credentials, Metadata, status, type ClientDuplexStream, type StatusObject } from "@grpc/grpc-js";
 import { AttemptError } from "./attempt-error.js";
-import { usesTls, type Endpoints } from "./endpoints.js";
+import { getHost, usesTls, type Endpoints } from "./endpoints.js";
 import { Ledger, ResultBatchSchema, type ResultBatch } from "./generated/escrowdb/v1/ledger_pb.js";
 
 const CHANNEL_OPTIONS = {
@@ -53,10 +54,11 @@ export class Channel {
     address: string,
     private readonly settings: ChannelSettings,
   ) {
+    const host = getHost(address) ?? "";
     const authority = settings.endpoints.ca_certificate;
     const channelCredentials = usesTls(settings.endpoints, address)
       ? credentials.createSsl(authority ? Buffer.from(authority) : null, null, null, {
-          checkServerIdentity: (host, certificate) => {
+          checkServerIdentity: (_, certificate) => {
             this.serialNumber = certificate.serialNumber.toLowerCase().padStart(40, "0");
             return settings.revokedSerialNumbers.has(this.serialNumber)
               ? new Error(`certificate ${this.serialNumber} is revoked`)
@@ -64,7 +66,9 @@ export class Channel {
           },
         })
       : credentials.createInsecure();
-    this.#client = new GrpcClient(`dns:${address}`, channelCredentials, CHANNEL_OPTIONS);
+    // grpc-js would send an IP address as the TLS server name, which Node.js deprecates. The certificate is still checked against host.
+    const nameOptions = isIP(host) === 0 ? {} : { "grpc.ssl_target_name_override": "escrowdb", "grpc.default_authority": address };
+    this.#client = new GrpcClient(`dns:${address}`, channelCredentials, { ...CHANNEL_OPTIONS, ...nameOptions });
   }
 
   openStream(): ClientDuplexStream<Uint8Array, ResultBatch> {

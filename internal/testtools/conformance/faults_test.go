@@ -14,6 +14,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/ids"
 )
 
 const (
@@ -95,11 +96,16 @@ func (f *faultTest) requireExactlyOnce(t *testing.T, step string) {
 func (f *faultTest) testNodeFaults(t *testing.T) {
 	for _, fault := range []struct {
 		action, undo string
-		nodes        []string
+		// nodes is nil for the leader of a shard.
+		nodes []string
 	}{
 		{"pause", "resume", gateways[:1]}, {"pause", "resume", gateways[1:]}, {"kill", "start", gateways},
-		{"pause", "resume", replicas[:1]}, {"kill", "start", replicas[1:2]},
+		{"pause", "resume", nil}, {"kill", "start", nil},
 	} {
+		if fault.nodes == nil {
+			leaders := f.references["us"].GetStatus(t.Context())[0].Status.GetShardLeaders()
+			fault.nodes = leaders[ids.GetShard(f.traffic[languages[0]].payee, len(leaders)):][:1]
+		}
 		payments := f.runPayments(client.DefaultTimeout, func() {
 			time.Sleep(300 * time.Millisecond)
 			f.applyToNodes(t, fault.action, fault.nodes...)
@@ -113,7 +119,7 @@ func (f *faultTest) testNodeFaults(t *testing.T) {
 			}
 			slowest := slices.MaxFunc(payments[r], func(a, b *payment) int { return int(a.duration - b.duration) })
 			// A replica's fault also costs an election, which is not the client's time.
-			if t.Log("the slowest payment took", slowest.duration); slices.Contains(gateways, fault.nodes[0]) {
+			if t.Log(t.Name(), "had a payment of", slowest.duration); slices.Contains(gateways, fault.nodes[0]) {
 				require.Less(t, slowest.duration, maxCallDuration, "%v", slowest)
 			}
 		})
@@ -209,12 +215,15 @@ func (f *faultTest) testRestore(t *testing.T) {
 		r.instances[1].requireError(t, "conflict", "CreateAccount", &pb.CreateAccountRequest{Id: r.payee, Currency: "EUR"})
 		r.instances[1].requireError(t, "refused", "Transfer", &pb.TransferRequest{AccountId: r.payer, Id: "us.refused", To: r.payee, Amount: 2 * trafficBalance})
 	})
-	f.applyToNodes(t, "kill", replicas...)
-	for _, name := range replicas {
-		require.NoError(t, os.RemoveAll(filepath.Join(f.directory, name)))
-	}
-	f.applyToNodes(t, "start", otherReplicas...)
-	f.waitForRegion(t, "eu")
+	f.runPayments(outageTimeout, func() {
+		time.Sleep(300 * time.Millisecond)
+		f.applyToNodes(t, "kill", replicas...)
+		for _, name := range replicas {
+			require.NoError(t, os.RemoveAll(filepath.Join(f.directory, name)))
+		}
+		f.applyToNodes(t, "start", otherReplicas...)
+		f.waitForRegion(t, "eu")
+	})
 
 	closed := f.runPayments(client.DefaultTimeout, func() {
 		output, err := f.runCommand(t, "restore", "us", "--accept-data-loss")
@@ -242,12 +251,12 @@ func (f *faultTest) testRestore(t *testing.T) {
 			"the first write of a client that starts while its home region is closed")
 		late.closeClient(t)
 	})
-	// Every write has its answer, so the replay may list nothing.
-	for _, arguments := range [][]string{append([]string{"replay"}, recordPaths...), {"open", "us"}} {
-		output, err := f.runCommand(t, arguments...)
-		require.NoError(t, err, output)
-		t.Log(output)
-	}
+	// The replay exits with 1 for the unanswered writes. The region opens only if it has listed nothing else.
+	output, _ := f.runCommand(t, append([]string{"replay"}, recordPaths...)...)
+	require.Contains(t, output, "applied")
+	require.NotContains(t, output, "us.invalid", "the line of an error must cancel that of its request")
+	openOutput, err := f.runCommand(t, "open", "us")
+	require.NoError(t, err, "%s\n%s", output, openOutput)
 	f.requireExactlyOnce(t, "restore")
 	f.runStep(t, "replayed refusal", func(t *testing.T, r *traffic) {
 		refusal := requireResponse[pb.Payment](t, r.instances[1], "GetPayment", &pb.GetPaymentRequest{AccountId: r.payer, PaymentId: "us.refused"})

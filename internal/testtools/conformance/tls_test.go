@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -21,20 +20,19 @@ import (
 // testTLS reaches a node through a TLS proxy, since a dev cluster's API is plaintext.
 func (a *apiTest) testTLS(t *testing.T) {
 	read := &pb.GetAccountRequest{Id: a.openAccount(t, "tls", 1)}
-	authority, certificate := issueCertificate(t, "127.0.0.1")
-	otherAuthority, otherHostCertificate := issueCertificate(t, "other.example")
+	authority, certificate := issueCertificate(t)
+	otherAuthority, _ := issueCertificate(t)
 	for name, test := range map[string]struct {
-		authority    string
-		certificate  tls.Certificate
-		revoked      []string
-		expectedKind string
+		authority, host string
+		revoked         []string
+		expectedKind    string
 	}{
-		"trusted":         {authority, certificate, nil, ""},
-		"other authority": {otherAuthority, certificate, nil, "unavailable"},
-		"other host":      {otherAuthority, otherHostCertificate, nil, "unavailable"},
-		"revoked":         {authority, certificate, []string{credentials.FormatSerialNumber(certificate.Leaf)}, "unavailable"},
+		"trusted":         {authority, "127.0.0.1", nil, ""},
+		"other authority": {otherAuthority, "127.0.0.1", nil, "unavailable"},
+		"other host":      {authority, "127.0.0.2", nil, "unavailable"},
+		"revoked":         {authority, "127.0.0.1", []string{credentials.FormatSerialNumber(certificate.Leaf)}, "unavailable"},
 	} {
-		address := startTLSProxy(t, test.certificate, a.endpoints.Regions["us"].Nodes[0].GRPC)
+		address := startTLSProxy(t, test.host, certificate, a.endpoints.Regions["us"].Nodes[0].GRPC)
 		remote := a.us.driver.openClient(t, Command{Endpoints: a.saveEndpoints(t, func(endpoints *client.Endpoints) {
 			endpoints.CACertificate, endpoints.RevokedCertificates = test.authority, test.revoked
 			endpoints.Regions = map[string]client.RegionEndpoints{"us": {Nodes: []client.NodeEndpoint{{Name: "proxy", GRPC: address, HTTP: "https://" + address}}}}
@@ -48,20 +46,20 @@ func (a *apiTest) testTLS(t *testing.T) {
 	}
 }
 
-func issueCertificate(t *testing.T, host string) (authority string, certificate tls.Certificate) {
-	directory, address := t.TempDir(), net.JoinHostPort(host, "1")
+func issueCertificate(t *testing.T) (authority string, certificate tls.Certificate) {
+	directory, address := t.TempDir(), "127.0.0.1:1"
 	require.NoError(t, credentials.Generate(directory, &config.Cluster{ID: "proxy"}))
 	path, err := credentials.Issue(directory, &config.Node{Name: "proxy", PeerAddress: address, HTTPAddress: address, GRPCAddress: address})
 	require.NoError(t, err)
 	certificate, err = tls.LoadX509KeyPair(path, path)
 	require.NoError(t, err)
-	authorityPEM, err := credentials.ReadCACertificate(filepath.Dir(path))
+	authorityPEM, err := credentials.ReadCACertificate(directory)
 	require.NoError(t, err)
 	return string(authorityPEM), certificate
 }
 
-func startTLSProxy(t *testing.T, certificate tls.Certificate, target string) (address string) {
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"}})
+func startTLSProxy(t *testing.T, host string, certificate tls.Certificate, target string) (address string) {
+	listener, err := tls.Listen("tcp", host+":0", &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, listener.Close()) })
 	copyAndClose := func(destination, source net.Conn) {

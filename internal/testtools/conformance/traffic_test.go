@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// instanceCount clients cover every gateway with a high probability.
-	instanceCount   = 6
+	// instanceCount clients cover every gateway. The first Go clients send to the leaders, and the last ones to the gateways.
+	instanceCount   = 24
 	paymentInterval = 10 * time.Millisecond
 	trafficBalance  = 1 << 40
 )
@@ -69,7 +69,8 @@ func (r *traffic) startPayments(timeout time.Duration) (stop func() []*payment) 
 	running.Go(func() {
 		for ticks := time.Tick(paymentInterval); ; {
 			index := len(r.payments)
-			next := &payment{instance: r.instances[index/2%instanceCount], startTime: time.Now()}
+			// Each instance alternates between deposits and transfers.
+			next := &payment{instance: r.instances[(index+index/instanceCount)%instanceCount], startTime: time.Now()}
 			if next.method, next.request = "Deposit", (&pb.DepositRequest{AccountId: r.payee, Amount: 1, Reference: fmt.Sprint(index)}); index%2 == 1 {
 				next.method, next.request = "Transfer", &pb.TransferRequest{AccountId: r.payer, To: r.payee, Amount: 1, Reference: fmt.Sprint(index)}
 			}
