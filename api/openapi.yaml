@@ -60,6 +60,7 @@ openapiOptions:
     - {method: escrowdb.v1.Ledger.ListRefunds, option: *read}
     - {method: escrowdb.v1.Ledger.GetStatement, option: *read}
     - {method: escrowdb.v1.Ledger.GetBalance, option: *read}
+    - {method: escrowdb.v1.Ledger.ListAccounts, option: *read}
     - {method: escrowdb.v1.Ledger.ListChanges, option: *read}
     - {method: escrowdb.v1.Ledger.BatchGetAccounts, option: *read}
     - {method: escrowdb.v1.Ledger.GetPayment, option: *read}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"time"
 
@@ -75,37 +74,18 @@ func (c *Client) FollowChangesSince(ctx context.Context, start time.Time, option
 	return c.followChanges(ctx, "", timestamppb.New(start), options)
 }
 
-// listNextChanges repeats a request with a smaller PageSize if its timeout has ended the transfer of the page. It raises PageSize again
-// after a fast page.
-func (c *Client) listNextChanges(ctx context.Context, request *pb.ListChangesRequest, options []CallOption) (*pb.ListChangesResponse, error) {
-	const shrinkFactor, minPageSize = 8, 100
-	for ; ; request.PageSize /= shrinkFactor {
-		startTime, startSize := time.Now(), c.sumReceivedSizes()
-		page, err := c.ListChanges(ctx, request, options...)
-		if err == nil && time.Since(startTime) < c.options.Timeout/shrinkFactor {
-			request.PageSize = min(2*request.PageSize, MaxFeedPageSize)
-		}
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || request.PageSize/shrinkFactor < minPageSize ||
-			c.sumReceivedSizes()-startSize < 2*minTransferSize {
-			return page, err
-		}
-	}
-}
-
-func (c *Client) sumReceivedSizes() (sum uint64) {
-	for _, target := range c.getNodes() {
-		sum += target.connection.receivedSize.Load()
-	}
-	return sum
-}
-
 func (c *Client) followChanges(
 	ctx context.Context, cursor string, start *timestamppb.Timestamp, options []CallOption,
 ) iter.Seq2[*pb.ListChangesResponse, error] {
 	return func(yield func(*pb.ListChangesResponse, error) bool) {
-		request := &pb.ListChangesRequest{Cursor: cursor, StartTime: start, PageSize: MaxFeedPageSize}
-		for {
-			page, err := c.listNextChanges(ctx, request, options)
+		request := &pb.ListChangesRequest{Cursor: cursor, StartTime: start}
+		for sizer := newPageSizer(0, MaxFeedPageSize); ; {
+			var page *pb.ListChangesResponse
+			err := sizer.readPage(ctx, c, func(pageSize int32) (err error) {
+				request.PageSize = pageSize
+				page, err = c.ListChanges(ctx, request, options...)
+				return err
+			})
 			// While a region waits for missing history, has_more is set and the cursor may stay the same.
 			isStalled := page.GetNextCursor() == request.Cursor
 			if request.Cursor, request.StartTime = page.GetNextCursor(), nil; !yield(page, err) || err != nil {

@@ -154,7 +154,7 @@ func callUnary[Request proto.Message, Response any](
 			}
 			return nil, newNoAnswerError("", cause)
 		}
-		target := c.selectNode("", lastNode, c.rotation.Add(1))
+		target := c.selectUnaryNode(request, lastNode)
 		if target == nil {
 			if rejection := c.findRejection(); rejection != nil {
 				return nil, convertFinalFailure(request, rejection, failureCount)

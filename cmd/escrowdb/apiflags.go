@@ -82,7 +82,13 @@ func (f *apiFlags) loadEndpoints() (*client.Endpoints, error) {
 }
 
 func (f *apiFlags) openClient(endpoints *client.Endpoints, region string) (*client.Client, error) {
-	ledger, err := client.New(endpoints, client.Options{Region: region, Timeout: f.timeout, DisableLeaderRouting: true})
+	return f.openClientWith(endpoints, client.Options{Region: region, DisableLeaderRouting: true})
+}
+
+// openClientWith adds --timeout and --consistency-token to options.
+func (f *apiFlags) openClientWith(endpoints *client.Endpoints, options client.Options) (*client.Client, error) {
+	options.Timeout = f.timeout
+	ledger, err := client.New(endpoints, options)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newPaymentCommand(),
 		newChangesCommand(),
 		newImportCommand(),
+		newExportCommand(),
 		newAuditCommand(),
 		newStatusCommand(),
 		newClusterCommand(),

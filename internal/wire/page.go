@@ -21,3 +21,6 @@ func (p *FeedPage) DecodePayments() []*pb.Payment {
 	}
 	return payments
 }
+
+// IsDelegable reports whether a leader may answer r with a position, and so leave it to a follower.
+func (r *Request) IsDelegable() bool { return r.Operation == Operation_READ_ACCOUNTS }

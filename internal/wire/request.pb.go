@@ -79,6 +79,8 @@ const (
 	Operation_LIST_HOLDS Operation = 50
 	// account, terms.related_id, listing, page_size; returns refunds in listing.
 	Operation_LIST_REFUNDS Operation = 51
+	// account_listing, page_size; returns account_page. Cluster version 6.
+	Operation_LIST_ACCOUNTS Operation = 140
 	// account; returns payee.
 	Operation_RESOLVE_PAYEE Operation = 32
 	// accounts; returns the shard's position.
@@ -91,6 +93,8 @@ const (
 	Operation_AUDIT_AT_CUT Operation = 36
 	// page_start, page_size, position.feed_start; returns feed.
 	Operation_READ_ARRIVALS Operation = 40
+	// cut_off, account_range, page_size; returns account_page, or a position for is_delegated. Cluster version 6.
+	Operation_READ_ACCOUNTS Operation = 141
 	// key_query; returns found_postings. Another region sends it while it cannot read its archive. Cluster version 4.
 	Operation_FIND_POSTINGS Operation = 80
 	// account (the payee), payees (the payer), terms.related_id, page_start (the refunds to skip), page_size; returns listing.
@@ -109,45 +113,47 @@ const (
 // Enum value maps for Operation.
 var (
 	Operation_name = map[int32]string{
-		0:  "UNSPECIFIED",
-		1:  "OPEN",
-		2:  "DEPOSIT",
-		3:  "WITHDRAW",
-		4:  "TRANSFER",
-		94: "TRANSACTION",
-		5:  "GET_ACCOUNT",
-		6:  "GET_SNAPSHOT",
-		7:  "GET_PAYMENT",
-		8:  "LIST_ENTRIES",
-		9:  "AUDIT",
-		10: "STATUS",
-		11: "HOLD",
-		12: "CAPTURE",
-		13: "VOID",
-		29: "ADJUST_HOLD",
-		14: "REFUND",
-		15: "FREEZE",
-		16: "UNFREEZE",
-		17: "GET_HOLD",
-		18: "GET_STATEMENT",
-		19: "LIST_CHANGES",
-		24: "SET_HINT",
-		70: "SET_RIGHTS_REGIONS",
-		28: "READ_STREAM",
-		50: "LIST_HOLDS",
-		51: "LIST_REFUNDS",
-		32: "RESOLVE_PAYEE",
-		33: "GET_POSITION",
-		34: "WAIT_FOR_CUT",
-		35: "READ_AT_CUT",
-		36: "AUDIT_AT_CUT",
-		40: "READ_ARRIVALS",
-		80: "FIND_POSTINGS",
-		52: "READ_REFUNDS",
-		90: "AWAIT_COVERAGE",
-		91: "RESERVE",
-		92: "RELEASE_RESERVATION",
-		93: "CHECK_RESERVATION",
+		0:   "UNSPECIFIED",
+		1:   "OPEN",
+		2:   "DEPOSIT",
+		3:   "WITHDRAW",
+		4:   "TRANSFER",
+		94:  "TRANSACTION",
+		5:   "GET_ACCOUNT",
+		6:   "GET_SNAPSHOT",
+		7:   "GET_PAYMENT",
+		8:   "LIST_ENTRIES",
+		9:   "AUDIT",
+		10:  "STATUS",
+		11:  "HOLD",
+		12:  "CAPTURE",
+		13:  "VOID",
+		29:  "ADJUST_HOLD",
+		14:  "REFUND",
+		15:  "FREEZE",
+		16:  "UNFREEZE",
+		17:  "GET_HOLD",
+		18:  "GET_STATEMENT",
+		19:  "LIST_CHANGES",
+		24:  "SET_HINT",
+		70:  "SET_RIGHTS_REGIONS",
+		28:  "READ_STREAM",
+		50:  "LIST_HOLDS",
+		51:  "LIST_REFUNDS",
+		140: "LIST_ACCOUNTS",
+		32:  "RESOLVE_PAYEE",
+		33:  "GET_POSITION",
+		34:  "WAIT_FOR_CUT",
+		35:  "READ_AT_CUT",
+		36:  "AUDIT_AT_CUT",
+		40:  "READ_ARRIVALS",
+		141: "READ_ACCOUNTS",
+		80:  "FIND_POSTINGS",
+		52:  "READ_REFUNDS",
+		90:  "AWAIT_COVERAGE",
+		91:  "RESERVE",
+		92:  "RELEASE_RESERVATION",
+		93:  "CHECK_RESERVATION",
 	}
 	Operation_value = map[string]int32{
 		"UNSPECIFIED":         0,
@@ -177,12 +183,14 @@ var (
 		"READ_STREAM":         28,
 		"LIST_HOLDS":          50,
 		"LIST_REFUNDS":        51,
+		"LIST_ACCOUNTS":       140,
 		"RESOLVE_PAYEE":       32,
 		"GET_POSITION":        33,
 		"WAIT_FOR_CUT":        34,
 		"READ_AT_CUT":         35,
 		"AUDIT_AT_CUT":        36,
 		"READ_ARRIVALS":       40,
+		"READ_ACCOUNTS":       141,
 		"FIND_POSTINGS":       80,
 		"READ_REFUNDS":        52,
 		"AWAIT_COVERAGE":      90,
@@ -333,7 +341,12 @@ type Request struct {
 	KeyQuery *KeyQuery `protobuf:"bytes,80,opt,name=key_query,json=keyQuery,proto3" json:"key_query,omitempty"`
 	CutOff   *CutOff   `protobuf:"bytes,60,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Absent on the first page.
-	Listing       *ListingPosition `protobuf:"bytes,61,opt,name=listing,proto3" json:"listing,omitempty"`
+	Listing        *ListingPosition `protobuf:"bytes,61,opt,name=listing,proto3" json:"listing,omitempty"`
+	AccountListing *AccountListing  `protobuf:"bytes,140,opt,name=account_listing,json=accountListing,proto3" json:"account_listing,omitempty"`
+	AccountRange   *AccountRange    `protobuf:"bytes,141,opt,name=account_range,json=accountRange,proto3" json:"account_range,omitempty"`
+	// The leader has answered this read with a position, so any replica that has applied position.cut_number and position.arrival_count
+	// may serve it. Cluster version 6.
+	IsDelegated   bool `protobuf:"varint,142,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +582,27 @@ func (x *Request) GetListing() *ListingPosition {
 		return x.Listing
 	}
 	return nil
+}
+
+func (x *Request) GetAccountListing() *AccountListing {
+	if x != nil {
+		return x.AccountListing
+	}
+	return nil
+}
+
+func (x *Request) GetAccountRange() *AccountRange {
+	if x != nil {
+		return x.AccountRange
+	}
+	return nil
+}
+
+func (x *Request) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
 }
 
 // SessionRead names the postings of its own region that a session read waits for.
@@ -1590,6 +1624,279 @@ func (x *ListingPage) GetNext() *ListingPosition {
 	return nil
 }
 
+// Partition mirrors ids.Partition.
+type Partition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partition) Reset() {
+	*x = Partition{}
+	mi := &file_internal_wire_request_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partition) ProtoMessage() {}
+
+func (x *Partition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partition.ProtoReflect.Descriptor instead.
+func (*Partition) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Partition) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Partition) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// AccountRange selects the accounts whose ID has a hash from first_hash to last_hash, and that do not precede first_key by owner and counter.
+type AccountRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHash     uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	LastHash      uint64                 `protobuf:"fixed64,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	FirstKey      uint32                 `protobuf:"varint,3,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountRange) Reset() {
+	*x = AccountRange{}
+	mi := &file_internal_wire_request_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountRange) ProtoMessage() {}
+
+func (x *AccountRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
+func (*AccountRange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AccountRange) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *AccountRange) GetLastHash() uint64 {
+	if x != nil {
+		return x.LastHash
+	}
+	return 0
+}
+
+func (x *AccountRange) GetFirstKey() uint32 {
+	if x != nil {
+		return x.FirstKey
+	}
+	return 0
+}
+
+// AccountListing is where a page of accounts starts. The first page has at most cut_off and partition.
+type AccountListing struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CutOff    *CutOff                `protobuf:"bytes,1,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	Partition *Partition             `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The accounts that are still to be listed, the next ones last.
+	Remainder []*AccountRange `protobuf:"bytes,3,rep,name=remainder,proto3" json:"remainder,omitempty"`
+	// An earlier page was not final.
+	IsProvisional bool `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountListing) Reset() {
+	*x = AccountListing{}
+	mi := &file_internal_wire_request_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountListing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountListing) ProtoMessage() {}
+
+func (x *AccountListing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountListing.ProtoReflect.Descriptor instead.
+func (*AccountListing) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AccountListing) GetCutOff() *CutOff {
+	if x != nil {
+		return x.CutOff
+	}
+	return nil
+}
+
+func (x *AccountListing) GetPartition() *Partition {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *AccountListing) GetRemainder() []*AccountRange {
+	if x != nil {
+		return x.Remainder
+	}
+	return nil
+}
+
+func (x *AccountListing) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+type AccountPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded escrowdb.v1.ListAccountsResponse that has only accounts, which a gRPC client gets as the replica has encoded them.
+	Accounts     []byte `protobuf:"bytes,1,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	AccountCount uint32 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
+	IsFinal      bool   `protobuf:"varint,3,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// The fraction of the shard, or from a gateway of the partition, that has been listed.
+	Progress float64 `protobuf:"fixed64,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	// From a shard: the first_key of the rest of the range, if it has one.
+	NextKey *uint32 `protobuf:"varint,5,opt,name=next_key,json=nextKey,proto3,oneof" json:"next_key,omitempty"`
+	// From a gateway. Its remainder is empty on the last page.
+	Next          *AccountListing `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountPage) Reset() {
+	*x = AccountPage{}
+	mi := &file_internal_wire_request_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountPage) ProtoMessage() {}
+
+func (x *AccountPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountPage.ProtoReflect.Descriptor instead.
+func (*AccountPage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AccountPage) GetAccounts() []byte {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *AccountPage) GetAccountCount() uint32 {
+	if x != nil {
+		return x.AccountCount
+	}
+	return 0
+}
+
+func (x *AccountPage) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *AccountPage) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *AccountPage) GetNextKey() uint32 {
+	if x != nil && x.NextKey != nil {
+		return *x.NextKey
+	}
+	return 0
+}
+
+func (x *AccountPage) GetNext() *AccountListing {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type FeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is an encoded escrowdb.v1.Payment, which a gRPC client gets as the leader has encoded it.
@@ -1606,7 +1913,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1925,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1938,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FeedPage) GetPayments() [][]byte {
@@ -1710,6 +2017,7 @@ type Response struct {
 	// As in escrowdb.v1.ReplayResult. Cluster version 5.
 	AccountKey  *uint32             `protobuf:"varint,100,opt,name=account_key,json=accountKey,proto3,oneof" json:"account_key,omitempty"`
 	Listing     *ListingPage        `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	AccountPage *AccountPage        `protobuf:"bytes,140,opt,name=account_page,json=accountPage,proto3" json:"account_page,omitempty"`
 	Reservation *ReservationOutcome `protobuf:"bytes,92,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// With NOT_FOUND: the account that does not exist, if that is the cause.
 	MissingAccount string `protobuf:"bytes,91,opt,name=missing_account,json=missingAccount,proto3" json:"missing_account,omitempty"`
@@ -1727,7 +2035,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +2047,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +2060,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Response) GetCode() Code {
@@ -1993,6 +2301,13 @@ func (x *Response) GetListing() *ListingPage {
 	return nil
 }
 
+func (x *Response) GetAccountPage() *AccountPage {
+	if x != nil {
+		return x.AccountPage
+	}
+	return nil
+}
+
 func (x *Response) GetReservation() *ReservationOutcome {
 	if x != nil {
 		return x.Reservation
@@ -2056,7 +2371,7 @@ type AccountState struct {
 
 func (x *AccountState) Reset() {
 	*x = AccountState{}
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2383,7 @@ func (x *AccountState) String() string {
 func (*AccountState) ProtoMessage() {}
 
 func (x *AccountState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2396,7 @@ func (x *AccountState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountState.ProtoReflect.Descriptor instead.
 func (*AccountState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccountState) GetId() string {
@@ -2173,7 +2488,7 @@ type ResolvedPayee struct {
 
 func (x *ResolvedPayee) Reset() {
 	*x = ResolvedPayee{}
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2500,7 @@ func (x *ResolvedPayee) String() string {
 func (*ResolvedPayee) ProtoMessage() {}
 
 func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2513,7 @@ func (x *ResolvedPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedPayee.ProtoReflect.Descriptor instead.
 func (*ResolvedPayee) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResolvedPayee) GetKey() uint32 {
@@ -2244,7 +2559,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2571,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2584,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Position) GetCutNumber() uint64 {
@@ -2339,7 +2654,7 @@ type CurrencySums struct {
 
 func (x *CurrencySums) Reset() {
 	*x = CurrencySums{}
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2666,7 @@ func (x *CurrencySums) String() string {
 func (*CurrencySums) ProtoMessage() {}
 
 func (x *CurrencySums) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2679,7 @@ func (x *CurrencySums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CurrencySums.ProtoReflect.Descriptor instead.
 func (*CurrencySums) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CurrencySums) GetCurrency() string {
@@ -2401,7 +2716,7 @@ type ShardAudit struct {
 
 func (x *ShardAudit) Reset() {
 	*x = ShardAudit{}
-	mi := &file_internal_wire_request_proto_msgTypes[19]
+	mi := &file_internal_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2728,7 @@ func (x *ShardAudit) String() string {
 func (*ShardAudit) ProtoMessage() {}
 
 func (x *ShardAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[19]
+	mi := &file_internal_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2741,7 @@ func (x *ShardAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAudit.ProtoReflect.Descriptor instead.
 func (*ShardAudit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardAudit) GetTotals() []*CurrencySums {
@@ -2478,7 +2793,7 @@ type KeyQuery struct {
 
 func (x *KeyQuery) Reset() {
 	*x = KeyQuery{}
-	mi := &file_internal_wire_request_proto_msgTypes[20]
+	mi := &file_internal_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2805,7 @@ func (x *KeyQuery) String() string {
 func (*KeyQuery) ProtoMessage() {}
 
 func (x *KeyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[20]
+	mi := &file_internal_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2818,7 @@ func (x *KeyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyQuery.ProtoReflect.Descriptor instead.
 func (*KeyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyQuery) GetOrigin() uint32 {
@@ -2552,7 +2867,7 @@ type FoundPosting struct {
 
 func (x *FoundPosting) Reset() {
 	*x = FoundPosting{}
-	mi := &file_internal_wire_request_proto_msgTypes[21]
+	mi := &file_internal_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2879,7 @@ func (x *FoundPosting) String() string {
 func (*FoundPosting) ProtoMessage() {}
 
 func (x *FoundPosting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[21]
+	mi := &file_internal_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2892,7 @@ func (x *FoundPosting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPosting.ProtoReflect.Descriptor instead.
 func (*FoundPosting) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FoundPosting) GetOffset() uint64 {
@@ -2598,7 +2913,8 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\t\n" +
+	"\x1binternal/wire/request.proto\x12\rescrowdb.wire\x1a\x1capi/escrowdb/v1/ledger.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\n" +
+	"\n" +
 	"\aRequest\x126\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x18.escrowdb.wire.OperationR\toperation\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -2633,7 +2949,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x06replay\x18- \x01(\v2\x15.escrowdb.wire.ReplayR\x06replay\x124\n" +
 	"\tkey_query\x18P \x01(\v2\x17.escrowdb.wire.KeyQueryR\bkeyQuery\x12.\n" +
 	"\acut_off\x18< \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x128\n" +
-	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\"\x9c\x01\n" +
+	"\alisting\x18= \x01(\v2\x1e.escrowdb.wire.ListingPositionR\alisting\x12G\n" +
+	"\x0faccount_listing\x18\x8c\x01 \x01(\v2\x1d.escrowdb.wire.AccountListingR\x0eaccountListing\x12A\n" +
+	"\raccount_range\x18\x8d\x01 \x01(\v2\x1b.escrowdb.wire.AccountRangeR\faccountRange\x12\"\n" +
+	"\fis_delegated\x18\x8e\x01 \x01(\bR\visDelegated\"\x9c\x01\n" +
 	"\vSessionRead\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12#\n" +
 	"\rarrival_count\x18\x02 \x01(\x04R\farrivalCount\x12%\n" +
@@ -2727,12 +3046,33 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vListingPage\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.escrowdb.v1.HoldR\x05holds\x12.\n" +
 	"\arefunds\x18\x02 \x03(\v2\x14.escrowdb.v1.PaymentR\arefunds\x122\n" +
-	"\x04next\x18\x03 \x01(\v2\x1e.escrowdb.wire.ListingPositionR\x04next\"\x84\x01\n" +
+	"\x04next\x18\x03 \x01(\v2\x1e.escrowdb.wire.ListingPositionR\x04next\"7\n" +
+	"\tPartition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"g\n" +
+	"\fAccountRange\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
+	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12\x1b\n" +
+	"\tfirst_key\x18\x03 \x01(\rR\bfirstKey\"\xda\x01\n" +
+	"\x0eAccountListing\x12.\n" +
+	"\acut_off\x18\x01 \x01(\v2\x15.escrowdb.wire.CutOffR\x06cutOff\x126\n" +
+	"\tpartition\x18\x02 \x01(\v2\x18.escrowdb.wire.PartitionR\tpartition\x129\n" +
+	"\tremainder\x18\x03 \x03(\v2\x1b.escrowdb.wire.AccountRangeR\tremainder\x12%\n" +
+	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\"\xe5\x01\n" +
+	"\vAccountPage\x12\x1a\n" +
+	"\baccounts\x18\x01 \x01(\fR\baccounts\x12#\n" +
+	"\raccount_count\x18\x02 \x01(\rR\faccountCount\x12\x19\n" +
+	"\bis_final\x18\x03 \x01(\bR\aisFinal\x12\x1a\n" +
+	"\bprogress\x18\x04 \x01(\x01R\bprogress\x12\x1e\n" +
+	"\bnext_key\x18\x05 \x01(\rH\x00R\anextKey\x88\x01\x01\x121\n" +
+	"\x04next\x18\x06 \x01(\v2\x1d.escrowdb.wire.AccountListingR\x04nextB\v\n" +
+	"\t_next_key\"\x84\x01\n" +
 	"\bFeedPage\x12\x1a\n" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\xd4\x0f\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\x94\x10\n" +
 	"\bResponse\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.escrowdb.wire.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -2770,7 +3110,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0funpaid_advances\x18c \x01(\v2\x1e.escrowdb.v1.UnpaidAdvanceListR\x0eunpaidAdvances\x12$\n" +
 	"\vaccount_key\x18d \x01(\rH\x03R\n" +
 	"accountKey\x88\x01\x01\x124\n" +
-	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12C\n" +
+	"\alisting\x18< \x01(\v2\x1a.escrowdb.wire.ListingPageR\alisting\x12>\n" +
+	"\faccount_page\x18\x8c\x01 \x01(\v2\x1a.escrowdb.wire.AccountPageR\vaccountPage\x12C\n" +
 	"\vreservation\x18\\ \x01(\v2!.escrowdb.wire.ReservationOutcomeR\vreservation\x12'\n" +
 	"\x0fmissing_account\x18[ \x01(\tR\x0emissingAccount\x12+\n" +
 	"\x06timing\x18o \x01(\v2\x13.escrowdb.v1.TimingR\x06timing\x12\x1d\n" +
@@ -2835,7 +3176,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\x06R\x03end\">\n" +
 	"\fFoundPosting\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record*\x84\x05\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record*\xac\x05\n" +
 	"\tOperation\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\v\n" +
@@ -2868,13 +3209,15 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vREAD_STREAM\x10\x1c\x12\x0e\n" +
 	"\n" +
 	"LIST_HOLDS\x102\x12\x10\n" +
-	"\fLIST_REFUNDS\x103\x12\x11\n" +
+	"\fLIST_REFUNDS\x103\x12\x12\n" +
+	"\rLIST_ACCOUNTS\x10\x8c\x01\x12\x11\n" +
 	"\rRESOLVE_PAYEE\x10 \x12\x10\n" +
 	"\fGET_POSITION\x10!\x12\x10\n" +
 	"\fWAIT_FOR_CUT\x10\"\x12\x0f\n" +
 	"\vREAD_AT_CUT\x10#\x12\x10\n" +
 	"\fAUDIT_AT_CUT\x10$\x12\x11\n" +
-	"\rREAD_ARRIVALS\x10(\x12\x11\n" +
+	"\rREAD_ARRIVALS\x10(\x12\x12\n" +
+	"\rREAD_ACCOUNTS\x10\x8d\x01\x12\x11\n" +
 	"\rFIND_POSTINGS\x10P\x12\x10\n" +
 	"\fREAD_REFUNDS\x104\x12\x12\n" +
 	"\x0eAWAIT_COVERAGE\x10Z\x12\v\n" +
@@ -2907,7 +3250,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_wire_request_proto_goTypes = []any{
 	(Operation)(0),                // 0: escrowdb.wire.Operation
 	(Code)(0),                     // 1: escrowdb.wire.Code
@@ -2924,100 +3267,111 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*CutOff)(nil),                // 12: escrowdb.wire.CutOff
 	(*ListingPosition)(nil),       // 13: escrowdb.wire.ListingPosition
 	(*ListingPage)(nil),           // 14: escrowdb.wire.ListingPage
-	(*FeedPage)(nil),              // 15: escrowdb.wire.FeedPage
-	(*Response)(nil),              // 16: escrowdb.wire.Response
-	(*AccountState)(nil),          // 17: escrowdb.wire.AccountState
-	(*ResolvedPayee)(nil),         // 18: escrowdb.wire.ResolvedPayee
-	(*Position)(nil),              // 19: escrowdb.wire.Position
-	(*CurrencySums)(nil),          // 20: escrowdb.wire.CurrencySums
-	(*ShardAudit)(nil),            // 21: escrowdb.wire.ShardAudit
-	(*KeyQuery)(nil),              // 22: escrowdb.wire.KeyQuery
-	(*FoundPosting)(nil),          // 23: escrowdb.wire.FoundPosting
-	nil,                           // 24: escrowdb.wire.Replay.ReturningAmountsEntry
-	(*v1.Payee)(nil),              // 25: escrowdb.v1.Payee
-	(*v1.ReadStreamRequest)(nil),  // 26: escrowdb.v1.ReadStreamRequest
-	(v1.Reason)(0),                // 27: escrowdb.v1.Reason
-	(*v1.AdjustedHold)(nil),       // 28: escrowdb.v1.AdjustedHold
-	(*v1.HoldSettlement)(nil),     // 29: escrowdb.v1.HoldSettlement
-	(*v1.ReplayedRegions)(nil),    // 30: escrowdb.v1.ReplayedRegions
-	(*v1.Transaction)(nil),        // 31: escrowdb.v1.Transaction
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*v1.Statement)(nil),          // 33: escrowdb.v1.Statement
-	(*v1.Hold)(nil),               // 34: escrowdb.v1.Hold
-	(*v1.Payment)(nil),            // 35: escrowdb.v1.Payment
-	(*v1.Entry)(nil),              // 36: escrowdb.v1.Entry
-	(*v1.Audit)(nil),              // 37: escrowdb.v1.Audit
-	(*v1.NodeStatus)(nil),         // 38: escrowdb.v1.NodeStatus
-	(*v1.RegionProgress)(nil),     // 39: escrowdb.v1.RegionProgress
-	(*v1.ReadStreamResponse)(nil), // 40: escrowdb.v1.ReadStreamResponse
-	(v1.ReplayOutcome)(0),         // 41: escrowdb.v1.ReplayOutcome
-	(*v1.PeriodDigestList)(nil),   // 42: escrowdb.v1.PeriodDigestList
-	(*v1.UnpaidAdvanceList)(nil),  // 43: escrowdb.v1.UnpaidAdvanceList
-	(*v1.Timing)(nil),             // 44: escrowdb.v1.Timing
-	(*v1.ErrorDetails)(nil),       // 45: escrowdb.v1.ErrorDetails
-	(*v1.Freeze)(nil),             // 46: escrowdb.v1.Freeze
-	(*v1.PlacementHint)(nil),      // 47: escrowdb.v1.PlacementHint
+	(*Partition)(nil),             // 15: escrowdb.wire.Partition
+	(*AccountRange)(nil),          // 16: escrowdb.wire.AccountRange
+	(*AccountListing)(nil),        // 17: escrowdb.wire.AccountListing
+	(*AccountPage)(nil),           // 18: escrowdb.wire.AccountPage
+	(*FeedPage)(nil),              // 19: escrowdb.wire.FeedPage
+	(*Response)(nil),              // 20: escrowdb.wire.Response
+	(*AccountState)(nil),          // 21: escrowdb.wire.AccountState
+	(*ResolvedPayee)(nil),         // 22: escrowdb.wire.ResolvedPayee
+	(*Position)(nil),              // 23: escrowdb.wire.Position
+	(*CurrencySums)(nil),          // 24: escrowdb.wire.CurrencySums
+	(*ShardAudit)(nil),            // 25: escrowdb.wire.ShardAudit
+	(*KeyQuery)(nil),              // 26: escrowdb.wire.KeyQuery
+	(*FoundPosting)(nil),          // 27: escrowdb.wire.FoundPosting
+	nil,                           // 28: escrowdb.wire.Replay.ReturningAmountsEntry
+	(*v1.Payee)(nil),              // 29: escrowdb.v1.Payee
+	(*v1.ReadStreamRequest)(nil),  // 30: escrowdb.v1.ReadStreamRequest
+	(v1.Reason)(0),                // 31: escrowdb.v1.Reason
+	(*v1.AdjustedHold)(nil),       // 32: escrowdb.v1.AdjustedHold
+	(*v1.HoldSettlement)(nil),     // 33: escrowdb.v1.HoldSettlement
+	(*v1.ReplayedRegions)(nil),    // 34: escrowdb.v1.ReplayedRegions
+	(*v1.Transaction)(nil),        // 35: escrowdb.v1.Transaction
+	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
+	(*v1.Statement)(nil),          // 37: escrowdb.v1.Statement
+	(*v1.Hold)(nil),               // 38: escrowdb.v1.Hold
+	(*v1.Payment)(nil),            // 39: escrowdb.v1.Payment
+	(*v1.Entry)(nil),              // 40: escrowdb.v1.Entry
+	(*v1.Audit)(nil),              // 41: escrowdb.v1.Audit
+	(*v1.NodeStatus)(nil),         // 42: escrowdb.v1.NodeStatus
+	(*v1.RegionProgress)(nil),     // 43: escrowdb.v1.RegionProgress
+	(*v1.ReadStreamResponse)(nil), // 44: escrowdb.v1.ReadStreamResponse
+	(v1.ReplayOutcome)(0),         // 45: escrowdb.v1.ReplayOutcome
+	(*v1.PeriodDigestList)(nil),   // 46: escrowdb.v1.PeriodDigestList
+	(*v1.UnpaidAdvanceList)(nil),  // 47: escrowdb.v1.UnpaidAdvanceList
+	(*v1.Timing)(nil),             // 48: escrowdb.v1.Timing
+	(*v1.ErrorDetails)(nil),       // 49: escrowdb.v1.ErrorDetails
+	(*v1.Freeze)(nil),             // 50: escrowdb.v1.Freeze
+	(*v1.PlacementHint)(nil),      // 51: escrowdb.v1.PlacementHint
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: escrowdb.wire.Request.operation:type_name -> escrowdb.wire.Operation
-	25, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
+	29, // 1: escrowdb.wire.Request.payees:type_name -> escrowdb.v1.Payee
 	3,  // 2: escrowdb.wire.Request.session:type_name -> escrowdb.wire.SessionRead
-	19, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
+	23, // 3: escrowdb.wire.Request.position:type_name -> escrowdb.wire.Position
 	6,  // 4: escrowdb.wire.Request.terms:type_name -> escrowdb.wire.Terms
 	10, // 5: escrowdb.wire.Request.statement:type_name -> escrowdb.wire.StatementQuery
 	5,  // 6: escrowdb.wire.Request.hint:type_name -> escrowdb.wire.Hint
-	26, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
+	30, // 7: escrowdb.wire.Request.stream:type_name -> escrowdb.v1.ReadStreamRequest
 	4,  // 8: escrowdb.wire.Request.replay:type_name -> escrowdb.wire.Replay
-	22, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
+	26, // 9: escrowdb.wire.Request.key_query:type_name -> escrowdb.wire.KeyQuery
 	12, // 10: escrowdb.wire.Request.cut_off:type_name -> escrowdb.wire.CutOff
 	13, // 11: escrowdb.wire.Request.listing:type_name -> escrowdb.wire.ListingPosition
-	27, // 12: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
-	28, // 13: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	29, // 14: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	30, // 15: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	24, // 16: escrowdb.wire.Replay.returning_amounts:type_name -> escrowdb.wire.Replay.ReturningAmountsEntry
-	7,  // 17: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
-	31, // 18: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
-	8,  // 19: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
-	32, // 20: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
-	32, // 21: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
-	33, // 22: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
-	10, // 23: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
-	32, // 24: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
-	34, // 25: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
-	35, // 26: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
-	13, // 27: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
-	1,  // 28: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
-	27, // 29: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
-	17, // 30: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
-	35, // 31: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
-	36, // 32: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
-	37, // 33: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
-	38, // 34: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
-	18, // 35: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
-	19, // 36: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
-	21, // 37: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
-	34, // 38: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
-	39, // 39: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
-	11, // 40: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
-	15, // 41: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
-	40, // 42: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
-	41, // 43: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
-	23, // 44: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
-	42, // 45: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	43, // 46: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	14, // 47: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
-	9,  // 48: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
-	44, // 49: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
-	45, // 50: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
-	46, // 51: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
-	47, // 52: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	20, // 53: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	17, // 12: escrowdb.wire.Request.account_listing:type_name -> escrowdb.wire.AccountListing
+	16, // 13: escrowdb.wire.Request.account_range:type_name -> escrowdb.wire.AccountRange
+	31, // 14: escrowdb.wire.Replay.reason:type_name -> escrowdb.v1.Reason
+	32, // 15: escrowdb.wire.Replay.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	33, // 16: escrowdb.wire.Replay.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	34, // 17: escrowdb.wire.Replay.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	28, // 18: escrowdb.wire.Replay.returning_amounts:type_name -> escrowdb.wire.Replay.ReturningAmountsEntry
+	7,  // 19: escrowdb.wire.Terms.coverage_query:type_name -> escrowdb.wire.CoverageQuery
+	35, // 20: escrowdb.wire.Terms.transaction:type_name -> escrowdb.v1.Transaction
+	8,  // 21: escrowdb.wire.Terms.reservation:type_name -> escrowdb.wire.Reservation
+	36, // 22: escrowdb.wire.StatementQuery.requested_start:type_name -> google.protobuf.Timestamp
+	36, // 23: escrowdb.wire.StatementQuery.requested_end:type_name -> google.protobuf.Timestamp
+	37, // 24: escrowdb.wire.StatementPage.statement:type_name -> escrowdb.v1.Statement
+	10, // 25: escrowdb.wire.StatementPage.next:type_name -> escrowdb.wire.StatementQuery
+	36, // 26: escrowdb.wire.CutOff.requested:type_name -> google.protobuf.Timestamp
+	38, // 27: escrowdb.wire.ListingPage.holds:type_name -> escrowdb.v1.Hold
+	39, // 28: escrowdb.wire.ListingPage.refunds:type_name -> escrowdb.v1.Payment
+	13, // 29: escrowdb.wire.ListingPage.next:type_name -> escrowdb.wire.ListingPosition
+	12, // 30: escrowdb.wire.AccountListing.cut_off:type_name -> escrowdb.wire.CutOff
+	15, // 31: escrowdb.wire.AccountListing.partition:type_name -> escrowdb.wire.Partition
+	16, // 32: escrowdb.wire.AccountListing.remainder:type_name -> escrowdb.wire.AccountRange
+	17, // 33: escrowdb.wire.AccountPage.next:type_name -> escrowdb.wire.AccountListing
+	1,  // 34: escrowdb.wire.Response.code:type_name -> escrowdb.wire.Code
+	31, // 35: escrowdb.wire.Response.reason:type_name -> escrowdb.v1.Reason
+	21, // 36: escrowdb.wire.Response.accounts:type_name -> escrowdb.wire.AccountState
+	39, // 37: escrowdb.wire.Response.payment:type_name -> escrowdb.v1.Payment
+	40, // 38: escrowdb.wire.Response.entries:type_name -> escrowdb.v1.Entry
+	41, // 39: escrowdb.wire.Response.audit:type_name -> escrowdb.v1.Audit
+	42, // 40: escrowdb.wire.Response.status:type_name -> escrowdb.v1.NodeStatus
+	22, // 41: escrowdb.wire.Response.payee:type_name -> escrowdb.wire.ResolvedPayee
+	23, // 42: escrowdb.wire.Response.position:type_name -> escrowdb.wire.Position
+	25, // 43: escrowdb.wire.Response.shard_audit:type_name -> escrowdb.wire.ShardAudit
+	38, // 44: escrowdb.wire.Response.hold:type_name -> escrowdb.v1.Hold
+	43, // 45: escrowdb.wire.Response.regions:type_name -> escrowdb.v1.RegionProgress
+	11, // 46: escrowdb.wire.Response.statement:type_name -> escrowdb.wire.StatementPage
+	19, // 47: escrowdb.wire.Response.feed:type_name -> escrowdb.wire.FeedPage
+	44, // 48: escrowdb.wire.Response.stream:type_name -> escrowdb.v1.ReadStreamResponse
+	45, // 49: escrowdb.wire.Response.replay_outcome:type_name -> escrowdb.v1.ReplayOutcome
+	27, // 50: escrowdb.wire.Response.found_postings:type_name -> escrowdb.wire.FoundPosting
+	46, // 51: escrowdb.wire.Response.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	47, // 52: escrowdb.wire.Response.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	14, // 53: escrowdb.wire.Response.listing:type_name -> escrowdb.wire.ListingPage
+	18, // 54: escrowdb.wire.Response.account_page:type_name -> escrowdb.wire.AccountPage
+	9,  // 55: escrowdb.wire.Response.reservation:type_name -> escrowdb.wire.ReservationOutcome
+	48, // 56: escrowdb.wire.Response.timing:type_name -> escrowdb.v1.Timing
+	49, // 57: escrowdb.wire.Response.details:type_name -> escrowdb.v1.ErrorDetails
+	50, // 58: escrowdb.wire.AccountState.freezes:type_name -> escrowdb.v1.Freeze
+	51, // 59: escrowdb.wire.AccountState.placement_hints:type_name -> escrowdb.v1.PlacementHint
+	24, // 60: escrowdb.wire.ShardAudit.totals:type_name -> escrowdb.wire.CurrencySums
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -3027,15 +3381,16 @@ func file_internal_wire_request_proto_init() {
 	}
 	file_internal_wire_request_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_wire_request_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_wire_request_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_wire_request_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,7 @@ const (
 	Ledger_UnfreezeAccount_FullMethodName          = "/escrowdb.v1.Ledger/UnfreezeAccount"
 	Ledger_GetStatement_FullMethodName             = "/escrowdb.v1.Ledger/GetStatement"
 	Ledger_GetBalance_FullMethodName               = "/escrowdb.v1.Ledger/GetBalance"
+	Ledger_ListAccounts_FullMethodName             = "/escrowdb.v1.Ledger/ListAccounts"
 	Ledger_ListChanges_FullMethodName              = "/escrowdb.v1.Ledger/ListChanges"
 	Ledger_GetPayment_FullMethodName               = "/escrowdb.v1.Ledger/GetPayment"
 	Ledger_ListRefunds_FullMethodName              = "/escrowdb.v1.Ledger/ListRefunds"
@@ -99,6 +100,9 @@ type LedgerClient interface {
 	GetStatement(ctx context.Context, in *GetStatementRequest, opts ...grpc.CallOption) (*Statement, error)
 	// Returns an account's balance at a time.
 	GetBalance(ctx context.Context, in *GetBalanceRequest, opts ...grpc.CallOption) (*Balance, error)
+	// Lists all accounts with their balances at a time, in no particular order. A page may be short or empty although more follow.
+	// Cluster version 6.
+	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
 	// Reads this region's change feed, which lists every confirmed write of every region once.
 	ListChanges(ctx context.Context, in *ListChangesRequest, opts ...grpc.CallOption) (*ListChangesResponse, error)
 	// Returns the outcome of a payment, in any region.
@@ -318,6 +322,16 @@ func (c *ledgerClient) GetBalance(ctx context.Context, in *GetBalanceRequest, op
 	return out, nil
 }
 
+func (c *ledgerClient) ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListAccountsResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListAccounts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) ListChanges(ctx context.Context, in *ListChangesRequest, opts ...grpc.CallOption) (*ListChangesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListChangesResponse)
@@ -507,6 +521,9 @@ type LedgerServer interface {
 	GetStatement(context.Context, *GetStatementRequest) (*Statement, error)
 	// Returns an account's balance at a time.
 	GetBalance(context.Context, *GetBalanceRequest) (*Balance, error)
+	// Lists all accounts with their balances at a time, in no particular order. A page may be short or empty although more follow.
+	// Cluster version 6.
+	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	// Reads this region's change feed, which lists every confirmed write of every region once.
 	ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error)
 	// Returns the outcome of a payment, in any region.
@@ -599,6 +616,9 @@ func (UnimplementedLedgerServer) GetStatement(context.Context, *GetStatementRequ
 }
 func (UnimplementedLedgerServer) GetBalance(context.Context, *GetBalanceRequest) (*Balance, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBalance not implemented")
+}
+func (UnimplementedLedgerServer) ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAccounts not implemented")
 }
 func (UnimplementedLedgerServer) ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListChanges not implemented")
@@ -987,6 +1007,24 @@ func _Ledger_GetBalance_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ListAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAccountsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListAccounts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListAccounts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListAccounts(ctx, req.(*ListAccountsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_ListChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListChangesRequest)
 	if err := dec(in); err != nil {
@@ -1306,6 +1344,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetBalance",
 			Handler:    _Ledger_GetBalance_Handler,
+		},
+		{
+			MethodName: "ListAccounts",
+			Handler:    _Ledger_ListAccounts_Handler,
 		},
 		{
 			MethodName: "ListChanges",

@@ -62,6 +62,9 @@ func (s Sum) AppendDecimal(destination []byte) []byte {
 
 // ParseSum is the inverse of Sum.String.
 func ParseSum(text string) (Sum, error) {
+	if amount, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return NewSum(amount), nil
+	}
 	value, ok := new(big.Int).SetString(text, 10)
 	if !ok || value.BitLen() > 127 {
 		return Sum{}, fmt.Errorf("sum %q is not a 128-bit decimal integer", text)

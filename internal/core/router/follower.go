@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -18,8 +20,27 @@ func (r *Router) callFollower(follower config.NodeID, shard int, request *wire.R
 	})
 }
 
-// findAuditFollower returns the follower that the leader of shard has named in position, if this node's placement has it too.
-func (r *Router) findAuditFollower(shard int, position *wire.Position) (follower config.NodeID, found bool) {
+// callDelegable is callShard for a page that the leader may leave to a follower, by answering with its position.
+func (r *Router) callDelegable(shard int, request *wire.Request, deadline time.Duration, index int, done responseHandler) {
+	r.callShard(shard, request, deadline, index, func(_ int, response *wire.Response) {
+		if response.Code != wire.Code_OK || response.Position == nil {
+			done(index, response)
+			return
+		}
+		delegated := proto.CloneOf(request)
+		proto.Merge(delegated, &wire.Request{
+			IsDelegated: true, Position: &wire.Position{CutNumber: response.Position.CutNumber, ArrivalCount: response.Position.ArrivalCount},
+		})
+		if follower, found := r.findFollower(shard, response.Position); found {
+			r.callFollower(follower, shard, delegated, deadline, index, done)
+		} else {
+			r.callShard(shard, delegated, deadline, index, done)
+		}
+	})
+}
+
+// findFollower returns the follower that the leader of shard has named in position, if this node's placement has it too.
+func (r *Router) findFollower(shard int, position *wire.Position) (follower config.NodeID, found bool) {
 	follower = config.NodeID(position.GetCurrentFollower())
 	return follower, position != nil && position.CurrentFollower != nil && slices.Contains(r.turn.Placement[r.turn.Region][shard], follower)
 }

@@ -96,7 +96,7 @@ func (r *snapshotRead) readAtCut(positions []*wire.Response, chosen *wire.Positi
 	}
 	collect := newCollector(len(requests), merge, r.handleReadFailure)
 	for index, shard := range r.shards {
-		follower, found := r.router.findAuditFollower(shard, positions[index].Position)
+		follower, found := r.router.findFollower(shard, positions[index].Position)
 		if found && operation == wire.Operation_AUDIT_AT_CUT && !r.request.RequireLeader {
 			r.router.callFollower(follower, shard, requests[index], r.deadline, index, collect)
 		} else {

@@ -36,6 +36,8 @@ func (r *Router) Submit(request *wire.Request, index int, done func(index int, r
 		}, index, done)
 	case request.Operation == wire.Operation_LIST_CHANGES:
 		r.runOnAllShards(func(done func(response *wire.Response)) { r.readFeed(request, deadline, done) }, index, done)
+	case request.Operation == wire.Operation_LIST_ACCOUNTS:
+		r.runOnAllShards(func(done func(response *wire.Response)) { r.listAccounts(request, deadline, done) }, index, done)
 	case request.Operation == wire.Operation_LIST_REFUNDS:
 		listing := &refundListing{router: r, request: request, deadline: deadline, done: func(response *wire.Response) { done(index, response) }}
 		listing.start()

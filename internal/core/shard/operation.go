@@ -101,6 +101,8 @@ func (l *Leader) serveOperation(operation *call.Operation) {
 		l.serveAccountRead(operation, l.reader.StartStatement)
 	case wire.Operation_READ_ARRIVALS:
 		l.serveDebitRead(operation, l.reader.ReplyWithArrivals) // The feed lists no credit, so it need not wait for any.
+	case wire.Operation_READ_ACCOUNTS:
+		l.serveAccountPage(operation)
 	case wire.Operation_GET_POSITION:
 		if operation.AllowPendingCredits {
 			l.serveRead(operation, l.reader.ReplyWithPosition)

@@ -38,16 +38,16 @@ type Replica struct {
 	shard    int
 	group    *raftgroup.Group
 	// leader is nil unless this replica leads.
-	leader     *Leader
-	clock      walltime.ShardClock
-	comparison comparison
-	deferred   deferredWrites
-	sums       *replication.ReadySums
-	backfill   *replication.BackfillSender
-	audits     *followerAudits
-	sessions   *sessionReads
-	archiving  *archiving.Worker
-	split      splitState
+	leader        *Leader
+	clock         walltime.ShardClock
+	comparison    comparison
+	deferred      deferredWrites
+	sums          *replication.ReadySums
+	backfill      *replication.BackfillSender
+	followerReads *followerReads
+	sessions      *sessionReads
+	archiving     *archiving.Worker
+	split         splitState
 }
 
 // NewReplica returns a replica that has not started.
@@ -57,10 +57,9 @@ func NewReplica(services Services, state *ledger.Ledger) *Replica {
 		comparison: comparison{differingIndexes: map[config.NodeID]uint64{}},
 		sums:       replication.NewReadySums(replication.NewEnvironment(services.Turn), state),
 		backfill:   replication.NewBackfillSender(replication.NewEnvironment(services.Turn), services.Outbox, state),
-		audits:     newFollowerAudits(services, state),
 		archiving:  archiving.NewWorker(archiving.NewEnvironment(services.Turn), services.Outbox, state),
 	}
-	s.sessions = newSessionReads(s)
+	s.sessions, s.followerReads = newSessionReads(s), newFollowerReads(s)
 	return s
 }
 
@@ -163,7 +162,7 @@ func (s *Replica) Tick() {
 		s.turn.RecordFailure(archive.IgnoreMiss(s.History.IndexStagedRecords(s.turn.Tuning.CutSize)))
 	}
 	s.verifyKeys()
-	s.audits.handleTick()
+	s.followerReads.handleTick()
 	s.sessions.handleTick()
 	s.backfill.Tick()
 	if !s.group.IsTransferring() {
@@ -199,7 +198,7 @@ func (s *Replica) Flush() {
 // RestoreState implements raftgroup.StateMachine.
 func (s *Replica) RestoreState(state []byte) error {
 	s.sums.Reset()
-	s.audits.auditor.DropAudits()
+	s.followerReads.dropReads()
 	s.MarkUnverifiedCopy()
 	err := s.Ledger.RestoreState(state)
 	s.clock.ObserveCommitted(s.GetClock(), s.turn.Now)

@@ -46,7 +46,7 @@ func (s *Replica) GetRegionShardCount() int {
 // ObserveShardCount is called when the node's shard count has risen. All that a leader or a reader holds refers to the previous one.
 func (s *Replica) ObserveShardCount() {
 	s.sessions = newSessionReads(s)
-	if s.audits.auditor.DropAudits(); s.group != nil {
+	if s.followerReads.dropReads(); s.group != nil {
 		s.group.RestartTerm()
 	}
 }
@@ -89,7 +89,7 @@ func (s *Replica) observeSplit() {
 	s.turn.Counters["shard_splits"]++
 	s.turn.Logger.Info("split a shard", "shard", s.shard, "shard_count", s.CountShards())
 	s.sums.Reset()
-	s.audits.auditor.DropAudits()
+	s.followerReads.dropReads()
 	s.archiving.RequestRestorePoint()
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"io"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/spreadsheet"
 )
 
 // byteOrderMark makes spreadsheets read the file as UTF-8.
@@ -52,7 +52,7 @@ func (w *Writer) WritePage(page *pb.Statement) error {
 		}
 		rows = append(rows, []string{
 			formatTime(entry.GetTime()), entry.GetKind().String(), entry.GetPaymentId(), formatCounterparties(entry), entry.GetRelatedId(),
-			protectText(entry.GetReference()), string(metadata), page.GetCurrency(), strconv.FormatInt(entry.GetAmount(), 10),
+			spreadsheet.ProtectText(entry.GetReference()), string(metadata), page.GetCurrency(), strconv.FormatInt(entry.GetAmount(), 10),
 			entry.GetBalance(), final,
 		})
 	}
@@ -73,18 +73,4 @@ func formatCounterparties(entry *pb.Entry) string {
 		payeeIDs[index] = payee.GetTo()
 	}
 	return strings.Join(payeeIDs, " ")
-}
-
-// convertibleTextPattern matches text that does not start with a letter, a Boolean, a date that starts with an English month, and an
-// amount after a currency such as R$ or kr.
-var convertibleTextPattern = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[\s./-]*\d[\d\s,./:-]*$|` +
-	`\pL{1,3}(\p{Sc}\s*|\.?\s+)-?\d[\d\s,.]*$)`)
-
-// protectText puts an apostrophe before text that a spreadsheet would evaluate as a formula or convert to a number
-// or a date, and before text that starts with one, so that removing one leading apostrophe always restores it.
-func protectText(text string) string {
-	if convertibleTextPattern.MatchString(text) {
-		return "'" + text
-	}
-	return text
 }

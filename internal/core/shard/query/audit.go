@@ -57,13 +57,10 @@ func (a *Auditor) StartAudit(operation *call.Operation) {
 	}
 }
 
-// DropAudits ends all audits without a reply, so that their callers repeat them. Call it when the ledger's state is replaced.
-func (a *Auditor) DropAudits() { a.waiting, a.rewinding, a.running = nil, nil, nil }
-
 // Tick offers the steps of audits to the background budget, and runs those that cannot wait for it.
 func (a *Auditor) Tick() {
 	if !a.ledger.Files.IsCurrent() {
-		a.DropAudits()
+		a.waiting, a.rewinding, a.running = nil, nil, nil // Their callers repeat them.
 	}
 	a.waiting = slices.DeleteFunc(a.waiting, func(operation *call.Operation) bool {
 		return operation.IsExpired(a.turn.Now) || a.startIfApplied(operation)
@@ -91,9 +88,13 @@ func (a *Auditor) ListRunning() (operations []*call.Operation) {
 	return append(operations, a.rewinding...)
 }
 
-// startIfApplied requires the position's arrivals too, since a backfill adds some between two cuts.
+// HasApplied reports whether state has the cut of position, and its arrivals too, since a backfill adds some between two cuts.
+func HasApplied(state *ledger.Ledger, position *wire.Position) bool {
+	return state.History.GetCut().Number >= position.GetCutNumber() && state.History.GetArrivalCount() >= position.GetArrivalCount()
+}
+
 func (a *Auditor) startIfApplied(operation *call.Operation) bool {
-	if a.ledger.History.GetCut().Number < operation.Position.GetCutNumber() || a.ledger.History.GetArrivalCount() < operation.Position.GetArrivalCount() {
+	if !HasApplied(a.ledger, operation.Position) {
 		return false
 	}
 	if operation.CutOff != nil {

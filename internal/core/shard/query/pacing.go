@@ -51,6 +51,9 @@ func (r *Reader) isScheduled(operation *call.Operation) bool {
 func (r *Reader) queueRead(operation *call.Operation, tryStep func() (hasMore bool, err error)) {
 	isRepeat := func(other *call.Operation) bool { return other.CallID == operation.CallID }
 	runStep := func() bool {
+		if !r.ledger.Files.IsCurrent() { // The accounts lack a part of the history, so the caller must repeat the read on another replica.
+			return false
+		}
 		hasMore, err := tryStep()
 		if err != nil {
 			r.waitingReads = append(r.waitingReads, operation)
@@ -74,10 +77,20 @@ func (r *Reader) Tick() {
 	r.auditor.Tick()
 	r.startFrozenReads()
 	r.feedCache.dropIfUnused(r.turn.Now)
+	r.balanceCache.dropUnused(r.turn.Now)
 	r.reads = slices.DeleteFunc(r.reads, func(read historyRead) bool { return read.operation.IsExpired(r.turn.Now) })
 	if len(r.reads) > 0 {
 		r.turn.HistoryReads.OfferStep(r.continueReads)
 	}
+}
+
+// ListRunning returns the audits and history reads that have started.
+func (r *Reader) ListRunning() []*call.Operation {
+	operations := append(r.auditor.ListRunning(), r.waitingReads...)
+	for _, read := range r.reads {
+		operations = append(operations, read.operation)
+	}
+	return operations
 }
 
 // continueReads is a background.Step that serves the reads in round-robin order.

@@ -26,10 +26,11 @@ type Reader struct {
 	ledger *ledger.Ledger
 	reply  call.ReplyFunc
 
-	auditor   *Auditor
-	reads     []historyRead
-	summaries listing.SummaryCache
-	feedCache feedCache
+	auditor      *Auditor
+	reads        []historyRead
+	summaries    listing.SummaryCache
+	feedCache    feedCache
+	balanceCache balanceCache
 	// waitingReads wait for the archive.
 	waitingReads []*call.Operation
 	isClosed     bool
