@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"woodhaven.example/escrowdb/client"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/operator/exporter"
 )
@@ -55,7 +56,7 @@ func newExportCommand() *cobra.Command {
 				report, err = command.ErrOrStderr(), export(command.OutOrStdout())
 			} else {
 				options.TemporaryDirectory = filepath.Dir(path)
-				err = replaceFile(path, export)
+				err = replaceRegularFile(path, export)
 			}
 			if err != nil {
 				return err
@@ -80,25 +81,12 @@ func (f *apiFlags) printExport(output io.Writer, result *exporter.Result) error 
 	return f.printOutput(output, result, summary, totals)
 }
 
-// replaceFile gives path the output of write, or leaves it unchanged. Only its owner can read the new file.
-func replaceFile(path string, write func(output io.Writer) error) error {
+// replaceRegularFile refuses a link or a device, which the rename would replace instead of writing to it.
+func replaceRegularFile(path string, write func(output io.Writer) error) error {
 	if info, err := os.Lstat(path); path == "" || err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("FILE is %q, expected a regular file, a new path, or %s for the standard output", path, standardOutputPath)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".escrowdb-export-*")
-	if err != nil {
-		return fmt.Errorf("create %s: %w", path, err)
-	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return nil
+	return config.ReplaceFile(path, write)
 }
 
 // partitionFlag is an ids.Partition in the form I/N.

@@ -161,12 +161,19 @@ func (c *Cluster) Encode() []byte {
 
 // WriteFile atomically and durably replaces a configuration or credential file. The file's mode is 0600.
 func WriteFile(path string, content []byte) error {
+	return ReplaceFile(path, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// ReplaceFile is WriteFile for the output of write. It leaves path unchanged if that fails.
+func ReplaceFile(path string, write func(output io.Writer) error) error {
 	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	_, err = temporary.Write(content)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+	if err = errors.Join(write(temporary), temporary.Sync(), temporary.Close()); err == nil {
 		err = os.Rename(temporary.Name(), path)
 	}
 	if err != nil {

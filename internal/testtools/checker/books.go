@@ -22,6 +22,7 @@ type BookReads struct {
 	Holds    []HoldListing
 	Refunds  []RefundListing
 	Suffixes []FeedSuffix
+	Accounts []AccountListing
 }
 
 // HoldListing is all pages of an account's open holds, in the feed's region.
@@ -62,6 +63,9 @@ func (c *Checker) CheckBooks(changes []*pb.Payment, reads *BookReads) {
 	}
 	for _, listing := range reads.Refunds {
 		report(listing.checkRefunds(changes))
+	}
+	for _, listing := range reads.Accounts {
+		report(listing.checkAccounts(changes))
 	}
 	for _, suffix := range reads.Suffixes {
 		report(suffix.checkChanges(changes))

@@ -132,6 +132,7 @@ func TestOpenAPIDocumentAgreesWithTheServer(t *testing.T) {
 		{"GetBalance", `{"time": "2027-01-01T00:00:00Z"}`, 200},
 		{"GetStatement", `{"start_time": "2020-01-01T00:00:00Z", "page_size": 5}`, 200},
 		{"GetStatementCsv", `{"end_time": "9999-01-01T00:00:00Z"}`, 200},
+		{"ListAccounts", `{"page_size": 50, "time": "2100-01-01T00:00:00Z", "partition": "0/2"}`, 200},
 		{"ListChanges", `{"page_size": 50, "start_time": "2020-01-01T00:00:00Z"}`, 200},
 		{"GetStatus", `{"hot_account_count": 5}`, 200},
 		{"ReplayWrites", `{"writes": [{

@@ -24,6 +24,7 @@ type bookReader struct {
 	feed    *feedReader
 	reads   checker.BookReads
 	cutOffs []time.Time
+	listers []*accountLister
 	// suffix starts at suffixStart. It is nil until the load has started it.
 	suffix      *feedReader
 	suffixStart time.Time
@@ -42,6 +43,9 @@ func (b *bookReader) sendReads() {
 		b.listRefunds()
 	default:
 		b.lookUpRefusal()
+	}
+	if b.s.random.drawChance(0.25) {
+		b.listAccounts()
 	}
 	if b.suffix == nil && b.s.random.drawChance(0.05) {
 		b.startSuffix()
@@ -149,9 +153,10 @@ func (b *bookReader) lookUpRefusal() {
 func (b *bookReader) verifyReads() {
 	if b.s.hasRestoredRegion() {
 		// The restore has replaced the history that the earlier reads saw.
-		b.reads = checker.BookReads{}
+		b.reads, b.listers = checker.BookReads{}, nil
 		b.startSuffix()
 	}
+	b.finishListings()
 	for _, cutOff := range b.cutOffs[:min(len(b.cutOffs), finalCutOffCount)] {
 		for region := range b.s.regions {
 			for auditCount, deadline := len(b.reads.Audits), b.s.now+recoveryTimeout; len(b.reads.Audits) == auditCount; b.s.client.waitForCalls() {

@@ -47,7 +47,7 @@ func (s *simulation) checkCutOffAfterRestore(report *backup.RegionReport, cutOff
 		if isUnbalanced || response.GetCode() != expectedCode {
 			failRun("after a restore, region %d answers an audit at %v with {%v}, expected %v and no unbalanced total", region, cutOff, response, expectedCode)
 		}
-		if audit.GetFinal() {
+		if s.checkAccountsAfterRestore(region, cutOff, response); audit.GetFinal() {
 			if finalAudit != nil && !proto.Equal(audit, finalAudit) {
 				failRun("after a restore, region %d has the final audit {%v} at %v, and another has {%v}", region, audit, cutOff, finalAudit)
 			}
