@@ -1,0 +1,39 @@
+# All balances at a time
+
+## Problem
+
+End-of-day balances took one `GetBalance` per account: nearly 5 hours for 40 million, all on the leaders. The target is 10 minutes beside the peak, on one-core machines whose leaders
+have no time left, and whose followers are 30% busy. With four shards and a budget of 15%, that allows 9 µs of a follower's time per account.
+
+## The balance
+
+A replica has only the live balance. Under the peak, a shard applies about 30,000 postings per second after the cut-off.
+
+| Option | Result |
+| --- | --- |
+| Follow each account's chain back to the cut-off | Not built. It needs no state, but each later posting costs two scattered file reads, or two fetches from the archive, and a hot account's page has no bound. |
+| Keep an image at every midnight | Not built. It serves one time per day, and late postings of a partition change it afterwards. |
+| Scan the later arrivals once per page | Not built. A thousand pages per shard would repeat the same scan. |
+| Scan them once, into a correction per account | Chosen. 8 bytes per account, in chunks that are allocated at their first posting. Each page first adds the arrivals since the last, so the table may change freely. |
+
+The corrections are a cache: a page token holds only a position, and another replica starts the scan again. A page ends at half of its timeout even if it is empty, so a scan of any
+length survives the client's timeouts. A replica keeps four cut-offs. It never evicts one whose scan is in progress, since five readers would otherwise restart each other forever.
+
+## The order
+
+Accounts are listed by shard and key, which is the order of the table, so a page reads memory sequentially. An order by ID or hash would need a sort of 10 million rows per shard.
+Both halves of a split keep the parent's keys. A token is therefore a stack of hash ranges, each with the key at which it continues, and a split divides the top one. A partition is just the
+first range. With more partitions than shards, each hashes the IDs of its whole shard.
+
+## Followers
+
+The leader gets each request first, and answers with its position and a follower that has caught up. That follower serves the page once it has applied the position. So a page is as
+current as one from the leader, and a dead follower is not asked again. A final page needs neither a quorum nor the credit barrier. The SDK sends these pages through a gateway, or else a node that leads no shard.
+
+## Control totals
+
+Totals that the command computes from its own rows cannot show a missing page. It compares them with the account count and the net inflows of an audit at the same time, which come from
+the running totals and not from the rows. It writes its eight partitions to unnamed files and joins them afterwards, so the file is the same in every run, and appears only once it is checked.
+
+## Measurements
+
