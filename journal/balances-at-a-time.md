@@ -37,3 +37,13 @@ the running totals and not from the rows. It writes its eight partitions to unna
 
 ## Measurements
 
+[The performance page](../docs/performance.md#warehouse-reads) has the CPU times. On a shard of 10 million accounts that is read as two partitions, the pages take 2.1 s of a follower's time, or 14 s at a
+budget of 15%. Each hour between the cut-off and the export adds about 110 million postings per shard, which is 22 s, or 145 s at that budget. The audit reads the same postings within the
+background budget, which is 5% on one core. So it ends last, and the 10 minutes hold for an export that starts up to about an hour after its cut-off. These are extrapolations from one machine.
+
+On three processes with 5 million accounts in one shard, three exports took 7.0, 6.2 and 5.4 s, and gave the same bytes. The leader's CPU time was 0.5 to 0.8 s, against 0.55 s in 6 idle seconds.
+
+## What failed
+
+- The command first treated a page that was not final as an error, once its probe of the first shard was. Shards apply a cut some milliseconds apart, so it now repeats that page.
+- No random seed of 40 noticed a provisional page without the credit barrier, since the checker's reference, the feed, lags by more than a credit does. A scripted run with a delayed credit does.

@@ -10,11 +10,11 @@ func init() {
 		plantedBug{"account_page_is_final_early", "", []substitution{
 			{accountPage, "r.ledger.History.GetCutFloor() >= cutOff", "r.ledger.History.GetCut().Vector[r.turn.Region] >= cutOff"},
 		}},
-		plantedBug{"account_page_skips_credit_barrier", "loss,local_delay", []substitution{
-			{"core/shard/follower_reads.go", "l.serveShardRead(operation, respond)", "respond(operation)"},
-		}},
 		plantedBug{"listing_restarts_in_upper_half", "split_shards", []substitution{
 			{listing, "LastHash: top.LastHash, FirstKey: top.FirstKey})", "LastHash: top.LastHash})"},
 		}},
 	)
+	linkBugs["TestRequestsThatOvertakeACredit"] = []plantedBug{
+		{"account_page_skips_credit_barrier", "", []substitution{{"core/shard/follower_reads.go", "l.serveShardRead(operation, respond)", "l.serveRead(operation, respond)"}}},
+	}
 }

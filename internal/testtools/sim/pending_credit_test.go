@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,9 +29,13 @@ func TestRequestsThatOvertakeACredit(t *testing.T) {
 	}{
 		"read":                  {regionUS, &wire.Request{Operation: wire.Operation_GET_ACCOUNT}, "100"},
 		"allow_pending_credits": {regionUS, &wire.Request{Operation: wire.Operation_GET_ACCOUNT, AllowPendingCredits: true}, "0"},
-		"withdrawal":            {regionUS, withdrawal("us.w", false), ""},
-		"local_only":            {regionUS, withdrawal("us.w", true), ""},
-		"remote_withdrawal":     {regionEU, withdrawal("eu.w", false), ""},
+		"list_of_accounts": {regionUS, &wire.Request{
+			Operation: wire.Operation_LIST_ACCOUNTS, PageSize: 1000,
+			AccountListing: &wire.AccountListing{CutOff: &wire.CutOff{Timestamp: math.MaxInt64}, Partition: &wire.Partition{Index: 1, Count: shardCount}},
+		}, "100"},
+		"withdrawal":        {regionUS, withdrawal("us.w", false), ""},
+		"local_only":        {regionUS, withdrawal("us.w", true), ""},
+		"remote_withdrawal": {regionEU, withdrawal("eu.w", false), ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -76,7 +82,10 @@ func TestRequestsThatOvertakeACredit(t *testing.T) {
 			response := r.callNode(target, test.request)
 			require.Equal(t, wire.Code_OK, response.Code, response.Message)
 			require.Equal(t, pb.Reason_none, response.Reason)
-			if test.expectedBalance != "" {
+			if listed := response.AccountPage.DecodeAccounts(); response.AccountPage != nil {
+				index := slices.IndexFunc(listed, func(account *pb.AccountBalance) bool { return account.Id == accountIDs[1] })
+				require.Equal(t, test.expectedBalance, listed[index].Balance)
+			} else if test.expectedBalance != "" {
 				require.Equal(t, test.expectedBalance, response.Accounts[0].Shares[regionUS])
 			}
 		})
