@@ -67,7 +67,7 @@ func newExportCommand() *cobra.Command {
 	flags.registerConnectionFlags(command, time.Minute, "`region` to read")
 	flags.registerTokenFlag(command)
 	command.Flags().TimeVar(&cutOff, "at", time.Time{}, timeFormats, "cut-off: an RFC 3339 `time`, or a date, which means its start in UTC (default: now)")
-	command.Flags().Var((*partitionFlag)(&options.Partition), "partition", "write only part I, from 0, of N parts of the accounts, without an audit")
+	command.Flags().Var((*partitionFlag)(&options.Partition), "partition", "`I/N` writes only part I, from 0, of N parts of the accounts, without an audit")
 	command.Flags().BoolVar(&options.AllowProvisional, "allow-provisional", false, "do not wait until the balances are final, as during a partition")
 	return command
 }
@@ -92,12 +92,12 @@ func replaceRegularFile(path string, write func(output io.Writer) error) error {
 // partitionFlag is an ids.Partition in the form I/N.
 type partitionFlag ids.Partition
 
-func (p *partitionFlag) Type() string   { return "I/N" }
+func (p *partitionFlag) Type() string   { return "partition" }
 func (p *partitionFlag) String() string { return ids.Partition(*p).String() }
 
 func (p *partitionFlag) Set(text string) error {
 	if text == "" {
-		return errors.New("expected a value; set it or omit the flag")
+		return errors.New("the value is empty")
 	}
 	partition, err := ids.ParsePartition(text)
 	*p = partitionFlag(partition)

@@ -15,6 +15,7 @@ func getFlagKind(flag *pflag.Flag) string { return strings.TrimRight(flag.Value.
 // expectedFlagForms is indexed by the result of getFlagKind.
 var expectedFlagForms = map[string]string{
 	"durability": "one_region or two_regions",
+	"partition":  "I/N, such as 0/8, with N from 1 to 1024 and I from 0 to N-1",
 	"bool":       "true or false",
 	"int":        "an integer",
 	"uint":       "a non-negative integer",
