@@ -1,0 +1,131 @@
+package example.woodhaven.escrowdb;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import example.woodhaven.escrowdb.v1.ListEntriesRequest;
+import example.woodhaven.escrowdb.v1.ListEntriesResponse;
+import example.woodhaven.escrowdb.v1.NodeAddress;
+import example.woodhaven.escrowdb.v1.ResultBatch;
+import example.woodhaven.escrowdb.v1.WriteResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class FailoverTest extends ClientFixture {
+  private static final ListEntriesResponse PAGE = ListEntriesResponse.getDefaultInstance();
+
+  private FakeNode first;
+  private FakeNode second;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    first = startNode(ListEntriesRequest.getDefaultInstance(), PAGE);
+    second = startNode(ListEntriesRequest.getDefaultInstance(), PAGE);
+  }
+
+  private EscrowClient openTwoRegions(List<String> failoverRegions) {
+    return openClient(new ClientOptions().setRegion("us").setFailoverRegions(failoverRegions),
+        formatRegion("us", formatNode(first, false)) + "," + formatRegion("eu", formatNode(second, false)));
+  }
+
+  /** Makes payments until node gets one. */
+  private static void waitUntilPrimary(EscrowClient client, FakeNode node) throws InterruptedException {
+    waitUntil(() -> {
+      String id = client.deposit(DEPOSIT).join().getId();
+      return node.listIds().contains(id);
+    });
+  }
+
+  @Test
+  void silentGatewayIsLeftAndUsedAgain() throws InterruptedException {
+    EscrowClient client = openClient(new ClientOptions(), formatRegion("us", formatNode(first, true), formatNode(second, false)));
+    waitUntilPrimary(client, first);
+    first.isPaused = true;
+    // The timeout is below that of an attempt, so only the probe can move the call.
+    String id = client.withTimeout(Duration.ofMillis(2500)).deposit(DEPOSIT).join().getId();
+    assertTrue(first.listIds().contains(id) && second.listIds().contains(id));
+    first.isPaused = false;
+    waitUntilPrimary(client, first);
+  }
+
+  @Test
+  void drainingGatewayIsLeft() throws InterruptedException {
+    EscrowClient client = openClient(new ClientOptions(), formatRegion("us", formatNode(first, true), formatNode(second, false)));
+    waitUntilPrimary(client, first);
+    first.advice = ResultBatch.newBuilder().setNotServing(true).build();
+    waitUntilPrimary(client, second);
+  }
+
+  /** A review moves a client only with a probability of a quarter, so the test waits for the first of many. */
+  @Test
+  void stallingGatewayIsLeft() throws InterruptedException {
+    second.advice = ResultBatch.newBuilder().setNotServing(true).build();
+    List<EscrowClient> clients = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      clients.add(openClient(new ClientOptions(), formatRegion("us", formatNode(first, true), formatNode(second, true))));
+      waitUntilPrimary(clients.get(index), first);
+    }
+    second.batches.clear();
+    second.advice = ResultBatch.getDefaultInstance();
+    first.advice = ResultBatch.newBuilder().setLoadPercent(90).setStallPercent(40).build();
+    waitUntil(() -> {
+      clients.forEach(client -> client.deposit(DEPOSIT).join());
+      return !second.batches.isEmpty();
+    });
+  }
+
+  @Test
+  void gatewayIsDiscovered() throws InterruptedException {
+    first.status = first.status.toBuilder().addNodes(NodeAddress.newBuilder().setGrpcAddress("127.0.0.1:" + first.getPort()))
+        .addNodes(NodeAddress.newBuilder().setGrpcAddress("127.0.0.1:" + second.getPort()).setGateway(true)).build();
+    waitUntilPrimary(openClient(first), second);
+  }
+
+  @Test
+  void sentWriteKeepsItsIdAndLaterOnesGetTheNewPrefix() throws InterruptedException {
+    EscrowClient client = openTwoRegions(List.of("eu"));
+    waitUntilPrimary(client, first);
+    first.isPaused = true;
+    String id = client.deposit(DEPOSIT).join().getId();
+    assertTrue(id.startsWith("us.") && first.listIds().contains(id) && second.listIds().contains(id), id);
+    assertTrue(client.deposit(DEPOSIT).join().getId().startsWith("eu."));
+    first.isPaused = false;
+    waitUntil(() -> client.getCurrentRegion().equals("us"));
+  }
+
+  @Test
+  void closedRegionGetsNoNewId() {
+    first.status = first.status.toBuilder().setClosed(true).build();
+    assertTrue(openTwoRegions(List.of("eu")).deposit(DEPOSIT).join().getId().startsWith("eu."));
+    assertEquals(List.of(), first.listIds());
+  }
+
+  @Test
+  void failoverIsOffByDefault() {
+    first.isPaused = true;
+    CompletableFuture<WriteResponse> deposit = openTwoRegions(List.of()).withTimeout(Duration.ofSeconds(2)).deposit(DEPOSIT);
+    assertTrue(assertFails(UnknownOutcomeException.class, deposit).getMessage().contains("no node of region us answers"));
+    assertEquals(List.of(), second.streamHeaders);
+  }
+
+  @Test
+  void listStaysInTheRegionOfItsFirstPage() throws InterruptedException {
+    first.status = first.status.toBuilder().setClosed(true).build();
+    first.unaryScript = (request, call) -> FakeNode.sendResponse(call, PAGE);
+    second.unaryScript = (request, call) ->
+        FakeNode.sendResponse(call, PAGE.toBuilder().setNextPageToken(Methods.getText(request, "page_token") + "x").build());
+    EscrowClient client = openTwoRegions(List.of("eu"));
+    waitUntil(() -> client.getCurrentRegion().equals("eu"));
+    Iterator<ListEntriesResponse> pages = client.streamPages(ListEntriesRequest.getDefaultInstance(), PAGE).iterator();
+    assertEquals("x", pages.next().getNextPageToken());
+    first.status = first.status.toBuilder().setClosed(false).build();
+    waitUntil(() -> client.getCurrentRegion().equals("us"));
+    assertEquals("xx", pages.next().getNextPageToken());
+  }
+}

@@ -1,0 +1,79 @@
+package example.woodhaven.escrowdb;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import example.woodhaven.escrowdb.v1.DepositRequest;
+import example.woodhaven.escrowdb.v1.Durability;
+import example.woodhaven.escrowdb.v1.ErrorCause;
+import io.grpc.Status;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class RecordTest extends ClientFixture {
+  private static final DepositRequest REQUEST = DEPOSIT.toBuilder().setId("us.1").setReference("ü\n").build();
+  private static final String LINE_START =
+      "{\"request\":{\"deposit\":{\"account_id\":\"us.alice\",\"id\":\"us.1\",\"amount\":\"9223372036854775807\",\"reference\":\"ü\\n\"}},\"answer\":";
+
+  private volatile boolean isDiskFull;
+  private final ByteArrayOutputStream stream = new ByteArrayOutputStream() {
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      if (isDiskFull) {
+        throw new UncheckedIOException(new IOException("no space left"));
+      }
+      super.write(bytes, offset, length);
+    }
+  };
+  private FakeNode node;
+  private EscrowClient client;
+
+  @BeforeEach
+  void startClient() throws IOException {
+    node = startNode();
+    client = openClient(new ClientOptions().setRecord(stream), formatRegion("us", formatNode(node, false)));
+  }
+
+  private List<String> readLines() {
+    return stream.toString(StandardCharsets.UTF_8).lines().toList();
+  }
+
+  @Test
+  void requestPrecedesTheAttemptAndAnswerPrecedesTheOutcome() {
+    node.script = operation -> readLines().size() == 1 ? FakeNode.confirmOperation(operation) : createError(Status.Code.INVALID_ARGUMENT);
+    client.deposit(REQUEST).join();
+    assertFails(InvalidRequestException.class, client.deposit(REQUEST));
+    assertEquals(List.of(LINE_START + "null}", LINE_START + "{\"id\":\"us.1\",\"status\":\"confirmed\",\"consistency_token\":\"" + FakeNode.TOKEN + "\"}}",
+        LINE_START + "null}", LINE_START + "{\"code\":3,\"message\":\"scripted\"}}"), readLines());
+  }
+
+  @Test
+  void unrecordedRequestIsNotSent() {
+    isDiskFull = true;
+    assertFails(RecordException.class, client.deposit(REQUEST));
+    assertEquals(List.of(), node.listIds());
+  }
+
+  @Test
+  void unrecordedAnswerIsAnUnknownOutcome() {
+    node.script = operation -> {
+      isDiskFull = true;
+      return FakeNode.confirmOperation(operation);
+    };
+    assertFails(UnknownOutcomeException.class, client.deposit(REQUEST));
+  }
+
+  @Test
+  void unreplicatedWriteGetsItsLocalOutcomeRecorded() throws InterruptedException {
+    node.script = operation -> operation.getDeposit().getDurability() == Durability.two_regions
+        ? createError(Status.Code.UNAVAILABLE, ErrorCause.not_replicated) : FakeNode.confirmOperation(operation);
+    client.deposit(REQUEST.toBuilder().setDurability(Durability.two_regions).build());
+    waitUntil(() -> readLines().size() == 3);
+    assertTrue(readLines().get(2).startsWith(LINE_START + "{\"id\":\"us.1\",\"status\":\"confirmed\""), readLines().get(2));
+  }
+}
