@@ -120,6 +120,7 @@ func TestDurableWritesOfACutOffRegionAreBounded(t *testing.T) {
 
 // Only the payee's shard lags enough for a net change. A transfer from the partition must wait for its backfill, and a later one must not.
 func TestDurableTransferSurvivesALossDuringThePayeesBackfill(t *testing.T) {
+	t.Parallel()
 	for name, isRetry := range map[string]bool{"retry": true, "new": false} {
 		t.Run(name, func(t *testing.T) {
 			r := newClockRun(t, 2, func(s *scenario) { s.tuning.NetChangeThreshold, s.tuning.NetChangeAge = 8<<10, time.Nanosecond })

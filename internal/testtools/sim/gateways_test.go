@@ -65,6 +65,7 @@ func TestGatewayKnowsItsClockLagAndSetsNoClock(t *testing.T) {
 
 func TestGatewayReachesALeaderAroundABrokenLink(t *testing.T) {
 	longtests.SkipUnlessTimeoutSuffices(t)
+	t.Parallel()
 	for _, isOneWay := range []bool{false, true} {
 		t.Run(fmt.Sprint("one way ", isOneWay), func(t *testing.T) {
 			r, gateway := startGatewayRun(t)

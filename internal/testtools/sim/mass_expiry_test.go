@@ -12,6 +12,7 @@ import (
 )
 
 func TestMassExpiryIsPacedOnlyWhileAnyRegionHasPayments(t *testing.T) {
+	t.Parallel()
 	const holdCount, timeout, step = 6000, 10 * time.Second, 100 * time.Millisecond
 	const isIdle = -1
 	for name, payingRegion := range map[string]int{"idle": isIdle, "payments in its region": regionUS, "payments in another region": regionEU} {

@@ -100,6 +100,7 @@ func TestLostSegmentOfASingleRegionIsRepaired(t *testing.T) {
 }
 
 func TestHistoryIsDeletedWhileTheMirrorsStoreIsSlow(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{2200 * time.Millisecond, 8 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()

@@ -63,6 +63,7 @@ func (r *scriptedRun) measurePacketRates(duration time.Duration, run func(time.D
 
 // The budgets are up to a tenth above the figures in journal/fixed-cost.md. They omit the packets of clients.
 func TestPacketRatesStayWithinTheirBudgets(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		shardCount               int
 		idleBudgets, peakBudgets map[string]int

@@ -40,6 +40,7 @@ func (r *scriptedRun) reconnectLinks(delay time.Duration, region int, peers ...i
 }
 
 func TestDebitRightAfterAHealIsNotRefused(t *testing.T) {
+	t.Parallel()
 	const debitCount = 2 * defaultRegionCount
 	for name, variant := range map[string]struct {
 		seed  uint64
@@ -111,6 +112,7 @@ func TestSlowElectionAtAPeerCausesNoRefusal(t *testing.T) {
 }
 
 func TestPeerWithoutALeaderCausesNoRefusal(t *testing.T) {
+	t.Parallel()
 	for name, blockLinks := range map[string]func(run *scriptedRun){
 		"direct link":            func(*scriptedRun) {},
 		"through a third region": func(run *scriptedRun) { run.blockLinks(regionAP, regionUS) },

@@ -382,9 +382,11 @@ func TestReplayAfterAJointRestoreGivesEveryBalance(t *testing.T) {
 }
 
 func TestReplayAfterAJointRestoreGivesEveryFreezeAndRefund(t *testing.T) {
+	t.Parallel()
 	runJointSeeds(t, 2**restoreSeedCount, func(j *jointLoss) { j.runScenario(j.drawWriteOfAnyKind) })
 }
 
 func TestReplayAfterEachRestoreOfFencedRegionsGivesEveryBalance(t *testing.T) {
+	t.Parallel()
 	runJointSeeds(t, 2**restoreSeedCount, (*jointLoss).runFencedScenario)
 }

@@ -45,6 +45,7 @@ func (r restoreRun) countRestorePoints() (count int) {
 }
 
 func TestRestoreFromRestorePointsAndSalvagedDisksLosesNothing(t *testing.T) {
+	t.Parallel()
 	forEachArchivingSeed(t, func(r restoreRun) {
 		r.requireLosslessRestore()
 		require.EqualValues(r.t, r.cluster.ShardCount, r.counters["sim_restore_points_used"])
@@ -54,6 +55,7 @@ func TestRestoreFromRestorePointsAndSalvagedDisksLosesNothing(t *testing.T) {
 // The region's restore points are far ahead of its peers' copies, and of each other.
 func TestRestoreOfAnIsolatedRegionKeepsItsRestorePoints(t *testing.T) {
 	longtests.SkipUnlessTimeoutSuffices(t)
+	t.Parallel()
 	forEachArchivingSeed(t, func(r restoreRun) {
 		loss := &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation}}
 		loss.changeIsolation(1)
@@ -67,6 +69,7 @@ func TestRestoreOfAnIsolatedRegionKeepsItsRestorePoints(t *testing.T) {
 }
 
 func TestRestoreIgnoresReplacedAndEarlierRestorePoints(t *testing.T) {
+	t.Parallel()
 	forEachArchivingSeed(t, func(r restoreRun) {
 		r.loseRegion()
 		objects := r.regions[0].store.objects
@@ -88,6 +91,7 @@ func TestRestoreIgnoresReplacedAndEarlierRestorePoints(t *testing.T) {
 }
 
 func TestRestoreRepairsSegmentsFromTheirParity(t *testing.T) {
+	t.Parallel()
 	forEachArchivingSeed(t, func(r restoreRun) {
 		r.loseRegion()
 		// The first object of each data section is the only damaged one of its group.
@@ -104,6 +108,7 @@ func TestRestoreRepairsSegmentsFromTheirParity(t *testing.T) {
 }
 
 func TestRegionIsRestoredAndServesWhileAnotherStaysDown(t *testing.T) {
+	t.Parallel()
 	forEachArchivingSeed(t, func(r restoreRun) {
 		const down = 2
 		for _, target := range r.regions[down].nodes {
@@ -128,6 +133,7 @@ func TestRegionIsRestoredAndServesWhileAnotherStaysDown(t *testing.T) {
 
 // The down region's newest restore points have writes that its fence has lost.
 func TestFencedRegionIsRestoredLaterFromEarlierRestorePoints(t *testing.T) {
+	t.Parallel()
 	forEachArchivingSeed(t, func(r restoreRun) {
 		const down = 2
 		objects, loss := r.regions[down].store.objects, &regionLoss{restoreWorkload: restoreWorkload{s: r.simulation, region: down}}
@@ -155,6 +161,7 @@ func TestFencedRegionIsRestoredLaterFromEarlierRestorePoints(t *testing.T) {
 }
 
 func TestRestoreOfEveryRegionStartsAtRestorePoints(t *testing.T) {
+	t.Parallel()
 	forEachArchivingSeed(t, func(r restoreRun) {
 		r.runFor(time.Second)
 		r.restoreAllFromBackup()
@@ -184,6 +191,7 @@ func TestRestorePointsWaitForTheSegmentsOfAnOutage(t *testing.T) {
 }
 
 func TestSalvageOfDeletedHistory(t *testing.T) {
+	t.Parallel()
 	forEachArchivingSeed(t, func(r restoreRun) {
 		r.loseRegion()
 		home := r.regions[0]

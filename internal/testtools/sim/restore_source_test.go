@@ -97,6 +97,7 @@ func (f sourceFixture) deposeLeader(request *wire.Request, duration time.Duratio
 }
 
 func TestRestoreFromADeposedLeaderDropsItsOverwrittenAttempt(t *testing.T) {
+	t.Parallel()
 	for _, isRetried := range []bool{true, false} {
 		t.Run(fmt.Sprintf("retry=%t", isRetried), func(t *testing.T) {
 			t.Parallel()

@@ -145,6 +145,7 @@ func (r restoreRun) requireConsistency() {
 }
 
 func TestRestoreFromPeersConservesMoney(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, func(r restoreRun) {
 		r.loseRegion()
 		counts := map[string]int{}
@@ -158,6 +159,7 @@ func TestRestoreFromPeersConservesMoney(t *testing.T) {
 
 // Every commit is on a majority, so with all disks but one the checker must find every promise kept.
 func TestRestoreFromSalvagedMajorityLosesNothing(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, restoreRun.requireLosslessRestore)
 }
 
@@ -173,6 +175,7 @@ func (r restoreRun) requireLosslessRestore() {
 }
 
 func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, restoreRun.restoreAllFromBackup)
 }
 
@@ -217,6 +220,7 @@ func (r restoreRun) restoreAllFrom(archive *backup.Archive) {
 }
 
 func TestRestoreFencesAnOldDisk(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, func(r restoreRun) {
 		r.loseRegion()
 		target := r.drawServer(0)
@@ -231,6 +235,7 @@ func TestRestoreFencesAnOldDisk(t *testing.T) {
 }
 
 func TestRestoredRegionWithoutPeersDatesWritesAfterItsLostPeriod(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, func(r restoreRun) {
 		r.loseRegion()
 		r.client.isLoading = false
@@ -247,6 +252,7 @@ func TestRestoredRegionWithoutPeersDatesWritesAfterItsLostPeriod(t *testing.T) {
 }
 
 func TestOperatorClockDatesNoRestoredRegionAhead(t *testing.T) {
+	t.Parallel()
 	forEachRestoreSeed(t, func(r restoreRun) {
 		r.loseRegion()
 		r.client.isLoading, r.operator.clockError = false, time.Hour

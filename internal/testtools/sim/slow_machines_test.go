@@ -59,6 +59,7 @@ func (r *scriptedRun) getLocalShare(start, end time.Duration) float64 {
 
 func TestSlowLeaderHandsOverWithinTwoSeconds(t *testing.T) {
 	longtests.SkipUnlessTimeoutSuffices(t)
+	t.Parallel()
 	for name, test := range map[string]struct {
 		options       Options
 		isCoordinator bool

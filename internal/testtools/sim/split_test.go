@@ -143,6 +143,7 @@ func TestEveryWriteIsReplayedOnceAfterALossDuringASplit(t *testing.T) {
 // TestSplitPausesPaymentsBriefly commits the split with all regions connected, and with one that gets the commit while it is cut off.
 func TestSplitPausesPaymentsBriefly(t *testing.T) {
 	longtests.SkipUnlessTimeoutSuffices(t)
+	t.Parallel()
 	for _, isCutOff := range []bool{false, true} {
 		t.Run(fmt.Sprint("isCutOff=", isCutOff), func(t *testing.T) {
 			t.Parallel()

@@ -62,6 +62,7 @@ func TestObjectThatStaysUnreadableRaisesAnAlarm(t *testing.T) {
 }
 
 func TestUnreadablePartOfAMirrorDoesNotStopItsScrub(t *testing.T) {
+	t.Parallel()
 	for _, isPermanent := range []bool{false, true} {
 		t.Run(fmt.Sprint("isPermanent=", isPermanent), func(t *testing.T) {
 			t.Parallel()
