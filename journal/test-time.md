@@ -24,3 +24,23 @@ As `e2e/secondhalf`, the second half started together with the first. On two cor
 Their clusters did not converge, or the dev process did not answer. In the one log that was read, handshakes between the regions timed out, as in the [overload of the proxies](bugs/relay-probes-prolong-proxy-overload.md).
 The second half is now `trailinge2e`, which Go starts after both halves of the simulator. So a cluster shares the cores with a simulation, as it did before the split. A lock was rejected, since the wait would count toward the timeout.
 Alone on two cores, the halves passed in 199 s and 170 s. The whole of `go test ./...` was not timed in this order.
+
+## The halves are gone
+
+In that order, `go test ./...` failed twice on two cores: `e2e` still ran beside `sim`, its clusters timed out, and it reached the limit of 600 s. The figures below are from two cores of a machine with a load average of 40 to 80, so they are rough.
+
+An idle dev cluster of five regions takes 1.3 of those cores. Whatever shares them for minutes overloads it.
+
+| Option | Result |
+| --- | --- |
+| A faster simulator | Not built. A profile of 377 s is flat: allocation has 16%, and the filler of new log segments 6%. |
+| Fewer shards in the shared cluster | Rejected: 1.31, 1.12 and 1.06 idle cores with 4, 2 and 1. The cost is per process. |
+| A lower priority for the nodes than for the proxies | Rejected: on one core, one run each had 67 changes of leader instead of 119, but 523 lost connections instead of 321. |
+| **Every end-to-end test with a dev cluster of its own is long** | The package took 430 s, and now 160 and 144 s. New tests of that kind add nothing. |
+| **15 simulations of over 3 s, six of the eight fixed seeds, and one seed of each restore test are long** | The CPU time of `sim` fell from 382 to 282 s, although the machine was busier in the second run. |
+| **Tests whose subtests are parallel are parallel themselves** | With one seed left, each would use one core. `sim` took 187 s without this, and 155 and 139 s with it. |
+| **`sim` and `e2e` take a lock** | The wait was about 90 s. It precedes the test's timeout, and counts only toward the 660 s after which go test kills a package. With it, `sim` took 230 s. |
+
+So the first table's verdict on skipping is reversed: the default run checks less, and CI the same. Whether a test is long no longer depends on the number of cores. All of `go test ./...` took 469 s, with the compilation of most packages.
+
+The short packages still run beside the cluster. One test under load, now a long one, also failed with two cores to itself, when the dev process stopped answering. That looked like the [overload of the proxies](bugs/relay-probes-prolong-proxy-overload.md).
