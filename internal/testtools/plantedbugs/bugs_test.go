@@ -363,7 +363,7 @@ var plantedBugs = []plantedBug{
 		{"core/ledger/history/net_change.go", "if limit < floor {", "if false {"},
 	}},
 	{"one_region_sets_time", "clock_partition", []substitution{
-		{"core/walltime/agreement.go", "len(a.regions)/2+1", "len(known)/2+1"},
+		{"core/walltime/agreement.go", "lifecycles.CountMembers()/2+1", "len(known)/2+1"},
 	}},
 	{"time_stops_without_agreement", "clock_partition", []substitution{
 		{"core/walltime/agreement.go", "max(a.floor, majority.low)", "0"},

@@ -12,7 +12,7 @@ import (
 var linkBugs = map[string][]plantedBug{
 	"TestDebitRightAfterAHealIsNotRefused": {
 		{"refuse_early_without_probes", "", []substitution{{"core/link/silence.go", "waited >= UnreachableTimeout && ", "waited >= probedTimeout && "}}},
-		{"ignore_probes_of_relays", "", []substitution{{"core/link/silence.go", "if t.IsReceiving(relay) && ", "if false && "}}},
+		{"ignore_probes_of_relays", "", []substitution{{"core/link/silence.go", " && t.IsReceiving(relay) && ", " && false && "}}},
 	},
 	"TestShardOutageLeavesOtherRegionsABoundedBacklog": {
 		{"stream_without_cuts", "", []substitution{{"core/replication/suspension.go", "s.closedTime >= cutStallTimeout", "s.closedTime >= time.Hour"}}},
