@@ -81,6 +81,9 @@ func (o *Options) applyDefaults(endpoints *Endpoints) error {
 	if o.Region == "" && len(regions) == 1 {
 		o.Region = regions[0]
 	}
+	if successor, isRetired := endpoints.Successors[o.Region]; isRetired {
+		return fmt.Errorf("region %s is retired, expected another, such as its successor %s", o.Region, successor)
+	}
 	if _, found := endpoints.Regions[o.Region]; !found {
 		return fmt.Errorf("region is %q, expected one of %s", o.Region, strings.Join(regions, ", "))
 	}

@@ -18,6 +18,8 @@ type Endpoints struct {
 	// Token is the API's bearer token.
 	Token   string                     `json:"token"`
 	Regions map[string]RegionEndpoints `json:"regions"`
+	// Successors maps the name of each retired region to the region that decides the IDs with its prefix.
+	Successors map[string]string `json:"successors,omitempty"`
 	// CACertificate is the PEM certificate of the authority that signed the nodes' certificates. If it is empty, the
 	// system's roots apply. TLS is used for every address that is not a loopback address, and for a node whose
 	// HTTP URL is https.

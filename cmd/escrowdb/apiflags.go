@@ -108,6 +108,7 @@ func (f *apiFlags) runWithClient(id string, run func(*client.Client) error) erro
 	if err := ids.ValidateName(name); err != nil {
 		return fmt.Errorf("ID %q: %w", id, err)
 	}
+	owner = cmp.Or(endpoints.Successors[owner], owner)
 	if _, found := endpoints.Regions[owner]; !found && f.region == "" {
 		return fmt.Errorf("ID %q has the prefix %q, expected one of the regions %v", id, owner, endpoints.ListRegions())
 	}

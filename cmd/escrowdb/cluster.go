@@ -69,6 +69,9 @@ func (s *adminSession) forEachRegion(run func(region int) error) error {
 		return run(region)
 	}
 	for region := range s.Cluster.Regions {
+		if s.Cluster.IsRetired(region) {
+			continue
+		}
 		if err := run(region); err != nil {
 			return err
 		}
@@ -107,7 +110,7 @@ func newClusterCommand() *cobra.Command {
 			return s.forEachRegion(func(region int) error { return s.reportHealthy(region, s.Rebalance(ctx, region, s.moveLimit)) })
 		}),
 		newAddCommand(), newReplaceCommand(), newDrainCommand(), newRemoveCommand(), newRestartCommand(), newUpgradeCommand(),
-		newArchiveCommand(), newClusterHistoryCommand(), newSplitShardsCommand(),
+		newArchiveCommand(), newClusterHistoryCommand(), newSplitShardsCommand(), newRetireRegionCommand(),
 	)
 	return command
 }

@@ -170,7 +170,9 @@ func (r *restoreCommand) connectToPeers(ctx context.Context, regionNames []strin
 			return err
 		}
 	}
-	hasPeers := r.Cluster == nil || len(fencedNames) < len(r.Cluster.Regions)
+	hasPeers := r.Cluster == nil || slices.ContainsFunc(r.Cluster.ListMemberRegions(), func(region int) bool {
+		return !slices.Contains(fencedNames, r.Cluster.Regions[region].Name)
+	})
 	if hasPeers || r.runsOnNodes || r.dataDirectory != "" || r.getEndpointsPath() != "" {
 		if r.Endpoints, err = r.loadEndpoints(); err != nil {
 			return err
@@ -290,6 +292,12 @@ func (r *restoreCommand) installDevNodes(ctx context.Context) error {
 	}
 	for _, name := range r.listNodeNames() {
 		if err := devcluster.SendFault(ctx, r.dataDirectory, "start", name); err != nil {
+			return err
+		}
+	}
+	// The endpoints lack a restored region that was retired.
+	if slices.ContainsFunc(r.Regions, func(region int) bool { return r.Endpoints.Successors[r.Cluster.Regions[region].Name] != "" }) {
+		if err := devcluster.SendFault(ctx, r.dataDirectory, devcluster.ActionReload); err != nil {
 			return err
 		}
 	}

@@ -83,6 +83,9 @@ func reportNodeStatuses(output io.Writer, flags *apiFlags, results []nodeStatusR
 		if splitState := result.status.GetSplitState(); splitState != "" {
 			state += ", split " + splitState
 		}
+		if regionState := result.status.GetRegionStates()[result.Region]; regionState != "" {
+			state += ", region " + regionState
+		}
 		if result.status.GetClosed() {
 			state += ", closed"
 			problems.addRow(result.Name, fmt.Sprintf("region %s is closed after a restore: run `escrowdb replay`, then `escrowdb open %[1]s`", result.Region))

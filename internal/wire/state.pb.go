@@ -91,8 +91,10 @@ type Cut struct {
 	Split *SplitDecision `protobuf:"bytes,21,opt,name=split,proto3" json:"split,omitempty"`
 	// Only in a marker; see cut.Cut. Cluster version 6.
 	UnsettledTimestamp uint64 `protobuf:"fixed64,30,opt,name=unsettled_timestamp,json=unsettledTimestamp,proto3" json:"unsettled_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If not 0, the cut is the last one of a sealed region while its config.Lifecycle.Generation is below this. Cluster version 6.
+	SealedUntilGeneration uint32 `protobuf:"varint,230,opt,name=sealed_until_generation,json=sealedUntilGeneration,proto3" json:"sealed_until_generation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -177,6 +179,13 @@ func (x *Cut) GetSplit() *SplitDecision {
 func (x *Cut) GetUnsettledTimestamp() uint64 {
 	if x != nil {
 		return x.UnsettledTimestamp
+	}
+	return 0
+}
+
+func (x *Cut) GetSealedUntilGeneration() uint32 {
+	if x != nil {
+		return x.SealedUntilGeneration
 	}
 	return 0
 }
@@ -938,12 +947,14 @@ func (x *Layout) GetLifecycles() []*RegionLifecycle {
 
 // RegionLifecycle is a config.Lifecycle.
 type RegionLifecycle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
-	Successor     uint32                 `protobuf:"varint,2,opt,name=successor,proto3" json:"successor,omitempty"`
-	Version       uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	State          uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
+	Successor      uint32                 `protobuf:"varint,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	Version        uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Generation     uint32                 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	FinalTimestamp uint64                 `protobuf:"fixed64,21,opt,name=final_timestamp,json=finalTimestamp,proto3" json:"final_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegionLifecycle) Reset() {
@@ -993,6 +1004,20 @@ func (x *RegionLifecycle) GetSuccessor() uint32 {
 func (x *RegionLifecycle) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *RegionLifecycle) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RegionLifecycle) GetFinalTimestamp() uint64 {
+	if x != nil {
+		return x.FinalTimestamp
 	}
 	return 0
 }
@@ -3384,7 +3409,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x19internal/wire/state.proto\x12\rescrowdb.wire\"4\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\aR\x04hash\"\xcb\x02\n" +
+	"\x04hash\x18\x02 \x01(\aR\x04hash\"\x84\x03\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1e\n" +
 	"\n" +
@@ -3397,7 +3422,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"membership\x12,\n" +
 	"\x12paused_shard_count\x18\x14 \x01(\rR\x10pausedShardCount\x122\n" +
 	"\x05split\x18\x15 \x01(\v2\x1c.escrowdb.wire.SplitDecisionR\x05split\x12/\n" +
-	"\x13unsettled_timestamp\x18\x1e \x01(\x06R\x12unsettledTimestamp\"]\n" +
+	"\x13unsettled_timestamp\x18\x1e \x01(\x06R\x12unsettledTimestamp\x127\n" +
+	"\x17sealed_until_generation\x18\xe6\x01 \x01(\rR\x15sealedUntilGeneration\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -3471,11 +3497,15 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x14initial_region_count\x18\x04 \x01(\rR\x12initialRegionCount\x12>\n" +
 	"\n" +
 	"lifecycles\x18\x05 \x03(\v2\x1e.escrowdb.wire.RegionLifecycleR\n" +
-	"lifecycles\"_\n" +
+	"lifecycles\"\xa8\x01\n" +
 	"\x0fRegionLifecycle\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\rR\tsuccessor\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\rR\aversion\"\xf3\x02\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\rR\n" +
+	"generation\x12'\n" +
+	"\x0ffinal_timestamp\x18\x15 \x01(\x06R\x0efinalTimestamp\"\xf3\x02\n" +
 	"\fArchiveState\x12.\n" +
 	"\x06sealed\x18\x01 \x03(\v2\x16.escrowdb.wire.SegmentR\x06sealed\x12%\n" +
 	"\x0ecatalog_length\x18\x02 \x01(\x04R\rcatalogLength\x12\x18\n" +

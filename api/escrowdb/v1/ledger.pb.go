@@ -4826,7 +4826,9 @@ type ReplicaStatus struct {
 	// What a shard's leader lacks for the next step of the addition of a region. It is empty if that is nothing.
 	AdditionWaitCause string `protobuf:"bytes,210,opt,name=addition_wait_cause,json=additionWaitCause,proto3" json:"addition_wait_cause,omitempty"`
 	// The replica lacks history of another region, which it fetches after a partition.
-	LacksHistory  bool `protobuf:"varint,201,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	LacksHistory bool `protobuf:"varint,201,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	// Set on a leader while any region is being retired.
+	Retirement    *RetirementStatus `protobuf:"bytes,230,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4973,6 +4975,138 @@ func (x *ReplicaStatus) GetLacksHistory() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetRetirement() *RetirementStatus {
+	if x != nil {
+		return x.Retirement
+	}
+	return nil
+}
+
+// What `escrowdb cluster retire-region` needs to know about one group. Timestamps are in Unix nanoseconds, and lists are by region.
+type RetirementStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version and the state of the retiring region's lifecycle that the shard has committed.
+	LifecycleVersion uint32 `protobuf:"varint,1,opt,name=lifecycle_version,json=lifecycleVersion,proto3" json:"lifecycle_version,omitempty"`
+	LifecycleState   string `protobuf:"bytes,10,opt,name=lifecycle_state,json=lifecycleState,proto3" json:"lifecycle_state,omitempty"`
+	// That of the shard's newest posting in its own region.
+	LatestTimestamp uint64 `protobuf:"varint,2,opt,name=latest_timestamp,json=latestTimestamp,proto3" json:"latest_timestamp,omitempty"`
+	// The shard has applied all postings up to these, and stores their records.
+	HistoryFloors []uint64 `protobuf:"varint,3,rep,packed,name=history_floors,json=historyFloors,proto3" json:"history_floors,omitempty"`
+	// The archived segments whose mirror may be only in the retiring region's store.
+	UnmirroredSegmentCount uint64 `protobuf:"varint,4,opt,name=unmirrored_segment_count,json=unmirroredSegmentCount,proto3" json:"unmirrored_segment_count,omitempty"`
+	// The other fields are set only in the retiring region.
+	OpenHoldCount uint64 `protobuf:"varint,5,opt,name=open_hold_count,json=openHoldCount,proto3" json:"open_hold_count,omitempty"`
+	// The finished passes of this leader over the shard's accounts, each of which grants their shares away, and the progress of the next.
+	PassCount           uint64 `protobuf:"varint,6,opt,name=pass_count,json=passCount,proto3" json:"pass_count,omitempty"`
+	ScannedAccountCount uint64 `protobuf:"varint,7,opt,name=scanned_account_count,json=scannedAccountCount,proto3" json:"scanned_account_count,omitempty"`
+	// The shard decides no write any more, and has had no share since it applied this cut, apart from those of later postings.
+	EmptyCut []uint64 `protobuf:"varint,8,rep,packed,name=empty_cut,json=emptyCut,proto3" json:"empty_cut,omitempty"`
+	// For the coordinator: the region's last cut, once it is sealed.
+	FinalCut      []uint64 `protobuf:"varint,9,rep,packed,name=final_cut,json=finalCut,proto3" json:"final_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetirementStatus) Reset() {
+	*x = RetirementStatus{}
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetirementStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetirementStatus) ProtoMessage() {}
+
+func (x *RetirementStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetirementStatus.ProtoReflect.Descriptor instead.
+func (*RetirementStatus) Descriptor() ([]byte, []int) {
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *RetirementStatus) GetLifecycleVersion() uint32 {
+	if x != nil {
+		return x.LifecycleVersion
+	}
+	return 0
+}
+
+func (x *RetirementStatus) GetLifecycleState() string {
+	if x != nil {
+		return x.LifecycleState
+	}
+	return ""
+}
+
+func (x *RetirementStatus) GetLatestTimestamp() uint64 {
+	if x != nil {
+		return x.LatestTimestamp
+	}
+	return 0
+}
+
+func (x *RetirementStatus) GetHistoryFloors() []uint64 {
+	if x != nil {
+		return x.HistoryFloors
+	}
+	return nil
+}
+
+func (x *RetirementStatus) GetUnmirroredSegmentCount() uint64 {
+	if x != nil {
+		return x.UnmirroredSegmentCount
+	}
+	return 0
+}
+
+func (x *RetirementStatus) GetOpenHoldCount() uint64 {
+	if x != nil {
+		return x.OpenHoldCount
+	}
+	return 0
+}
+
+func (x *RetirementStatus) GetPassCount() uint64 {
+	if x != nil {
+		return x.PassCount
+	}
+	return 0
+}
+
+func (x *RetirementStatus) GetScannedAccountCount() uint64 {
+	if x != nil {
+		return x.ScannedAccountCount
+	}
+	return 0
+}
+
+func (x *RetirementStatus) GetEmptyCut() []uint64 {
+	if x != nil {
+		return x.EmptyCut
+	}
+	return nil
+}
+
+func (x *RetirementStatus) GetFinalCut() []uint64 {
+	if x != nil {
+		return x.FinalCut
+	}
+	return nil
+}
+
 // Another region, as seen by the shards that a node leads.
 type PeerRegionStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4995,7 +5129,7 @@ type PeerRegionStatus struct {
 
 func (x *PeerRegionStatus) Reset() {
 	*x = PeerRegionStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5141,7 @@ func (x *PeerRegionStatus) String() string {
 func (*PeerRegionStatus) ProtoMessage() {}
 
 func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[51]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5154,7 @@ func (x *PeerRegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRegionStatus.ProtoReflect.Descriptor instead.
 func (*PeerRegionStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PeerRegionStatus) GetRegion() string {
@@ -5080,7 +5214,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5226,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[52]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5239,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 type Configuration struct {
@@ -5118,7 +5252,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5130,7 +5264,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[53]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5143,7 +5277,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Configuration) GetContent() string {
@@ -5161,7 +5295,7 @@ type ApplyConfigurationResponse struct {
 
 func (x *ApplyConfigurationResponse) Reset() {
 	*x = ApplyConfigurationResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5307,7 @@ func (x *ApplyConfigurationResponse) String() string {
 func (*ApplyConfigurationResponse) ProtoMessage() {}
 
 func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[54]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5320,7 @@ func (x *ApplyConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*ApplyConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 type ListConfigurationChangesRequest struct {
@@ -5199,7 +5333,7 @@ type ListConfigurationChangesRequest struct {
 
 func (x *ListConfigurationChangesRequest) Reset() {
 	*x = ListConfigurationChangesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5211,7 +5345,7 @@ func (x *ListConfigurationChangesRequest) String() string {
 func (*ListConfigurationChangesRequest) ProtoMessage() {}
 
 func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[55]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5224,7 +5358,7 @@ func (x *ListConfigurationChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListConfigurationChangesRequest) GetPageToken() string {
@@ -5250,7 +5384,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5396,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[56]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5409,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ConfigurationChange) GetVersion() uint64 {
@@ -5325,7 +5459,7 @@ type ListConfigurationChangesResponse struct {
 
 func (x *ListConfigurationChangesResponse) Reset() {
 	*x = ListConfigurationChangesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5337,7 +5471,7 @@ func (x *ListConfigurationChangesResponse) String() string {
 func (*ListConfigurationChangesResponse) ProtoMessage() {}
 
 func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[57]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5484,7 @@ func (x *ListConfigurationChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConfigurationChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListConfigurationChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListConfigurationChangesResponse) GetChanges() []*ConfigurationChange {
@@ -5399,7 +5533,7 @@ type AnsweredWrite struct {
 
 func (x *AnsweredWrite) Reset() {
 	*x = AnsweredWrite{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5411,7 +5545,7 @@ func (x *AnsweredWrite) String() string {
 func (*AnsweredWrite) ProtoMessage() {}
 
 func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[58]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5424,7 +5558,7 @@ func (x *AnsweredWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredWrite.ProtoReflect.Descriptor instead.
 func (*AnsweredWrite) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AnsweredWrite) GetRequest() *Operation {
@@ -5506,7 +5640,7 @@ type PayerAmounts struct {
 
 func (x *PayerAmounts) Reset() {
 	*x = PayerAmounts{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +5652,7 @@ func (x *PayerAmounts) String() string {
 func (*PayerAmounts) ProtoMessage() {}
 
 func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[59]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +5665,7 @@ func (x *PayerAmounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayerAmounts.ProtoReflect.Descriptor instead.
 func (*PayerAmounts) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PayerAmounts) GetByPayer() map[string]int64 {
@@ -5552,7 +5686,7 @@ type ReplayedRegions struct {
 
 func (x *ReplayedRegions) Reset() {
 	*x = ReplayedRegions{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5698,7 @@ func (x *ReplayedRegions) String() string {
 func (*ReplayedRegions) ProtoMessage() {}
 
 func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[60]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5711,7 @@ func (x *ReplayedRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayedRegions.ProtoReflect.Descriptor instead.
 func (*ReplayedRegions) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReplayedRegions) GetNames() []string {
@@ -5620,7 +5754,7 @@ type HoldSettlement struct {
 
 func (x *HoldSettlement) Reset() {
 	*x = HoldSettlement{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5632,7 +5766,7 @@ func (x *HoldSettlement) String() string {
 func (*HoldSettlement) ProtoMessage() {}
 
 func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[61]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5645,7 +5779,7 @@ func (x *HoldSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSettlement.ProtoReflect.Descriptor instead.
 func (*HoldSettlement) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *HoldSettlement) GetCaptured() int64 {
@@ -5721,7 +5855,7 @@ type AdjustedHold struct {
 
 func (x *AdjustedHold) Reset() {
 	*x = AdjustedHold{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5733,7 +5867,7 @@ func (x *AdjustedHold) String() string {
 func (*AdjustedHold) ProtoMessage() {}
 
 func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[62]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +5880,7 @@ func (x *AdjustedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustedHold.ProtoReflect.Descriptor instead.
 func (*AdjustedHold) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AdjustedHold) GetAmount() int64 {
@@ -5787,7 +5921,7 @@ type ReplayWritesRequest struct {
 
 func (x *ReplayWritesRequest) Reset() {
 	*x = ReplayWritesRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +5933,7 @@ func (x *ReplayWritesRequest) String() string {
 func (*ReplayWritesRequest) ProtoMessage() {}
 
 func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[63]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +5946,7 @@ func (x *ReplayWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesRequest.ProtoReflect.Descriptor instead.
 func (*ReplayWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReplayWritesRequest) GetWrites() []*AnsweredWrite {
@@ -5847,7 +5981,7 @@ type ReplayResult struct {
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5859,7 +5993,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[64]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5872,7 +6006,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReplayResult) GetOutcome() ReplayOutcome {
@@ -5948,7 +6082,7 @@ type UnpaidAdvanceList struct {
 
 func (x *UnpaidAdvanceList) Reset() {
 	*x = UnpaidAdvanceList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5960,7 +6094,7 @@ func (x *UnpaidAdvanceList) String() string {
 func (*UnpaidAdvanceList) ProtoMessage() {}
 
 func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[65]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5973,7 +6107,7 @@ func (x *UnpaidAdvanceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvanceList.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvanceList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *UnpaidAdvanceList) GetAdvances() []*UnpaidAdvance {
@@ -5996,7 +6130,7 @@ type UnpaidAdvance struct {
 
 func (x *UnpaidAdvance) Reset() {
 	*x = UnpaidAdvance{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6008,7 +6142,7 @@ func (x *UnpaidAdvance) String() string {
 func (*UnpaidAdvance) ProtoMessage() {}
 
 func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[66]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6021,7 +6155,7 @@ func (x *UnpaidAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidAdvance.ProtoReflect.Descriptor instead.
 func (*UnpaidAdvance) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *UnpaidAdvance) GetAccountId() string {
@@ -6054,7 +6188,7 @@ type PeriodDigestList struct {
 
 func (x *PeriodDigestList) Reset() {
 	*x = PeriodDigestList{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6200,7 @@ func (x *PeriodDigestList) String() string {
 func (*PeriodDigestList) ProtoMessage() {}
 
 func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[67]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6213,7 @@ func (x *PeriodDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigestList.ProtoReflect.Descriptor instead.
 func (*PeriodDigestList) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PeriodDigestList) GetDigests() []*PeriodDigest {
@@ -6104,7 +6238,7 @@ type PeriodDigest struct {
 
 func (x *PeriodDigest) Reset() {
 	*x = PeriodDigest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6116,7 +6250,7 @@ func (x *PeriodDigest) String() string {
 func (*PeriodDigest) ProtoMessage() {}
 
 func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[68]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6129,7 +6263,7 @@ func (x *PeriodDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodDigest.ProtoReflect.Descriptor instead.
 func (*PeriodDigest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *PeriodDigest) GetAfter() uint64 {
@@ -6170,7 +6304,7 @@ type ReplayWritesResponse struct {
 
 func (x *ReplayWritesResponse) Reset() {
 	*x = ReplayWritesResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6182,7 +6316,7 @@ func (x *ReplayWritesResponse) String() string {
 func (*ReplayWritesResponse) ProtoMessage() {}
 
 func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[69]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6195,7 +6329,7 @@ func (x *ReplayWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayWritesResponse.ProtoReflect.Descriptor instead.
 func (*ReplayWritesResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReplayWritesResponse) GetResults() []*ReplayResult {
@@ -6221,7 +6355,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6233,7 +6367,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[70]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6246,7 +6380,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadStreamRequest) GetShard() uint32 {
@@ -6302,7 +6436,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6314,7 +6448,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[71]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6327,7 +6461,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadStreamResponse) GetData() []byte {
@@ -6376,7 +6510,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6388,7 +6522,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[72]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6401,7 +6535,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -6442,7 +6576,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6454,7 +6588,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[73]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6467,7 +6601,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -6547,7 +6681,8 @@ type NodeStatus struct {
 	WithdrawalCause string `protobuf:"bytes,170,opt,name=withdrawal_cause,json=withdrawalCause,proto3" json:"withdrawal_cause,omitempty"`
 	// The state of a split of the shards in this region: preparing, committed, or empty if none is pending.
 	SplitState string `protobuf:"bytes,200,opt,name=split_state,json=splitState,proto3" json:"split_state,omitempty"`
-	// The state of each region that is not open, by name: "preparing", "joining", "aborted", "member", "draining" or "retired".
+	// The state of each region that is not open, by name: "preparing", "joining", "aborted", "member", "draining", "stopping",
+	// "sealed" or "retired".
 	RegionStates map[string]string `protobuf:"bytes,210,rep,name=region_states,json=regionStates,proto3" json:"region_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The number of regions for which the node has room. It rises while an added region is preparing.
 	RegionCapacity uint32 `protobuf:"varint,211,opt,name=region_capacity,json=regionCapacity,proto3" json:"region_capacity,omitempty"`
@@ -6557,7 +6692,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6569,7 +6704,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[74]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6582,7 +6717,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6790,7 +6925,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6802,7 +6937,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[75]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6815,7 +6950,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -7084,7 +7219,7 @@ type OperationBatch struct {
 
 func (x *OperationBatch) Reset() {
 	*x = OperationBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7096,7 +7231,7 @@ func (x *OperationBatch) String() string {
 func (*OperationBatch) ProtoMessage() {}
 
 func (x *OperationBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[76]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7109,7 +7244,7 @@ func (x *OperationBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationBatch.ProtoReflect.Descriptor instead.
 func (*OperationBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *OperationBatch) GetOperations() []*Operation {
@@ -7156,7 +7291,7 @@ type ErrorDetails struct {
 
 func (x *ErrorDetails) Reset() {
 	*x = ErrorDetails{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7168,7 +7303,7 @@ func (x *ErrorDetails) String() string {
 func (*ErrorDetails) ProtoMessage() {}
 
 func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[77]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7181,7 +7316,7 @@ func (x *ErrorDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetails.ProtoReflect.Descriptor instead.
 func (*ErrorDetails) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ErrorDetails) GetCause() ErrorCause {
@@ -7227,7 +7362,7 @@ type OperationError struct {
 
 func (x *OperationError) Reset() {
 	*x = OperationError{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7239,7 +7374,7 @@ func (x *OperationError) String() string {
 func (*OperationError) ProtoMessage() {}
 
 func (x *OperationError) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[78]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7252,7 +7387,7 @@ func (x *OperationError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationError.ProtoReflect.Descriptor instead.
 func (*OperationError) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *OperationError) GetCode() int32 {
@@ -7301,7 +7436,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7313,7 +7448,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[79]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7326,7 +7461,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Result) GetTag() uint64 {
@@ -7440,7 +7575,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7452,7 +7587,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[80]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7465,7 +7600,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Timing) GetNode() string {
@@ -7548,7 +7683,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7560,7 +7695,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[81]
+	mi := &file_api_escrowdb_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7573,7 +7708,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_api_escrowdb_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ResultBatch) GetResults() []*Result {
@@ -8144,7 +8279,7 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"HotAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xf4\x04\n" +
+	"\x11debits_per_second\x18\x02 \x03(\x01R\x0fdebitsPerSecond\"\xb4\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -8163,7 +8298,23 @@ const file_api_escrowdb_v1_ledger_proto_rawDesc = "" +
 	"\x16is_collecting_advances\x18\x1a \x01(\bR\x14isCollectingAdvances\x12>\n" +
 	"\x1bcurrent_child_replica_count\x18\xc8\x01 \x01(\rR\x18currentChildReplicaCount\x12/\n" +
 	"\x13addition_wait_cause\x18\xd2\x01 \x01(\tR\x11additionWaitCause\x12$\n" +
-	"\rlacks_history\x18\xc9\x01 \x01(\bR\flacksHistory\"\xa7\x02\n" +
+	"\rlacks_history\x18\xc9\x01 \x01(\bR\flacksHistory\x12>\n" +
+	"\n" +
+	"retirement\x18\xe6\x01 \x01(\v2\x1d.escrowdb.v1.RetirementStatusR\n" +
+	"retirement\"\xa9\x03\n" +
+	"\x10RetirementStatus\x12+\n" +
+	"\x11lifecycle_version\x18\x01 \x01(\rR\x10lifecycleVersion\x12'\n" +
+	"\x0flifecycle_state\x18\n" +
+	" \x01(\tR\x0elifecycleState\x12)\n" +
+	"\x10latest_timestamp\x18\x02 \x01(\x04R\x0flatestTimestamp\x12%\n" +
+	"\x0ehistory_floors\x18\x03 \x03(\x04R\rhistoryFloors\x128\n" +
+	"\x18unmirrored_segment_count\x18\x04 \x01(\x04R\x16unmirroredSegmentCount\x12&\n" +
+	"\x0fopen_hold_count\x18\x05 \x01(\x04R\ropenHoldCount\x12\x1d\n" +
+	"\n" +
+	"pass_count\x18\x06 \x01(\x04R\tpassCount\x122\n" +
+	"\x15scanned_account_count\x18\a \x01(\x04R\x13scannedAccountCount\x12\x1b\n" +
+	"\tempty_cut\x18\b \x03(\x04R\bemptyCut\x12\x1b\n" +
+	"\tfinal_cut\x18\t \x03(\x04R\bfinalCut\"\xa7\x02\n" +
 	"\x10PeerRegionStatus\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x1f\n" +
@@ -8551,7 +8702,7 @@ func file_api_escrowdb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_api_escrowdb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_api_escrowdb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                              // 0: escrowdb.v1.Status
 	(Reason)(0),                              // 1: escrowdb.v1.Reason
@@ -8612,262 +8763,264 @@ var file_api_escrowdb_v1_ledger_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),                 // 56: escrowdb.v1.GetStatusRequest
 	(*HotAccount)(nil),                       // 57: escrowdb.v1.HotAccount
 	(*ReplicaStatus)(nil),                    // 58: escrowdb.v1.ReplicaStatus
-	(*PeerRegionStatus)(nil),                 // 59: escrowdb.v1.PeerRegionStatus
-	(*GetConfigurationRequest)(nil),          // 60: escrowdb.v1.GetConfigurationRequest
-	(*Configuration)(nil),                    // 61: escrowdb.v1.Configuration
-	(*ApplyConfigurationResponse)(nil),       // 62: escrowdb.v1.ApplyConfigurationResponse
-	(*ListConfigurationChangesRequest)(nil),  // 63: escrowdb.v1.ListConfigurationChangesRequest
-	(*ConfigurationChange)(nil),              // 64: escrowdb.v1.ConfigurationChange
-	(*ListConfigurationChangesResponse)(nil), // 65: escrowdb.v1.ListConfigurationChangesResponse
-	(*AnsweredWrite)(nil),                    // 66: escrowdb.v1.AnsweredWrite
-	(*PayerAmounts)(nil),                     // 67: escrowdb.v1.PayerAmounts
-	(*ReplayedRegions)(nil),                  // 68: escrowdb.v1.ReplayedRegions
-	(*HoldSettlement)(nil),                   // 69: escrowdb.v1.HoldSettlement
-	(*AdjustedHold)(nil),                     // 70: escrowdb.v1.AdjustedHold
-	(*ReplayWritesRequest)(nil),              // 71: escrowdb.v1.ReplayWritesRequest
-	(*ReplayResult)(nil),                     // 72: escrowdb.v1.ReplayResult
-	(*UnpaidAdvanceList)(nil),                // 73: escrowdb.v1.UnpaidAdvanceList
-	(*UnpaidAdvance)(nil),                    // 74: escrowdb.v1.UnpaidAdvance
-	(*PeriodDigestList)(nil),                 // 75: escrowdb.v1.PeriodDigestList
-	(*PeriodDigest)(nil),                     // 76: escrowdb.v1.PeriodDigest
-	(*ReplayWritesResponse)(nil),             // 77: escrowdb.v1.ReplayWritesResponse
-	(*ReadStreamRequest)(nil),                // 78: escrowdb.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),               // 79: escrowdb.v1.ReadStreamResponse
-	(*NodeAddress)(nil),                      // 80: escrowdb.v1.NodeAddress
-	(*NodeVersion)(nil),                      // 81: escrowdb.v1.NodeVersion
-	(*NodeStatus)(nil),                       // 82: escrowdb.v1.NodeStatus
-	(*Operation)(nil),                        // 83: escrowdb.v1.Operation
-	(*OperationBatch)(nil),                   // 84: escrowdb.v1.OperationBatch
-	(*ErrorDetails)(nil),                     // 85: escrowdb.v1.ErrorDetails
-	(*OperationError)(nil),                   // 86: escrowdb.v1.OperationError
-	(*Result)(nil),                           // 87: escrowdb.v1.Result
-	(*Timing)(nil),                           // 88: escrowdb.v1.Timing
-	(*ResultBatch)(nil),                      // 89: escrowdb.v1.ResultBatch
-	nil,                                      // 90: escrowdb.v1.CreateAccountRequest.MetadataEntry
-	nil,                                      // 91: escrowdb.v1.DepositRequest.MetadataEntry
-	nil,                                      // 92: escrowdb.v1.WithdrawRequest.MetadataEntry
-	nil,                                      // 93: escrowdb.v1.TransferRequest.MetadataEntry
-	nil,                                      // 94: escrowdb.v1.CreateTransactionRequest.MetadataEntry
-	nil,                                      // 95: escrowdb.v1.CreateHoldRequest.MetadataEntry
-	nil,                                      // 96: escrowdb.v1.AdjustHoldRequest.MetadataEntry
-	nil,                                      // 97: escrowdb.v1.CaptureHoldRequest.MetadataEntry
-	nil,                                      // 98: escrowdb.v1.VoidHoldRequest.MetadataEntry
-	nil,                                      // 99: escrowdb.v1.RefundRequest.MetadataEntry
-	nil,                                      // 100: escrowdb.v1.FreezeRequest.MetadataEntry
-	nil,                                      // 101: escrowdb.v1.UnfreezeRequest.MetadataEntry
-	nil,                                      // 102: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
-	nil,                                      // 103: escrowdb.v1.Account.RightsEntry
-	nil,                                      // 104: escrowdb.v1.Account.MetadataEntry
-	nil,                                      // 105: escrowdb.v1.Payment.MetadataEntry
-	nil,                                      // 106: escrowdb.v1.Hold.MetadataEntry
-	nil,                                      // 107: escrowdb.v1.Entry.MetadataEntry
-	nil,                                      // 108: escrowdb.v1.PayerAmounts.ByPayerEntry
-	nil,                                      // 109: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	nil,                                      // 110: escrowdb.v1.NodeStatus.CountersEntry
-	nil,                                      // 111: escrowdb.v1.NodeStatus.RegionStatesEntry
-	(*durationpb.Duration)(nil),              // 112: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),            // 113: google.protobuf.Timestamp
+	(*RetirementStatus)(nil),                 // 59: escrowdb.v1.RetirementStatus
+	(*PeerRegionStatus)(nil),                 // 60: escrowdb.v1.PeerRegionStatus
+	(*GetConfigurationRequest)(nil),          // 61: escrowdb.v1.GetConfigurationRequest
+	(*Configuration)(nil),                    // 62: escrowdb.v1.Configuration
+	(*ApplyConfigurationResponse)(nil),       // 63: escrowdb.v1.ApplyConfigurationResponse
+	(*ListConfigurationChangesRequest)(nil),  // 64: escrowdb.v1.ListConfigurationChangesRequest
+	(*ConfigurationChange)(nil),              // 65: escrowdb.v1.ConfigurationChange
+	(*ListConfigurationChangesResponse)(nil), // 66: escrowdb.v1.ListConfigurationChangesResponse
+	(*AnsweredWrite)(nil),                    // 67: escrowdb.v1.AnsweredWrite
+	(*PayerAmounts)(nil),                     // 68: escrowdb.v1.PayerAmounts
+	(*ReplayedRegions)(nil),                  // 69: escrowdb.v1.ReplayedRegions
+	(*HoldSettlement)(nil),                   // 70: escrowdb.v1.HoldSettlement
+	(*AdjustedHold)(nil),                     // 71: escrowdb.v1.AdjustedHold
+	(*ReplayWritesRequest)(nil),              // 72: escrowdb.v1.ReplayWritesRequest
+	(*ReplayResult)(nil),                     // 73: escrowdb.v1.ReplayResult
+	(*UnpaidAdvanceList)(nil),                // 74: escrowdb.v1.UnpaidAdvanceList
+	(*UnpaidAdvance)(nil),                    // 75: escrowdb.v1.UnpaidAdvance
+	(*PeriodDigestList)(nil),                 // 76: escrowdb.v1.PeriodDigestList
+	(*PeriodDigest)(nil),                     // 77: escrowdb.v1.PeriodDigest
+	(*ReplayWritesResponse)(nil),             // 78: escrowdb.v1.ReplayWritesResponse
+	(*ReadStreamRequest)(nil),                // 79: escrowdb.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),               // 80: escrowdb.v1.ReadStreamResponse
+	(*NodeAddress)(nil),                      // 81: escrowdb.v1.NodeAddress
+	(*NodeVersion)(nil),                      // 82: escrowdb.v1.NodeVersion
+	(*NodeStatus)(nil),                       // 83: escrowdb.v1.NodeStatus
+	(*Operation)(nil),                        // 84: escrowdb.v1.Operation
+	(*OperationBatch)(nil),                   // 85: escrowdb.v1.OperationBatch
+	(*ErrorDetails)(nil),                     // 86: escrowdb.v1.ErrorDetails
+	(*OperationError)(nil),                   // 87: escrowdb.v1.OperationError
+	(*Result)(nil),                           // 88: escrowdb.v1.Result
+	(*Timing)(nil),                           // 89: escrowdb.v1.Timing
+	(*ResultBatch)(nil),                      // 90: escrowdb.v1.ResultBatch
+	nil,                                      // 91: escrowdb.v1.CreateAccountRequest.MetadataEntry
+	nil,                                      // 92: escrowdb.v1.DepositRequest.MetadataEntry
+	nil,                                      // 93: escrowdb.v1.WithdrawRequest.MetadataEntry
+	nil,                                      // 94: escrowdb.v1.TransferRequest.MetadataEntry
+	nil,                                      // 95: escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	nil,                                      // 96: escrowdb.v1.CreateHoldRequest.MetadataEntry
+	nil,                                      // 97: escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	nil,                                      // 98: escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	nil,                                      // 99: escrowdb.v1.VoidHoldRequest.MetadataEntry
+	nil,                                      // 100: escrowdb.v1.RefundRequest.MetadataEntry
+	nil,                                      // 101: escrowdb.v1.FreezeRequest.MetadataEntry
+	nil,                                      // 102: escrowdb.v1.UnfreezeRequest.MetadataEntry
+	nil,                                      // 103: escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	nil,                                      // 104: escrowdb.v1.Account.RightsEntry
+	nil,                                      // 105: escrowdb.v1.Account.MetadataEntry
+	nil,                                      // 106: escrowdb.v1.Payment.MetadataEntry
+	nil,                                      // 107: escrowdb.v1.Hold.MetadataEntry
+	nil,                                      // 108: escrowdb.v1.Entry.MetadataEntry
+	nil,                                      // 109: escrowdb.v1.PayerAmounts.ByPayerEntry
+	nil,                                      // 110: escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	nil,                                      // 111: escrowdb.v1.NodeStatus.CountersEntry
+	nil,                                      // 112: escrowdb.v1.NodeStatus.RegionStatesEntry
+	(*durationpb.Duration)(nil),              // 113: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),            // 114: google.protobuf.Timestamp
 }
 var file_api_escrowdb_v1_ledger_proto_depIdxs = []int32{
-	90,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
+	91,  // 0: escrowdb.v1.CreateAccountRequest.metadata:type_name -> escrowdb.v1.CreateAccountRequest.MetadataEntry
 	3,   // 1: escrowdb.v1.CreateAccountRequest.durability:type_name -> escrowdb.v1.Durability
-	91,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
+	92,  // 2: escrowdb.v1.DepositRequest.metadata:type_name -> escrowdb.v1.DepositRequest.MetadataEntry
 	3,   // 3: escrowdb.v1.DepositRequest.durability:type_name -> escrowdb.v1.Durability
-	92,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
+	93,  // 4: escrowdb.v1.WithdrawRequest.metadata:type_name -> escrowdb.v1.WithdrawRequest.MetadataEntry
 	3,   // 5: escrowdb.v1.WithdrawRequest.durability:type_name -> escrowdb.v1.Durability
 	11,  // 6: escrowdb.v1.TransferRequest.payees:type_name -> escrowdb.v1.Payee
-	93,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
+	94,  // 7: escrowdb.v1.TransferRequest.metadata:type_name -> escrowdb.v1.TransferRequest.MetadataEntry
 	3,   // 8: escrowdb.v1.TransferRequest.durability:type_name -> escrowdb.v1.Durability
 	13,  // 9: escrowdb.v1.CreateTransactionRequest.legs:type_name -> escrowdb.v1.Leg
-	94,  // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
+	95,  // 10: escrowdb.v1.CreateTransactionRequest.metadata:type_name -> escrowdb.v1.CreateTransactionRequest.MetadataEntry
 	3,   // 11: escrowdb.v1.CreateTransactionRequest.durability:type_name -> escrowdb.v1.Durability
 	15,  // 12: escrowdb.v1.Transaction.legs:type_name -> escrowdb.v1.LegOutcome
-	112, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
-	95,  // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
+	113, // 13: escrowdb.v1.CreateHoldRequest.timeout:type_name -> google.protobuf.Duration
+	96,  // 14: escrowdb.v1.CreateHoldRequest.metadata:type_name -> escrowdb.v1.CreateHoldRequest.MetadataEntry
 	3,   // 15: escrowdb.v1.CreateHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	112, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
-	96,  // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
+	113, // 16: escrowdb.v1.AdjustHoldRequest.timeout:type_name -> google.protobuf.Duration
+	97,  // 17: escrowdb.v1.AdjustHoldRequest.metadata:type_name -> escrowdb.v1.AdjustHoldRequest.MetadataEntry
 	3,   // 18: escrowdb.v1.AdjustHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	97,  // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
+	98,  // 19: escrowdb.v1.CaptureHoldRequest.metadata:type_name -> escrowdb.v1.CaptureHoldRequest.MetadataEntry
 	11,  // 20: escrowdb.v1.CaptureHoldRequest.payees:type_name -> escrowdb.v1.Payee
 	3,   // 21: escrowdb.v1.CaptureHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	98,  // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
+	99,  // 22: escrowdb.v1.VoidHoldRequest.metadata:type_name -> escrowdb.v1.VoidHoldRequest.MetadataEntry
 	3,   // 23: escrowdb.v1.VoidHoldRequest.durability:type_name -> escrowdb.v1.Durability
-	99,  // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
+	100, // 24: escrowdb.v1.RefundRequest.metadata:type_name -> escrowdb.v1.RefundRequest.MetadataEntry
 	3,   // 25: escrowdb.v1.RefundRequest.durability:type_name -> escrowdb.v1.Durability
-	100, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
+	101, // 26: escrowdb.v1.FreezeRequest.metadata:type_name -> escrowdb.v1.FreezeRequest.MetadataEntry
 	3,   // 27: escrowdb.v1.FreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	101, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
+	102, // 28: escrowdb.v1.UnfreezeRequest.metadata:type_name -> escrowdb.v1.UnfreezeRequest.MetadataEntry
 	3,   // 29: escrowdb.v1.UnfreezeRequest.durability:type_name -> escrowdb.v1.Durability
-	102, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
+	103, // 30: escrowdb.v1.SetRightsRegionsRequest.metadata:type_name -> escrowdb.v1.SetRightsRegionsRequest.MetadataEntry
 	3,   // 31: escrowdb.v1.SetRightsRegionsRequest.durability:type_name -> escrowdb.v1.Durability
 	0,   // 32: escrowdb.v1.WriteResponse.status:type_name -> escrowdb.v1.Status
 	1,   // 33: escrowdb.v1.WriteResponse.reason:type_name -> escrowdb.v1.Reason
 	25,  // 34: escrowdb.v1.WriteResponse.regions:type_name -> escrowdb.v1.RegionProgress
 	16,  // 35: escrowdb.v1.WriteResponse.transaction:type_name -> escrowdb.v1.Transaction
 	4,   // 36: escrowdb.v1.GetAccountRequest.consistency:type_name -> escrowdb.v1.Consistency
-	103, // 37: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
-	104, // 38: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
+	104, // 37: escrowdb.v1.Account.rights:type_name -> escrowdb.v1.Account.RightsEntry
+	105, // 38: escrowdb.v1.Account.metadata:type_name -> escrowdb.v1.Account.MetadataEntry
 	29,  // 39: escrowdb.v1.Account.freezes:type_name -> escrowdb.v1.Freeze
 	52,  // 40: escrowdb.v1.Account.placement_hints:type_name -> escrowdb.v1.PlacementHint
-	113, // 41: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
+	114, // 41: escrowdb.v1.Freeze.time:type_name -> google.protobuf.Timestamp
 	28,  // 42: escrowdb.v1.BatchGetAccountsResponse.accounts:type_name -> escrowdb.v1.Account
 	0,   // 43: escrowdb.v1.Payment.status:type_name -> escrowdb.v1.Status
 	1,   // 44: escrowdb.v1.Payment.reason:type_name -> escrowdb.v1.Reason
 	2,   // 45: escrowdb.v1.Payment.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 46: escrowdb.v1.Payment.payees:type_name -> escrowdb.v1.Payee
-	113, // 47: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
-	105, // 48: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
-	113, // 49: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
+	114, // 47: escrowdb.v1.Payment.time:type_name -> google.protobuf.Timestamp
+	106, // 48: escrowdb.v1.Payment.metadata:type_name -> escrowdb.v1.Payment.MetadataEntry
+	114, // 49: escrowdb.v1.Payment.expire_time:type_name -> google.protobuf.Timestamp
 	16,  // 50: escrowdb.v1.Payment.transaction:type_name -> escrowdb.v1.Transaction
 	33,  // 51: escrowdb.v1.ListRefundsResponse.refunds:type_name -> escrowdb.v1.Payment
 	39,  // 52: escrowdb.v1.ListHoldsResponse.holds:type_name -> escrowdb.v1.Hold
 	5,   // 53: escrowdb.v1.Hold.state:type_name -> escrowdb.v1.HoldState
-	113, // 54: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
-	113, // 55: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
-	106, // 56: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
-	113, // 57: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
-	113, // 58: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
-	113, // 59: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
-	113, // 60: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
+	114, // 54: escrowdb.v1.Hold.create_time:type_name -> google.protobuf.Timestamp
+	114, // 55: escrowdb.v1.Hold.expire_time:type_name -> google.protobuf.Timestamp
+	107, // 56: escrowdb.v1.Hold.metadata:type_name -> escrowdb.v1.Hold.MetadataEntry
+	114, // 57: escrowdb.v1.GetStatementRequest.start_time:type_name -> google.protobuf.Timestamp
+	114, // 58: escrowdb.v1.GetStatementRequest.end_time:type_name -> google.protobuf.Timestamp
+	114, // 59: escrowdb.v1.Statement.start_time:type_name -> google.protobuf.Timestamp
+	114, // 60: escrowdb.v1.Statement.end_time:type_name -> google.protobuf.Timestamp
 	50,  // 61: escrowdb.v1.Statement.entries:type_name -> escrowdb.v1.Entry
-	113, // 62: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
-	113, // 63: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
-	113, // 64: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
+	114, // 62: escrowdb.v1.GetBalanceRequest.time:type_name -> google.protobuf.Timestamp
+	114, // 63: escrowdb.v1.Balance.time:type_name -> google.protobuf.Timestamp
+	114, // 64: escrowdb.v1.ListAccountsRequest.time:type_name -> google.protobuf.Timestamp
 	45,  // 65: escrowdb.v1.ListAccountsResponse.accounts:type_name -> escrowdb.v1.AccountBalance
-	113, // 66: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
-	113, // 67: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	114, // 66: escrowdb.v1.ListAccountsResponse.time:type_name -> google.protobuf.Timestamp
+	114, // 67: escrowdb.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
 	33,  // 68: escrowdb.v1.ListChangesResponse.changes:type_name -> escrowdb.v1.Payment
-	113, // 69: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	114, // 69: escrowdb.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	2,   // 70: escrowdb.v1.Entry.kind:type_name -> escrowdb.v1.PaymentKind
 	11,  // 71: escrowdb.v1.Entry.payees:type_name -> escrowdb.v1.Payee
-	107, // 72: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
+	108, // 72: escrowdb.v1.Entry.metadata:type_name -> escrowdb.v1.Entry.MetadataEntry
 	50,  // 73: escrowdb.v1.ListEntriesResponse.entries:type_name -> escrowdb.v1.Entry
-	113, // 74: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
+	114, // 74: escrowdb.v1.GetAuditRequest.time:type_name -> google.protobuf.Timestamp
 	54,  // 75: escrowdb.v1.Audit.totals:type_name -> escrowdb.v1.CurrencyTotal
-	113, // 76: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
-	113, // 77: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
-	64,  // 78: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
-	83,  // 79: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
-	26,  // 80: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
-	70,  // 81: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
-	69,  // 82: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
-	68,  // 83: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
-	67,  // 84: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
-	108, // 85: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
-	5,   // 86: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
-	112, // 87: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
-	66,  // 88: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
-	6,   // 89: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
-	26,  // 90: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
-	75,  // 91: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
-	73,  // 92: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
-	74,  // 93: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
-	76,  // 94: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
-	72,  // 95: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
-	109, // 96: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
-	58,  // 97: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
-	59,  // 98: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
-	110, // 99: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
-	80,  // 100: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
-	57,  // 101: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
-	81,  // 102: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
-	111, // 103: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
-	8,   // 104: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
-	9,   // 105: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
-	10,  // 106: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
-	12,  // 107: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
-	27,  // 108: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
-	32,  // 109: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
-	17,  // 110: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
-	19,  // 111: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
-	20,  // 112: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
-	21,  // 113: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
-	22,  // 114: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
-	23,  // 115: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
-	18,  // 116: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
-	24,  // 117: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
-	14,  // 118: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
-	83,  // 119: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
-	7,   // 120: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
-	85,  // 121: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
-	26,  // 122: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
-	28,  // 123: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
-	33,  // 124: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
-	86,  // 125: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
-	88,  // 126: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
-	87,  // 127: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
-	8,   // 128: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
-	27,  // 129: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
-	30,  // 130: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
-	9,   // 131: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
-	10,  // 132: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
-	12,  // 133: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
-	14,  // 134: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
-	17,  // 135: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
-	18,  // 136: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
-	19,  // 137: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
-	20,  // 138: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
-	38,  // 139: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
-	36,  // 140: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
-	21,  // 141: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
-	22,  // 142: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
-	23,  // 143: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
-	40,  // 144: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
-	42,  // 145: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
-	44,  // 146: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
-	47,  // 147: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
-	32,  // 148: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
-	34,  // 149: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
-	49,  // 150: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
-	24,  // 151: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
-	52,  // 152: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
-	53,  // 153: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
-	56,  // 154: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
-	60,  // 155: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
-	61,  // 156: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
-	63,  // 157: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
-	71,  // 158: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
-	78,  // 159: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
-	84,  // 160: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
-	26,  // 161: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
-	28,  // 162: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
-	31,  // 163: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
-	26,  // 164: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
-	26,  // 165: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
-	26,  // 166: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
-	26,  // 167: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
-	26,  // 168: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 169: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 170: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
-	26,  // 171: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
-	39,  // 172: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
-	37,  // 173: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
-	26,  // 174: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
-	26,  // 175: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	26,  // 176: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
-	41,  // 177: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
-	43,  // 178: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
-	46,  // 179: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
-	48,  // 180: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
-	33,  // 181: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
-	35,  // 182: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
-	51,  // 183: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
-	26,  // 184: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
-	52,  // 185: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
-	55,  // 186: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
-	82,  // 187: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
-	61,  // 188: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
-	62,  // 189: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
-	65,  // 190: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
-	77,  // 191: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
-	79,  // 192: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
-	89,  // 193: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
-	161, // [161:194] is the sub-list for method output_type
-	128, // [128:161] is the sub-list for method input_type
-	128, // [128:128] is the sub-list for extension type_name
-	128, // [128:128] is the sub-list for extension extendee
-	0,   // [0:128] is the sub-list for field type_name
+	114, // 76: escrowdb.v1.Audit.time:type_name -> google.protobuf.Timestamp
+	59,  // 77: escrowdb.v1.ReplicaStatus.retirement:type_name -> escrowdb.v1.RetirementStatus
+	114, // 78: escrowdb.v1.ConfigurationChange.time:type_name -> google.protobuf.Timestamp
+	65,  // 79: escrowdb.v1.ListConfigurationChangesResponse.changes:type_name -> escrowdb.v1.ConfigurationChange
+	84,  // 80: escrowdb.v1.AnsweredWrite.request:type_name -> escrowdb.v1.Operation
+	26,  // 81: escrowdb.v1.AnsweredWrite.answer:type_name -> escrowdb.v1.WriteResponse
+	71,  // 82: escrowdb.v1.AnsweredWrite.adjusted_hold:type_name -> escrowdb.v1.AdjustedHold
+	70,  // 83: escrowdb.v1.AnsweredWrite.hold_settlement:type_name -> escrowdb.v1.HoldSettlement
+	69,  // 84: escrowdb.v1.AnsweredWrite.replayed_regions:type_name -> escrowdb.v1.ReplayedRegions
+	68,  // 85: escrowdb.v1.AnsweredWrite.returning_amounts:type_name -> escrowdb.v1.PayerAmounts
+	109, // 86: escrowdb.v1.PayerAmounts.by_payer:type_name -> escrowdb.v1.PayerAmounts.ByPayerEntry
+	5,   // 87: escrowdb.v1.HoldSettlement.state:type_name -> escrowdb.v1.HoldState
+	113, // 88: escrowdb.v1.AdjustedHold.timeout:type_name -> google.protobuf.Duration
+	67,  // 89: escrowdb.v1.ReplayWritesRequest.writes:type_name -> escrowdb.v1.AnsweredWrite
+	6,   // 90: escrowdb.v1.ReplayResult.outcome:type_name -> escrowdb.v1.ReplayOutcome
+	26,  // 91: escrowdb.v1.ReplayResult.answer:type_name -> escrowdb.v1.WriteResponse
+	76,  // 92: escrowdb.v1.ReplayResult.period_digests:type_name -> escrowdb.v1.PeriodDigestList
+	74,  // 93: escrowdb.v1.ReplayResult.unpaid_advances:type_name -> escrowdb.v1.UnpaidAdvanceList
+	75,  // 94: escrowdb.v1.UnpaidAdvanceList.advances:type_name -> escrowdb.v1.UnpaidAdvance
+	77,  // 95: escrowdb.v1.PeriodDigestList.digests:type_name -> escrowdb.v1.PeriodDigest
+	73,  // 96: escrowdb.v1.ReplayWritesResponse.results:type_name -> escrowdb.v1.ReplayResult
+	110, // 97: escrowdb.v1.NodeVersion.witness_wire_versions:type_name -> escrowdb.v1.NodeVersion.WitnessWireVersionsEntry
+	58,  // 98: escrowdb.v1.NodeStatus.replicas:type_name -> escrowdb.v1.ReplicaStatus
+	60,  // 99: escrowdb.v1.NodeStatus.peers:type_name -> escrowdb.v1.PeerRegionStatus
+	111, // 100: escrowdb.v1.NodeStatus.counters:type_name -> escrowdb.v1.NodeStatus.CountersEntry
+	81,  // 101: escrowdb.v1.NodeStatus.nodes:type_name -> escrowdb.v1.NodeAddress
+	57,  // 102: escrowdb.v1.NodeStatus.hot_accounts:type_name -> escrowdb.v1.HotAccount
+	82,  // 103: escrowdb.v1.NodeStatus.version:type_name -> escrowdb.v1.NodeVersion
+	112, // 104: escrowdb.v1.NodeStatus.region_states:type_name -> escrowdb.v1.NodeStatus.RegionStatesEntry
+	8,   // 105: escrowdb.v1.Operation.create_account:type_name -> escrowdb.v1.CreateAccountRequest
+	9,   // 106: escrowdb.v1.Operation.deposit:type_name -> escrowdb.v1.DepositRequest
+	10,  // 107: escrowdb.v1.Operation.withdraw:type_name -> escrowdb.v1.WithdrawRequest
+	12,  // 108: escrowdb.v1.Operation.transfer:type_name -> escrowdb.v1.TransferRequest
+	27,  // 109: escrowdb.v1.Operation.get_account:type_name -> escrowdb.v1.GetAccountRequest
+	32,  // 110: escrowdb.v1.Operation.get_payment:type_name -> escrowdb.v1.GetPaymentRequest
+	17,  // 111: escrowdb.v1.Operation.create_hold:type_name -> escrowdb.v1.CreateHoldRequest
+	19,  // 112: escrowdb.v1.Operation.capture_hold:type_name -> escrowdb.v1.CaptureHoldRequest
+	20,  // 113: escrowdb.v1.Operation.void_hold:type_name -> escrowdb.v1.VoidHoldRequest
+	21,  // 114: escrowdb.v1.Operation.refund:type_name -> escrowdb.v1.RefundRequest
+	22,  // 115: escrowdb.v1.Operation.freeze_account:type_name -> escrowdb.v1.FreezeRequest
+	23,  // 116: escrowdb.v1.Operation.unfreeze_account:type_name -> escrowdb.v1.UnfreezeRequest
+	18,  // 117: escrowdb.v1.Operation.adjust_hold:type_name -> escrowdb.v1.AdjustHoldRequest
+	24,  // 118: escrowdb.v1.Operation.set_rights_regions:type_name -> escrowdb.v1.SetRightsRegionsRequest
+	14,  // 119: escrowdb.v1.Operation.create_transaction:type_name -> escrowdb.v1.CreateTransactionRequest
+	84,  // 120: escrowdb.v1.OperationBatch.operations:type_name -> escrowdb.v1.Operation
+	7,   // 121: escrowdb.v1.ErrorDetails.cause:type_name -> escrowdb.v1.ErrorCause
+	86,  // 122: escrowdb.v1.OperationError.details:type_name -> escrowdb.v1.ErrorDetails
+	26,  // 123: escrowdb.v1.Result.write:type_name -> escrowdb.v1.WriteResponse
+	28,  // 124: escrowdb.v1.Result.account:type_name -> escrowdb.v1.Account
+	33,  // 125: escrowdb.v1.Result.payment:type_name -> escrowdb.v1.Payment
+	87,  // 126: escrowdb.v1.Result.error:type_name -> escrowdb.v1.OperationError
+	89,  // 127: escrowdb.v1.Result.timing:type_name -> escrowdb.v1.Timing
+	88,  // 128: escrowdb.v1.ResultBatch.results:type_name -> escrowdb.v1.Result
+	8,   // 129: escrowdb.v1.Ledger.CreateAccount:input_type -> escrowdb.v1.CreateAccountRequest
+	27,  // 130: escrowdb.v1.Ledger.GetAccount:input_type -> escrowdb.v1.GetAccountRequest
+	30,  // 131: escrowdb.v1.Ledger.BatchGetAccounts:input_type -> escrowdb.v1.BatchGetAccountsRequest
+	9,   // 132: escrowdb.v1.Ledger.Deposit:input_type -> escrowdb.v1.DepositRequest
+	10,  // 133: escrowdb.v1.Ledger.Withdraw:input_type -> escrowdb.v1.WithdrawRequest
+	12,  // 134: escrowdb.v1.Ledger.Transfer:input_type -> escrowdb.v1.TransferRequest
+	14,  // 135: escrowdb.v1.Ledger.CreateTransaction:input_type -> escrowdb.v1.CreateTransactionRequest
+	17,  // 136: escrowdb.v1.Ledger.CreateHold:input_type -> escrowdb.v1.CreateHoldRequest
+	18,  // 137: escrowdb.v1.Ledger.AdjustHold:input_type -> escrowdb.v1.AdjustHoldRequest
+	19,  // 138: escrowdb.v1.Ledger.CaptureHold:input_type -> escrowdb.v1.CaptureHoldRequest
+	20,  // 139: escrowdb.v1.Ledger.VoidHold:input_type -> escrowdb.v1.VoidHoldRequest
+	38,  // 140: escrowdb.v1.Ledger.GetHold:input_type -> escrowdb.v1.GetHoldRequest
+	36,  // 141: escrowdb.v1.Ledger.ListHolds:input_type -> escrowdb.v1.ListHoldsRequest
+	21,  // 142: escrowdb.v1.Ledger.Refund:input_type -> escrowdb.v1.RefundRequest
+	22,  // 143: escrowdb.v1.Ledger.FreezeAccount:input_type -> escrowdb.v1.FreezeRequest
+	23,  // 144: escrowdb.v1.Ledger.UnfreezeAccount:input_type -> escrowdb.v1.UnfreezeRequest
+	40,  // 145: escrowdb.v1.Ledger.GetStatement:input_type -> escrowdb.v1.GetStatementRequest
+	42,  // 146: escrowdb.v1.Ledger.GetBalance:input_type -> escrowdb.v1.GetBalanceRequest
+	44,  // 147: escrowdb.v1.Ledger.ListAccounts:input_type -> escrowdb.v1.ListAccountsRequest
+	47,  // 148: escrowdb.v1.Ledger.ListChanges:input_type -> escrowdb.v1.ListChangesRequest
+	32,  // 149: escrowdb.v1.Ledger.GetPayment:input_type -> escrowdb.v1.GetPaymentRequest
+	34,  // 150: escrowdb.v1.Ledger.ListRefunds:input_type -> escrowdb.v1.ListRefundsRequest
+	49,  // 151: escrowdb.v1.Ledger.ListEntries:input_type -> escrowdb.v1.ListEntriesRequest
+	24,  // 152: escrowdb.v1.Ledger.SetRightsRegions:input_type -> escrowdb.v1.SetRightsRegionsRequest
+	52,  // 153: escrowdb.v1.Ledger.SetPlacementHint:input_type -> escrowdb.v1.PlacementHint
+	53,  // 154: escrowdb.v1.Ledger.GetAudit:input_type -> escrowdb.v1.GetAuditRequest
+	56,  // 155: escrowdb.v1.Ledger.GetStatus:input_type -> escrowdb.v1.GetStatusRequest
+	61,  // 156: escrowdb.v1.Ledger.GetConfiguration:input_type -> escrowdb.v1.GetConfigurationRequest
+	62,  // 157: escrowdb.v1.Ledger.ApplyConfiguration:input_type -> escrowdb.v1.Configuration
+	64,  // 158: escrowdb.v1.Ledger.ListConfigurationChanges:input_type -> escrowdb.v1.ListConfigurationChangesRequest
+	72,  // 159: escrowdb.v1.Ledger.ReplayWrites:input_type -> escrowdb.v1.ReplayWritesRequest
+	79,  // 160: escrowdb.v1.Ledger.ReadStream:input_type -> escrowdb.v1.ReadStreamRequest
+	85,  // 161: escrowdb.v1.Ledger.Execute:input_type -> escrowdb.v1.OperationBatch
+	26,  // 162: escrowdb.v1.Ledger.CreateAccount:output_type -> escrowdb.v1.WriteResponse
+	28,  // 163: escrowdb.v1.Ledger.GetAccount:output_type -> escrowdb.v1.Account
+	31,  // 164: escrowdb.v1.Ledger.BatchGetAccounts:output_type -> escrowdb.v1.BatchGetAccountsResponse
+	26,  // 165: escrowdb.v1.Ledger.Deposit:output_type -> escrowdb.v1.WriteResponse
+	26,  // 166: escrowdb.v1.Ledger.Withdraw:output_type -> escrowdb.v1.WriteResponse
+	26,  // 167: escrowdb.v1.Ledger.Transfer:output_type -> escrowdb.v1.WriteResponse
+	26,  // 168: escrowdb.v1.Ledger.CreateTransaction:output_type -> escrowdb.v1.WriteResponse
+	26,  // 169: escrowdb.v1.Ledger.CreateHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 170: escrowdb.v1.Ledger.AdjustHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 171: escrowdb.v1.Ledger.CaptureHold:output_type -> escrowdb.v1.WriteResponse
+	26,  // 172: escrowdb.v1.Ledger.VoidHold:output_type -> escrowdb.v1.WriteResponse
+	39,  // 173: escrowdb.v1.Ledger.GetHold:output_type -> escrowdb.v1.Hold
+	37,  // 174: escrowdb.v1.Ledger.ListHolds:output_type -> escrowdb.v1.ListHoldsResponse
+	26,  // 175: escrowdb.v1.Ledger.Refund:output_type -> escrowdb.v1.WriteResponse
+	26,  // 176: escrowdb.v1.Ledger.FreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	26,  // 177: escrowdb.v1.Ledger.UnfreezeAccount:output_type -> escrowdb.v1.WriteResponse
+	41,  // 178: escrowdb.v1.Ledger.GetStatement:output_type -> escrowdb.v1.Statement
+	43,  // 179: escrowdb.v1.Ledger.GetBalance:output_type -> escrowdb.v1.Balance
+	46,  // 180: escrowdb.v1.Ledger.ListAccounts:output_type -> escrowdb.v1.ListAccountsResponse
+	48,  // 181: escrowdb.v1.Ledger.ListChanges:output_type -> escrowdb.v1.ListChangesResponse
+	33,  // 182: escrowdb.v1.Ledger.GetPayment:output_type -> escrowdb.v1.Payment
+	35,  // 183: escrowdb.v1.Ledger.ListRefunds:output_type -> escrowdb.v1.ListRefundsResponse
+	51,  // 184: escrowdb.v1.Ledger.ListEntries:output_type -> escrowdb.v1.ListEntriesResponse
+	26,  // 185: escrowdb.v1.Ledger.SetRightsRegions:output_type -> escrowdb.v1.WriteResponse
+	52,  // 186: escrowdb.v1.Ledger.SetPlacementHint:output_type -> escrowdb.v1.PlacementHint
+	55,  // 187: escrowdb.v1.Ledger.GetAudit:output_type -> escrowdb.v1.Audit
+	83,  // 188: escrowdb.v1.Ledger.GetStatus:output_type -> escrowdb.v1.NodeStatus
+	62,  // 189: escrowdb.v1.Ledger.GetConfiguration:output_type -> escrowdb.v1.Configuration
+	63,  // 190: escrowdb.v1.Ledger.ApplyConfiguration:output_type -> escrowdb.v1.ApplyConfigurationResponse
+	66,  // 191: escrowdb.v1.Ledger.ListConfigurationChanges:output_type -> escrowdb.v1.ListConfigurationChangesResponse
+	78,  // 192: escrowdb.v1.Ledger.ReplayWrites:output_type -> escrowdb.v1.ReplayWritesResponse
+	80,  // 193: escrowdb.v1.Ledger.ReadStream:output_type -> escrowdb.v1.ReadStreamResponse
+	90,  // 194: escrowdb.v1.Ledger.Execute:output_type -> escrowdb.v1.ResultBatch
+	162, // [162:195] is the sub-list for method output_type
+	129, // [129:162] is the sub-list for method input_type
+	129, // [129:129] is the sub-list for extension type_name
+	129, // [129:129] is the sub-list for extension extendee
+	0,   // [0:129] is the sub-list for field type_name
 }
 
 func init() { file_api_escrowdb_v1_ledger_proto_init() }
@@ -8886,10 +9039,10 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 	file_api_escrowdb_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
 	file_api_escrowdb_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[75].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{
 		(*Operation_CreateAccount)(nil),
 		(*Operation_Deposit)(nil),
 		(*Operation_Withdraw)(nil),
@@ -8906,8 +9059,8 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 		(*Operation_SetRightsRegions)(nil),
 		(*Operation_CreateTransaction)(nil),
 	}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[78].OneofWrappers = []any{}
-	file_api_escrowdb_v1_ledger_proto_msgTypes[79].OneofWrappers = []any{
+	file_api_escrowdb_v1_ledger_proto_msgTypes[79].OneofWrappers = []any{}
+	file_api_escrowdb_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{
 		(*Result_Write)(nil),
 		(*Result_Account)(nil),
 		(*Result_Payment)(nil),
@@ -8919,7 +9072,7 @@ func file_api_escrowdb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_escrowdb_v1_ledger_proto_rawDesc), len(file_api_escrowdb_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   104,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

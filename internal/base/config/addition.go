@@ -57,7 +57,7 @@ func (c *Cluster) AppendRegion(added Region, archiveURL string) (int, error) {
 		}
 	}
 	// The version of a restore fences the disks of an aborted addition, and of one that another operator has made concurrently.
-	added.Version, added.Restore = c.Version, Restore{Version: c.Version, AuthoritySHA256: c.Regions[0].Restore.AuthoritySHA256}
+	added.Version, added.Restore = c.Version, Restore{Version: c.Version, AuthoritySHA256: c.getAuthoritySHA256()}
 	if index < len(c.Regions) {
 		added.Lifecycle = c.Regions[index].Lifecycle
 	}

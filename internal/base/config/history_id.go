@@ -16,13 +16,16 @@ func (c *Cluster) StartHistory(restoreTime time.Time) uint64 {
 }
 
 // GetHistoryID returns that of the last restore of all regions, or 0. Consistency tokens, page tokens and cursors carry it.
-func (c *Cluster) GetHistoryID() uint64 {
-	for _, period := range slices.Backward(c.Regions[0].Restore.LostPeriods) {
-		if period.HistoryID != 0 {
-			return period.HistoryID
+func (c *Cluster) GetHistoryID() (historyID uint64) {
+	for region := range c.Regions { // One that is retired or added later lacks the restore.
+		for _, period := range slices.Backward(c.Regions[region].Restore.LostPeriods) {
+			if period.HistoryID != 0 {
+				historyID = max(historyID, period.HistoryID)
+				break
+			}
 		}
 	}
-	return 0
+	return historyID
 }
 
 // getSharedTimestamp returns the timestamp up to which the present history has the writes of the one with historyID.

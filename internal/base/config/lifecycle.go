@@ -26,15 +26,19 @@ const (
 	RegionRetired
 	// RegionPreparing precedes RegionJoining: the nodes of the other regions reopen their replicas with room for the region.
 	RegionPreparing
+	// RegionStopping means that the retirement is committed. The region decides no write, and gets no rights.
+	RegionStopping
+	// RegionSealed means that the region has no share left, and ends its streams with a final cut.
+	RegionSealed
 )
 
-// regionStates lists each state's name and rank. A region's rank never falls, so it can return to an earlier state only of the same rank.
+// regionStates lists each state's name and rank. Within a Lifecycle.Generation, a region's rank never falls, so it can return to an earlier state only of the same rank.
 var regionStates = [...]struct {
 	name string
 	rank int
 }{
 	RegionPreparing: {"preparing", 0}, RegionJoining: {"joining", 0}, RegionAborted: {"aborted", 0}, RegionMember: {"member", 1},
-	RegionOpen: {"open", 2}, RegionDraining: {"draining", 2}, RegionRetired: {"retired", 3},
+	RegionOpen: {"open", 2}, RegionDraining: {"draining", 2}, RegionStopping: {"stopping", 3}, RegionSealed: {"sealed", 4}, RegionRetired: {"retired", 5},
 }
 
 // IsValid reports whether s is one of the constants.
@@ -90,12 +94,16 @@ type Lifecycle struct {
 	Successor uint8 `json:"successor_index,omitempty"`
 	// Version rises by 1 with each change.
 	Version uint32 `json:"version"`
+	// Generation counts the calls of ResumeDraining that have withdrawn a commit.
+	Generation uint32 `json:"generation,omitempty"`
+	// FinalTimestamp is, with RegionRetired, the own component of the region's final cut, which covers all its postings.
+	FinalTimestamp uint64 `json:"final_timestamp,omitempty"`
 }
 
-// Merge returns the later of two values: that with the higher rank, and then the higher Version.
+// Merge returns the later of two values: that with the higher Generation, then the higher rank, and then the higher Version.
 func (l Lifecycle) Merge(other Lifecycle) Lifecycle {
-	if cmp.Or(cmp.Compare(regionStates[l.State].rank, regionStates[other.State].rank), cmp.Compare(l.Version, other.Version),
-		cmp.Compare(l.State, other.State), cmp.Compare(l.Successor, other.Successor)) < 0 {
+	if cmp.Or(cmp.Compare(l.Generation, other.Generation), cmp.Compare(regionStates[l.State].rank, regionStates[other.State].rank), cmp.Compare(l.Version, other.Version),
+		cmp.Compare(l.State, other.State), cmp.Compare(l.Successor, other.Successor), cmp.Compare(l.FinalTimestamp, other.FinalTimestamp)) < 0 {
 		return other
 	}
 	return l

@@ -118,6 +118,7 @@ func (r *Region) mergeRestoreState(other *Region) {
 func (c *Cluster) MarkRestored(region int) {
 	restored := &c.Regions[region]
 	restored.Groups, restored.Version, restored.Restore.Version = c.GetGroups(region), c.Version, c.Version
+	c.ResumeDraining(region)
 	c.resolvePendingSplit(region)
 	restored.Restore.Count++
 	restored.Restore.State, restored.Restore.ReplayRound = RestoreClosed, 0
@@ -135,7 +136,7 @@ func (r *Region) hasSameRestore(other *Region) bool {
 // MergeStoredCredentials is MergeCredentials for a configuration from an archive or a stopped node. If a restore of all regions lies
 // between the two, it has invalidated tokens that it did not know, so stored then contributes only its revocations.
 func (c *Cluster) MergeStoredCredentials(stored *Cluster) *Cluster {
-	if stored.Regions[0].Restore.AuthoritySHA256 == c.Regions[0].Restore.AuthoritySHA256 {
+	if stored.getAuthoritySHA256() == c.getAuthoritySHA256() {
 		return c.MergeCredentials(stored)
 	}
 	known := stored.Clone()
@@ -145,8 +146,14 @@ func (c *Cluster) MergeStoredCredentials(stored *Cluster) *Cluster {
 
 // MergeNodeConfiguration is Merge for the file of a stopped node. From one of another history, it takes only MergeStoredCredentials.
 func (c *Cluster) MergeNodeConfiguration(stored *Cluster) *Cluster {
-	if stored.GetHistoryID() < c.GetHistoryID() || stored.Regions[0].Restore.AuthoritySHA256 != c.Regions[0].Restore.AuthoritySHA256 {
+	if stored.GetHistoryID() < c.GetHistoryID() || stored.getAuthoritySHA256() != c.getAuthoritySHA256() {
 		return c.MergeStoredCredentials(stored)
 	}
 	return c.Merge(stored)
+}
+
+// getAuthoritySHA256 returns the Restore.AuthoritySHA256 that all regions but the retired ones have.
+func (c *Cluster) getAuthoritySHA256() string {
+	index := slices.IndexFunc(c.Regions, func(region Region) bool { return region.Lifecycle.State != RegionRetired })
+	return c.Regions[max(0, index)].Restore.AuthoritySHA256
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/hub"
@@ -169,6 +170,15 @@ func (c *Replica) ObserveNewLeader(group int) {
 	}
 }
 
+// GetFinalCut returns the components of the cut that has ended the streams of this region, or nil. The coordinator's log marks that cut, so a
+// leader whose configuration lacks the seal adds none either.
+func (c *Replica) GetFinalCut() []cut.Timestamp {
+	if cuts := c.GetCutsAfter(c.GetLatest().Number - 1); len(cuts) > 0 && cuts[0].SealedUntilGeneration > c.turn.Lifecycles[c.turn.Region].Generation {
+		return cuts[0].Components
+	}
+	return nil
+}
+
 // Flush proposes the next cut if one is due.
 func (c *Replica) Flush() {
 	leader := c.leader
@@ -184,12 +194,17 @@ func (c *Replica) Flush() {
 		leader.reported = leader.reported || elapsed >= idleCutInterval
 		c.requestReports()
 	}
-	if !leader.reported || leader.proposing || elapsed < c.turn.Tuning.CutInterval {
+	if !leader.reported || leader.proposing || elapsed < c.turn.Tuning.CutInterval || c.GetFinalCut() != nil {
 		return
 	}
 	leader.reported, leader.planner.PacesBacklog = false, c.turn.Now < leader.pacingEnd
-	if next, due := leader.planner.PlanCut(c.GetLatest(), elapsed >= idleCutInterval); due {
-		isProposed, err := c.ProposeEntry(next.Encode(c.turn.RegionCount))
+	lifecycle := c.turn.Lifecycles[c.turn.Region]
+	if next, due := leader.planner.PlanCut(c.GetLatest(), elapsed >= idleCutInterval || lifecycle.State == config.RegionSealed); due {
+		entry := next.Encode(c.turn.RegionCount)
+		if lifecycle.State == config.RegionSealed {
+			entry.SealedUntilGeneration = lifecycle.Generation + 1
+		}
+		isProposed, err := c.ProposeEntry(entry)
 		c.turn.RecordFailure(err)
 		leader.proposing, leader.proposeTime = isProposed, c.turn.Now
 	}

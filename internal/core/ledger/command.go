@@ -367,6 +367,8 @@ const (
 	Blocked
 	// Paused means that nothing was recorded, because the shard is paused for a split, or has lost the account in one.
 	Paused
+	// Retiring means that nothing was recorded, because the region is being retired.
+	Retiring
 )
 
 // IsDeferred reports whether the write must wait for another region.

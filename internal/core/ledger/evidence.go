@@ -19,6 +19,9 @@ func (l *Ledger) CollectEvidence(write *Write, horizon int) (err error) {
 func (l *Ledger) lookUpWrite(write *Write) error {
 	idHash, region := accounts.HashID(write.AccountID), l.options.Region
 	err := l.Index.FindCandidates(lookup.NewPaymentKey(idHash, region, &write.PaymentName))
+	if postings.IsInheritedName(write.PaymentName.Text) {
+		_, err = l.Index.FindNamedPayment(write.AccountID, region, &write.PaymentName, new(postings.Record))
+	}
 	var relatedErr error
 	switch {
 	case write.Kind == postings.KindOpening && write.OpensFrozen:
@@ -39,6 +42,10 @@ func (l *Ledger) lookUpWrite(write *Write) error {
 		}
 		for _, freeze := range freezes {
 			relatedErr = cmp.Or(relatedErr, l.Index.FindCandidates(lookup.NewPaymentKey(idHash, freeze.Origin, new(postings.NewName([]byte(freeze.Name))))))
+			if l.History.GetLifecycles()[freeze.Origin].State.IsRetiring() {
+				_, err := l.findFreeze(write.AccountID, freeze, new(postings.Record))
+				relatedErr = cmp.Or(relatedErr, err)
+			}
 		}
 	}
 	return cmp.Or(err, relatedErr)

@@ -39,7 +39,10 @@ func (l *Ledger) selectFreeze(unfreeze *Write) ([]postings.Freeze, pb.Reason, er
 	freezes, err := l.Freezes.ListFreezes(unfreeze.Account)
 	named, isNamed := unfreeze.GetNamedFreeze()
 	if isNamed {
-		freezes = slices.DeleteFunc(freezes, func(freeze postings.Freeze) bool { return freeze.Origin != named.Origin || freeze.Name != named.Name })
+		freezes = slices.DeleteFunc(freezes, func(freeze postings.Freeze) bool {
+			region, name := postings.SplitStoredName(freeze.Origin, freeze.Name)
+			return region != named.Origin || name != named.Name
+		})
 	} else if len(freezes) > 1 {
 		return nil, pb.Reason_freeze_id_required, err
 	}
@@ -47,11 +50,19 @@ func (l *Ledger) selectFreeze(unfreeze *Write) ([]postings.Freeze, pb.Reason, er
 		return freezes, pb.Reason_none, err
 	}
 	var record postings.Record
-	found, err := l.Index.FindPayment(unfreeze.AccountID, named.Origin, []byte(named.Name), &record)
+	found, err := l.findFreeze(unfreeze.AccountID, named, &record)
 	if !found || record.Kind != postings.KindFreeze || record.IsRefused() {
 		return nil, pb.Reason_freeze_not_found, err
 	}
 	return nil, pb.Reason_none, err
+}
+
+// findFreeze reads into record the write with the ID that named gives by its region and its name. A successor may have decided it.
+func (l *Ledger) findFreeze(accountID []byte, named postings.Freeze, record *postings.Record) (bool, error) {
+	if l.History.GetLifecycles()[named.Origin].State.IsStopped() {
+		named.Name = postings.NewInheritedName(named.Origin, named.Name)
+	}
+	return l.Index.FindPayment(accountID, named.Origin, []byte(named.Name), record)
 }
 
 // openingFreezeName is the payment name of the freeze that follows an opening with OpensFrozen. The value is stored.

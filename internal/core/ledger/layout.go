@@ -60,8 +60,10 @@ func setLifecycles(layout *wire.Layout, lifecycles *config.Lifecycles) {
 		return
 	}
 	for _, lifecycle := range lifecycles[:layout.RegionCount] {
-		layout.Lifecycles = append(layout.Lifecycles,
-			&wire.RegionLifecycle{State: uint32(lifecycle.State), Successor: uint32(lifecycle.Successor), Version: lifecycle.Version})
+		layout.Lifecycles = append(layout.Lifecycles, &wire.RegionLifecycle{
+			State: uint32(lifecycle.State), Successor: uint32(lifecycle.Successor), Version: lifecycle.Version,
+			Generation: lifecycle.Generation, FinalTimestamp: lifecycle.FinalTimestamp,
+		})
 	}
 }
 

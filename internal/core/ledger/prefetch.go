@@ -51,7 +51,7 @@ func (l *Ledger) findWriteAccount(write *Write) (postings.AccountKey, bool) {
 
 // findEarlierAttempt reads into first the posting of this region that has the ID of write.
 func (l *Ledger) findEarlierAttempt(write *Write, first *postings.Record) (bool, error) {
-	if write.prefetched.hasAccount {
+	if write.prefetched.hasAccount && !postings.IsInheritedName(write.PaymentName.Text) {
 		return l.Index.FindKeyedPayment(&write.prefetched.indexKey, write.AccountID, &write.PaymentName, first)
 	}
 	return l.Index.FindNamedPayment(write.AccountID, l.options.Region, &write.PaymentName, first)

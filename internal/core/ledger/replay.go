@@ -94,6 +94,9 @@ func (l *Ledger) applyReplay(reader *codec.Reader, settlement *Settlement, retur
 	if l.rejectsWrite(&write) {
 		return l.addResult(Result{Outcome: Paused})
 	}
+	if l.HasStoppedWrites() {
+		return l.addResult(Result{Outcome: Retiring})
+	}
 	outcome, err := l.replayWithAdvance(write)
 	if err != nil {
 		return err
@@ -175,7 +178,7 @@ func (l *Ledger) replayWrite(write *Write) (pb.ReplayOutcome, error) {
 		return l.replayExpiry(write)
 	case answer.Refusal != pb.Reason_none:
 		return l.replayRefusal(write)
-	case isAmbiguous:
+	case isAmbiguous, isPartial && first.Origin != l.options.Region:
 		return pb.ReplayOutcome_ambiguous, l.addResult(Result{Outcome: NotReplayed})
 	case isPartial && !isSummarized:
 		return pb.ReplayOutcome_applied, l.completeWrite(*write, first)
@@ -401,7 +404,7 @@ func (l *Ledger) prepareReplayedFreezeChange(write *Write) (Result, error) {
 	var recorded []postings.Freeze
 	for _, lifted := range write.Answer.LiftedFreezes {
 		var freeze postings.Record
-		if found, err := l.Index.FindPayment(write.AccountID, lifted.Origin, []byte(lifted.Name), &freeze); !found {
+		if found, err := l.findFreeze(write.AccountID, lifted, &freeze); !found {
 			return Result{Refusal: pb.Reason_freeze_not_found}, err
 		}
 		recorded = append(recorded, freeze.GetFreeze())

@@ -8,7 +8,6 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/codec"
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
@@ -34,7 +33,7 @@ type Settlement struct {
 }
 
 // NewSettlement converts the validated fields of an AnsweredWrite. It returns nil if settlement is nil.
-func NewSettlement(settlement *pb.HoldSettlement, adjusted *pb.AdjustedHold) *Settlement {
+func NewSettlement(settlement *pb.HoldSettlement, adjusted *pb.AdjustedHold, getStoredName func(id string) string) *Settlement {
 	if settlement == nil {
 		return nil
 	}
@@ -44,8 +43,7 @@ func NewSettlement(settlement *pb.HoldSettlement, adjusted *pb.AdjustedHold) *Se
 		UnlistedCount: int(settlement.UnlistedCount), UnlistedAfter: settlement.UnlistedAfter, UnlistedCaptured: settlement.UnlistedCaptured,
 	}
 	for _, id := range settlement.FollowUpIds {
-		_, name := ids.Split(id)
-		converted.FollowUpNames = append(converted.FollowUpNames, name)
+		converted.FollowUpNames = append(converted.FollowUpNames, getStoredName(id))
 	}
 	slices.Sort(converted.FollowUpNames)
 	converted.FollowUpNames = slices.Compact(converted.FollowUpNames)

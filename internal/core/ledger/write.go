@@ -28,6 +28,12 @@ func (l *Ledger) applyWrite(write *Write) error {
 		if err != nil {
 			return err
 		}
+		if found && (first.IsTombstone() || first.IsPartial()) && l.isRetiring(write) {
+			return l.addResult(Result{Outcome: Retiring})
+		}
+		if found && first.IsPartial() && first.Origin != l.options.Region && first.IsPartOf(&write.Posting) {
+			return l.addResult(Result{Outcome: Summarized}) // Only a retired region could have completed it.
+		}
 		if found && first.IsTombstone() && write.Kind == postings.KindHold {
 			return l.postWrite(write, Result{Refusal: pb.Reason_hold_closed})
 		}
@@ -47,6 +53,9 @@ func (l *Ledger) applyWrite(write *Write) error {
 		}
 	}
 
+	if l.isRetiring(write) {
+		return l.addResult(Result{Outcome: Retiring})
+	}
 	result, err := l.prepareWrite(write, exists)
 	if err != nil {
 		return err
@@ -214,7 +223,7 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 	if l.Accounts.HasAccount(key) && !l.Accounts.IsForeign(key) {
 		spare := max(0, l.getSpendableShare(key).AddAmount(-reserve).Clamp())
 		postings.VisitShareList(requested, func(region int, amount int64) {
-			if region != l.options.Region && region < l.History.CountRegions() && l.History.GetLifecycles().IsOpen(region) {
+			if region != l.options.Region && l.acceptsGrants(region) {
 				amount = min(amount, spare-grant.Amount)
 				amounts[region] += amount
 				grant.Amount += amount
@@ -236,6 +245,9 @@ func (l *Ledger) applyGrant(key postings.AccountKey, requested []byte, reserve i
 func (l *Ledger) postHint(write *Write, exists bool) error {
 	if !exists {
 		return l.addResult(Result{Outcome: AccountUnknown})
+	}
+	if l.isRetiring(write) {
+		return l.addResult(Result{Outcome: Retiring})
 	}
 	return l.postWrite(write, Result{})
 }

@@ -37,7 +37,7 @@ func (r *Rebuilder) checkMissingCredits() error {
 	return &ConflictError{
 		DebitShard: debitShard, Timestamp: credit.Timestamp, CreditShard: l.GetShard(), IsCreditMissing: true,
 		Description: fmt.Sprintf("shard %d has payment %q of account %q, but shard %d has a later cut without its credit",
-			debitShard, r.RegionName+"."+credit.PaymentName.String(), credit.PayerID, l.GetShard()),
+			debitShard, r.formatID(credit.PaymentName), credit.PayerID, l.GetShard()),
 	}
 }
 
@@ -63,7 +63,7 @@ func (r *Rebuilder) checkLostDebits(credits []TailPosting) error {
 			earliest = &ConflictError{
 				DebitShard: l.GetShard(), Timestamp: timestamp,
 				Description: fmt.Sprintf("a credit of payment %q of account %q survives, but shard %d has %s",
-					r.RegionName+"."+credit.PaymentName.String(), credit.PayerID, l.GetShard(), cause),
+					r.formatID(credit.PaymentName), credit.PayerID, l.GetShard(), cause),
 			}
 		}
 	}

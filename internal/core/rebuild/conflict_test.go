@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -15,7 +16,7 @@ import (
 // newRebuilders returns the rebuilders of us after a replay of streams, with the floor at the start.
 func newRebuilders(t *testing.T, streams ...[]byte) (rebuilders []*rebuild.Rebuilder) {
 	for shard, target := range NewCluster(t).Replicas[US] {
-		rebuilders = append(rebuilders, &rebuild.Rebuilder{Ledger: target.Ledger, ShardCount: ShardCount, RegionName: "us", NamePrefix: "restore-1"})
+		rebuilders = append(rebuilders, &rebuild.Rebuilder{Ledger: target.Ledger, ShardCount: ShardCount, Cluster: &config.Cluster{Regions: []config.Region{{Name: "us"}}}, NamePrefix: "restore-1"})
 		require.NoError(t, rebuilders[shard].ReplayRecords(US, streams[shard]))
 	}
 	return rebuilders

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
@@ -44,7 +45,8 @@ type Rebuilder struct {
 	DigestPostings []*postings.Posting
 	// NamePrefix, such as "restore-1", starts the names of the repairs.
 	NamePrefix string
-	RegionName string
+	// Cluster gives the regions their names.
+	Cluster *config.Cluster
 	// CommittedTimestamp is that of the last record of the region's stream that is known to be committed.
 	CommittedTimestamp cut.Timestamp
 	// SummarizedPeriods is set by Resume and ReplayRecords, and Repairs by RunRound.

@@ -82,9 +82,20 @@ func (r *Rebuilder) completePayments() error {
 }
 
 func (r *Rebuilder) lacksRemoteOpening(accountID string) bool {
-	_, found := r.Ledger.Accounts.FindAccount([]byte(accountID))
-	owner, _ := ids.Split(accountID)
-	return !found && owner != r.RegionName
+	if _, found := r.Ledger.Accounts.FindAccount([]byte(accountID)); found {
+		return false
+	}
+	prefix, _ := ids.Split(accountID)
+	owner, _ := r.Cluster.FindRegion(prefix)
+	// A successor has opened an account only after it had applied all openings of the retired region.
+	for lifecycles := r.Cluster.GetLifecycles(); lifecycles.IsRetired(owner) && r.Ledger.History.GetCut().Vector[owner] >= lifecycles[owner].FinalTimestamp; {
+		owner = int(lifecycles[owner].Successor)
+	}
+	return owner != r.Ledger.GetRegion()
+}
+
+func (r *Rebuilder) formatID(name postings.Name) string {
+	return postings.FormatID(r.Cluster, r.Ledger.GetRegion(), name.String())
 }
 
 // reportRepair returns the name in the repair's ID, which no payment of the account has.
@@ -94,9 +105,9 @@ func (r *Rebuilder) reportRepair(kind RepairKind, cause postings.Name, accountID
 		name = postings.NewName(fmt.Appendf(nil, "%s-%d-%d", r.NamePrefix, l.GetShard(), r.nameCount))
 		isUsed, err = l.Index.FindNamedPayment([]byte(accountID), l.GetRegion(), &name, new(postings.Record))
 	}
-	repair := Repair{ID: r.RegionName + "." + name.String(), Kind: kind, AccountID: accountID, Amount: amount}
+	repair := Repair{ID: r.formatID(name), Kind: kind, AccountID: accountID, Amount: amount}
 	if cause.String() != "" {
-		repair.PaymentID = r.RegionName + "." + cause.String()
+		repair.PaymentID = r.formatID(cause)
 	}
 	r.Repairs = append(r.Repairs, repair)
 	return name, err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/ledger"
@@ -142,7 +143,7 @@ func TestRepairCompletesHalfPayments(t *testing.T) {
 				if length := region.survivingLengths[shard]; length != nil {
 					records = records[:*length]
 				}
-				rebuilders = append(rebuilders, &rebuild.Rebuilder{Ledger: shards[shard], ShardCount: 2, RegionName: "us", NamePrefix: "restore-1"})
+				rebuilders = append(rebuilders, &rebuild.Rebuilder{Ledger: shards[shard], ShardCount: 2, Cluster: &config.Cluster{Regions: []config.Region{{Name: "us"}}}, NamePrefix: "restore-1"})
 				require.NoError(t, rebuilders[shard].ReplayRecords(0, records))
 			}
 			repairs := ledgertest.RepairShards(t, rebuilders)

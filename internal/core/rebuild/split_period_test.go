@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	. "woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
@@ -37,7 +38,7 @@ func TestMarkerAfterAnOpeningLeavesNoPeriodSplit(t *testing.T) {
 		{newOpening(1, "eu.b", 20), newMarker(1, 1, cut.Vector{0, 30, 25})},
 		{newOpening(2, "sa.c", 5), newMarker(2, 1, cut.Vector{0, 0, 10}), summary.AppendTo(nil), newMarker(2, 9, cut.Vector{0, 0, 40})},
 	}
-	r := rebuild.Rebuilder{Ledger: NewShard(t, 0).Ledger, ShardCount: 1, Floor: floor, PeerFloors: cut.Vector{0, 30, 40}, RegionName: "us"}
+	r := rebuild.Rebuilder{Ledger: NewShard(t, 0).Ledger, ShardCount: 1, Floor: floor, PeerFloors: cut.Vector{0, 30, 40}, Cluster: &config.Cluster{Regions: []config.Region{{Name: "us"}, {Name: "eu"}, {Name: "sa"}}}}
 	for _, origin := range []int{1, 2, 0} {
 		var records stream.Backlog
 		for _, payload := range streams[origin] {

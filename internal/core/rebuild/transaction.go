@@ -89,7 +89,7 @@ func (r *Rebuilder) checkUnusedID(part *TailPosting) error {
 	return &ConflictError{
 		DebitShard: l.GetShardMap().GetShard(part.DeciderID), Timestamp: part.Timestamp, CreditShard: l.GetShard(), IsCreditMissing: true,
 		Description: fmt.Sprintf("transaction %q of account %q survives, but its payer %q has another outcome of that ID",
-			r.RegionName+"."+part.PaymentName.String(), part.DeciderID, part.PayerID),
+			r.formatID(part.PaymentName), part.DeciderID, part.PayerID),
 	}
 }
 

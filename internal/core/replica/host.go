@@ -350,6 +350,9 @@ func (h *Host) Submit(request *wire.Request, index int, done func(index int, res
 		done(index, &wire.Response{Status: status})
 	case h.Err != nil || h.disk.stalled:
 		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, "the node's disk is failing or stalled"))
+	case h.Lifecycles.IsRetired(h.Region):
+		done(index, wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("region %s is retired; send the request to its successor %s, or to any other region",
+			h.Cluster.Regions[h.Region].Name, h.Cluster.Regions[h.Lifecycles.GetDecider(h.Region)].Name)))
 	default:
 		h.requestCount++
 		h.router.Submit(request, index, done)

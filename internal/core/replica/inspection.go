@@ -25,6 +25,16 @@ func (h *Host) IterateLedTerms() iter.Seq2[uint32, uint64] {
 // GetLedger returns the state of a shard that this node hosts.
 func (h *Host) GetLedger(shard int) *ledger.Ledger { return h.shards[shard].Ledger }
 
+// ListLedgers returns the states of the shards that this node has open.
+func (h *Host) ListLedgers() (ledgers []*ledger.Ledger) {
+	for _, hosted := range h.shards {
+		if hosted != nil && hosted.Ledger != nil {
+			ledgers = append(ledgers, hosted.Ledger)
+		}
+	}
+	return ledgers
+}
+
 // GetAppliedVersion returns the ledger.Ledger.GetVersion of a shard, or 0 if this node has no state of it.
 func (h *Host) GetAppliedVersion(shard int) version.Number {
 	if shard >= len(h.shards) || h.shards[shard] == nil || h.shards[shard].Ledger == nil {

@@ -18,6 +18,7 @@ func (h *Host) GetCounters() map[string]uint64 { return maps.Clone(h.Counters) }
 
 func (h *Host) getStatus() *pb.NodeStatus {
 	isOperational := h.startup.running && h.startup.isLoaded && h.Err == nil && !h.disk.stalled && !h.groupNode.isStopping && !h.verifier.isDiskSuspect() && !h.isDraining()
+	isOperational = isOperational && !h.Lifecycles.IsRetired(h.Region)
 	status := &pb.NodeStatus{
 		Name: h.Cluster.GetNode(h.Node).Name, Region: h.Cluster.Regions[h.Region].Name,
 		Ready:    isOperational,
@@ -52,7 +53,7 @@ func (h *Host) getStatus() *pb.NodeStatus {
 			status.Replicas = append(status.Replicas, h.getReplicaStatus(group))
 		}
 	}
-	status.Serving = status.Serving && !h.Lifecycles[h.Region].State.IsBeforeOpening()
+	status.Serving = status.Serving && !h.Lifecycles[h.Region].State.IsBeforeOpening() && !h.Lifecycles[h.Region].State.IsStopped()
 	for index, region := range h.Cluster.Regions {
 		state := region.Lifecycle.State
 		if state.IsCommitted() {
@@ -88,12 +89,17 @@ func (h *Host) getReplicaStatus(group int) *pb.ReplicaStatus {
 	status.VoterCount, status.Placed = uint32(raftStatus.VoterCount), raftStatus.IsPlaced
 	if group == h.GetCoordinatorGroup() {
 		status.CutNumber = h.coordinator.GetLatest().Number
+		if final := h.coordinator.GetFinalCut(); final != nil {
+			lifecycle := h.Lifecycles[h.Region]
+			status.Retirement = &pb.RetirementStatus{LifecycleVersion: lifecycle.Version, LifecycleState: lifecycle.State.String(), FinalCut: slices.Clone(final)}
+		}
 	} else {
 		status.CutNumber, status.AccountCount = h.shards[group].History.GetCut().Number, uint64(h.shards[group].Accounts.CountAccounts())
 		status.CurrentChildReplicaCount = uint32(running.CountCurrentChildren())
 		_, status.LacksHistory = h.shards[group].History.FindIncompleteOrigin()
 		status.UnreplayedPaymentCount = h.shards[group].Restores.CountUnreplayedPayments()
 		status.HasUnreplayedWrites = h.shards[group].Restores.HasUnreplayedWrites()
+		status.Retirement = h.shards[group].GetRetirementStatus()
 		status.UnpaidAdvanceCount = uint64(h.shards[group].Restores.CountDebtors())
 		if leader := h.findShardLeader(uint32(group)); leader != nil {
 			status.IsCollectingAdvances, status.AdditionWaitCause = leader.IsCollectingDebts(), leader.FindAdditionWaitCause()

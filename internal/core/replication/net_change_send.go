@@ -77,7 +77,8 @@ func (r *Replicator) needsNetChange(peer, origin int) bool {
 // isIdleBacklog reports whether the records from start to end are only markers, and fit in one window. A net change would
 // not deliver them sooner, and would make the peer refuse reads of its history until the backfill.
 func (r *Replicator) isIdleBacklog(origin int, start, end uint64) bool {
-	return isShortTail(start, end) && r.sums.readTimestamp(origin, start) > r.ledger.History.GetLatest(origin)
+	// A retiring origin may be switched off before the backfill.
+	return (isShortTail(start, end) || r.turn.Lifecycles[origin].State.IsStopped()) && r.sums.readTimestamp(origin, start) > r.ledger.History.GetLatest(origin)
 }
 
 // isShortTail reports whether the records from start to end should follow a staged net change, and not replace it.

@@ -60,7 +60,7 @@ func (p *homePolicy) ObserveActivity(activity ledger.Activity) {
 func (p *homePolicy) Rebalance(now time.Duration) {
 	p.returns.visitDue(now, func(account postings.AccountKey, _ int) {
 		placement := p.Shard.GetPlacement(account)
-		home := placement.Regions.GetHome(account.GetOwner())
+		home := placement.Regions.GetHome(p.getDefaultHome(account))
 		if view := p.Shard.GetView(account); !view.IsBorrowing && view.Reachable[home] && view.Shares[p.Region] > 0 {
 			var amounts Amounts
 			amounts[home] = math.MaxInt64

@@ -307,7 +307,7 @@ func (p *demandPolicy) reviewAccount(account postings.AccountKey, visited int, i
 	}
 	view := p.Shard.GetView(account)
 	candidates := view.getCandidates(&placement.Regions)
-	home, hasHome := selectHome(account, &placement.Regions, visited, candidates[:])
+	home, hasHome := p.selectHome(account, &placement.Regions, visited, candidates[:])
 	if view.Shares[p.Region] == 0 || view.IsBorrowing || !hasHome {
 		return
 	}

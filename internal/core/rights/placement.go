@@ -69,8 +69,8 @@ func (v *View) getCandidates(regions *postings.RegionList) (candidates [config.M
 
 // selectHome returns the first of candidates among the account's home, visited and its other rights regions. If its home is
 // unreachable, the customer is either cut off too, or where the latest debit was.
-func selectHome(account postings.AccountKey, regions *postings.RegionList, visited int, candidates []bool) (home int, found bool) {
-	if home = regions.GetHome(account.GetOwner()); candidates[home] {
+func (o *Options) selectHome(account postings.AccountKey, regions *postings.RegionList, visited int, candidates []bool) (home int, found bool) {
+	if home = regions.GetHome(o.getDefaultHome(account)); candidates[home] {
 		return home, true
 	}
 	if visited != noVisit && candidates[visited] {
@@ -89,12 +89,17 @@ func (o *Options) getHome(activity *ledger.Activity) int {
 	if activity.HasPlacement {
 		return o.getPlacedHome(activity.Account)
 	}
-	return activity.Account.GetOwner()
+	return o.getDefaultHome(activity.Account)
+}
+
+// getDefaultHome returns the home of an account without rights regions: the region that opened it, or the successor of that.
+func (o *Options) getDefaultHome(account postings.AccountKey) int {
+	return account.GetOwner() + o.HomeOffsets[account.GetOwner()]
 }
 
 func (o *Options) getPlacedHome(account postings.AccountKey) int {
 	placement := o.Shard.GetPlacement(account)
-	return placement.Regions.GetHome(account.GetOwner())
+	return placement.Regions.GetHome(o.getDefaultHome(account))
 }
 
 // mayKeepRights reports whether the account's rights regions allow this region.

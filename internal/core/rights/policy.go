@@ -3,6 +3,7 @@
 package rights
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -70,12 +71,15 @@ type Options struct {
 	Region, RegionCount int
 	// FailoverRegions is config.Cluster.ListFailoverRegions, or nil.
 	FailoverRegions []int
+	// HomeOffsets has, for each region that is retiring, the index of its successor less its own. It may be nil, and may change between calls.
+	HomeOffsets *[config.MaxRegions]int
 }
 
 // New returns the policy with the given name. The empty name selects the default, config.RightsDemand.
 //
 // The other four are published policies, kept as baselines. journal/rights-placement.md has their measurements.
 func New(name config.RightsPolicy, options Options) Policy {
+	options.HomeOffsets = cmp.Or(options.HomeOffsets, new([config.MaxRegions]int))
 	switch name {
 	case config.RightsEven:
 		// Gains: no state, and no grant before a borrow. Off because a fifth of the balance often does not cover a payment

@@ -10,7 +10,7 @@ const minFollowRate = 0.2
 // other regions do not see reads.
 func (p *demandPolicy) ObserveRead(account postings.AccountKey) {
 	placement := p.Shard.GetPlacement(account)
-	home := placement.Regions.GetHome(account.GetOwner())
+	home := placement.Regions.GetHome(p.getDefaultHome(account))
 	if home == p.Region || !placement.Regions.Allows(p.Region) || p.busy.find(account) != nil {
 		return
 	}

@@ -117,7 +117,7 @@ func (p *demandPolicy) reviewBusy(account postings.AccountKey, busy *busyAccount
 			weights[region] += min(marginDeviations*standardErrors[region], maxTolerance*rate)
 		}
 	}
-	blendWithPrior(&weights, countEffectiveDebits(&rates, &standardErrors), placement.Regions.GetHome(account.GetOwner()), candidates[:p.RegionCount])
+	blendWithPrior(&weights, countEffectiveDebits(&rates, &standardErrors), placement.Regions.GetHome(p.getDefaultHome(account)), candidates[:p.RegionCount])
 	targets := spreadByRate(balance-claimed, floor, &weights, candidates[:p.RegionCount])
 	targets.add(&claims)
 	// A balance that is about to run out must follow demand at once.

@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/shard/borrow"
@@ -39,12 +38,11 @@ func (d *deferredWrites) recordResults(results []ledger.Result, now time.Duratio
 	}
 }
 
-func (d *deferredWrites) containsWrite(operation *call.Operation) bool {
+func (d *deferredWrites) containsWrite(operation *call.Operation, getStoredName func(id string) string) bool {
 	if len(d.recent)+len(d.older) == 0 {
 		return false
 	}
-	_, paymentName := ids.Split(operation.PaymentId)
-	hash := ledger.HashWriteID(operation.Account, paymentName)
+	hash := ledger.HashWriteID(operation.Account, getStoredName(operation.PaymentId))
 	if bit := hash % deferredFilterBitCount; d.filter[bit/64]&(1<<(bit%64)) == 0 {
 		return false
 	}

@@ -19,6 +19,8 @@ func (s *Replica) ServeCall(from call.Caller, received *wire.Call) {
 	switch {
 	case s.CountShards() != s.turn.ShardCount:
 		s.services.Outbox.SendReply(from.Node, received.Id, &wire.Response{Code: wire.Code_NOT_LEADER})
+	case s.isSealed(received.Request):
+		s.rejectAsSealed(from, received)
 	case received.Request.GetSession() != nil:
 		s.sessions.serveCall(from, received)
 	case s.leader != nil:

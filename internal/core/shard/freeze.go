@@ -4,7 +4,6 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
 	"woodhaven.example/escrowdb/internal/wire"
@@ -33,8 +32,7 @@ func (l *Leader) proposeUnfreeze(operation *call.Operation) {
 
 // findPayment reads into record the posting of a write from this replica's history.
 func (l *Leader) findPayment(accountID, paymentID string, record *postings.Record) (bool, error) {
-	_, name := ids.Split(paymentID)
-	return l.ledger.Index.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(name), record)
+	return l.ledger.Index.FindPayment([]byte(accountID), l.turn.GetOwner(paymentID), []byte(l.getStoredName(paymentID)), record)
 }
 
 func confirmsFreezeChange(operation *call.Operation, response *wire.Response) bool {

@@ -13,7 +13,7 @@ import (
 
 func (l *Leader) findHold(operation *call.Operation, hold *lookup.Hold) (bool, error) {
 	origin := l.turn.GetOwner(operation.Terms.GetRelatedId())
-	return l.ledger.Index.FindHold([]byte(operation.Account), origin, []byte(operation.GetRelatedName()), hold)
+	return l.ledger.Index.FindHold([]byte(operation.Account), origin, []byte(l.getRelatedName(operation)), hold)
 }
 
 // replyWithHold answers from this region's copy, and says "not found" only on the owner's word.

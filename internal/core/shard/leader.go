@@ -211,6 +211,7 @@ func (l *Leader) handleTick() {
 	l.borrower.Tick(l.replication.IsCatchingUp())
 	l.lender.Tick()
 	l.placer.Tick()
+	l.commitLifecycle()
 	l.archiving.PostponesSeal = l.replication.IsBusyWithNetChanges()
 	l.archiving.Tick(l.replication.GetReplicatedOffset())
 	l.updateClockLag()

@@ -19,7 +19,7 @@ func (l *Leader) resolveOriginal(operation *call.Operation) {
 		switch operation.OriginalAmount = getRefundableAmount(responses[0].Payment, operation.Account); {
 		case operation.OriginalAmount == 0:
 			l.proposeFirstAttempt(operation)
-		case operation.Replay == nil && l.ledger.Restores.MayHideName(new(postings.NewName([]byte(operation.GetRelatedName()))), responses[0].Timestamp):
+		case operation.Replay == nil && l.ledger.Restores.MayHideName(new(postings.NewName([]byte(l.getRelatedName(operation)))), responses[0].Timestamp):
 			l.replyAfterFailedLookup(operation, wire.NewFailure(wire.Code_RESTORED, fmt.Sprintf(
 				"payment %q may have refunds in a summarized period whose writes have not all been replayed", lookup.PaymentId)))
 		default:

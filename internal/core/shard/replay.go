@@ -129,7 +129,7 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	answer := &ledger.Answer{Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount}
 	answer.ReconcilesHold, answer.HoldRemaining = replay.HoldRemaining != nil, replay.GetHoldRemaining()
 	adjusted := replay.AdjustedHold
-	answer.Settlement = ledger.NewSettlement(replay.HoldSettlement, adjusted)
+	answer.Settlement = ledger.NewSettlement(replay.HoldSettlement, adjusted, l.getStoredName)
 	answer.HoldAmount, answer.HoldStart = cmp.Or(adjusted.GetAmount(), request.Amount), cmp.Or(adjusted.GetTimestamp(), replay.Timestamp)
 	answer.HoldTimeout = uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout()))
 	for region := range l.turn.RegionCount {
@@ -147,7 +147,7 @@ func (l *Leader) buildAnswer(request *wire.Request) *ledger.Answer {
 	}
 	for _, freezeID := range replay.LiftedFreezeIds {
 		_, name := ids.Split(freezeID)
-		answer.LiftedFreezes = append(answer.LiftedFreezes, postings.Freeze{Origin: l.turn.GetOwner(freezeID), Name: name})
+		answer.LiftedFreezes = append(answer.LiftedFreezes, postings.Freeze{Origin: l.turn.GetPrefixRegion(freezeID), Name: name})
 	}
 	return answer
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/ledger/lookup"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 	"woodhaven.example/escrowdb/internal/core/shard/call"
@@ -19,7 +18,7 @@ func (l *Leader) isRestricted() bool {
 
 // mayBeUnreplayed reports whether a summary may hide the write with an ID of this region that the history lacks.
 func (l *Leader) mayBeUnreplayed(id string) bool {
-	_, text := ids.Split(id)
+	text := l.getStoredName(id)
 	name, restores := postings.NewName([]byte(text)), &l.ledger.Restores
 	return restores.MayBeSummarized(l.turn.Region, &name) ||
 		(l.isRestricted() && (restores.HasUncountedSummary() || restores.MayHideName(&name, 0)) && !strings.HasSuffix(text, l.formatNewIDSuffix()))

@@ -175,7 +175,7 @@ func (l *Leader) serveDebitRead(operation *call.Operation, respond continuation)
 // serveRelease answers at once, since the Decider does not wait.
 func (l *Leader) serveRelease(operation *call.Operation) {
 	if key, exists := l.ledger.Accounts.FindAccount([]byte(operation.Account)); exists {
-		l.participant.ProposeRelease(key, operation.GetRelatedName(), operation.Terms.GetReservation().GetId())
+		l.participant.ProposeRelease(key, l.getRelatedName(operation), operation.Terms.GetReservation().GetId())
 	}
 	l.reply(operation, new(wire.Response))
 }

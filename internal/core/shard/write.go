@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/legs"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -29,6 +28,8 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 		l.reply(operation, call.NewClosedFailure(l.turn.Cluster.Regions[l.turn.Region].Name))
 	case l.ledger.History.GetLifecycles()[l.turn.Region].State.IsBeforeOpening():
 		l.reply(operation, wire.NewJoiningFailure(l.turn.Cluster.Regions[l.turn.Region].Name))
+	case l.ledger.History.LacksRetiredHistory(&l.turn.Lifecycles):
+		l.reply(operation, call.NewRetiredHistoryFailure())
 	case l.isHistoryFull:
 		l.rejectForFullHistory(operation)
 	case operation.Operation == wire.Operation_SET_HINT:
@@ -37,6 +38,7 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 		l.serveReplay(operation)
 	case l.turn.GetOwner(operation.GetWriteID()) != l.turn.Region:
 		l.serveForeignID(operation)
+	case l.answerInheritedOpening(operation):
 	case l.rejectIfSummarized(operation):
 	case l.rejectIfOverdue(operation):
 	case operation.Operation == wire.Operation_CAPTURE && len(operation.Payees) == 0:
@@ -54,7 +56,7 @@ func (l *Leader) serveWrite(operation *call.Operation) {
 
 // buildWrite returns the ledger's form of a write. It is valid until the next call.
 func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
-	_, paymentName := ids.Split(operation.PaymentId)
+	paymentName := l.getStoredName(operation.PaymentId)
 	write := &l.write
 	l.nameBuffer = append(l.nameBuffer[:0], paymentName...)
 	*write = ledger.Write{Payees: operation.ResolvedPayees, OriginalAmount: operation.OriginalAmount, Posting: postings.Posting{
@@ -83,14 +85,14 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 		write.Kind, l.detailBuffer = postings.KindHold, postings.AppendHoldDetail(l.detailBuffer, timeout, operation.Payees)
 	case wire.Operation_CAPTURE:
 		options := getHoldOptions(operation.Terms)
-		write.Kind, l.detailBuffer = postings.KindCapture, postings.AppendCaptureDetail(l.detailBuffer, operation.GetRelatedName(), options, operation.Payees)
+		write.Kind, l.detailBuffer = postings.KindCapture, postings.AppendCaptureDetail(l.detailBuffer, l.getRelatedName(operation), options, operation.Payees)
 	case wire.Operation_ADJUST_HOLD:
 		timeout := time.Duration(operation.Terms.GetHoldTimeout())
-		write.Kind, l.detailBuffer = postings.KindAdjustment, postings.AppendAdjustmentDetail(l.detailBuffer, operation.GetRelatedName(), timeout)
+		write.Kind, l.detailBuffer = postings.KindAdjustment, postings.AppendAdjustmentDetail(l.detailBuffer, l.getRelatedName(operation), timeout)
 	case wire.Operation_VOID:
-		write.Kind, l.detailBuffer = postings.KindVoid, postings.AppendVoidDetail(l.detailBuffer, operation.GetRelatedName(), getHoldOptions(operation.Terms))
+		write.Kind, l.detailBuffer = postings.KindVoid, postings.AppendVoidDetail(l.detailBuffer, l.getRelatedName(operation), getHoldOptions(operation.Terms))
 	case wire.Operation_REFUND:
-		write.Kind, l.detailBuffer = postings.KindRefund, postings.AppendRefundDetail(l.detailBuffer, operation.GetRelatedName(),
+		write.Kind, l.detailBuffer = postings.KindRefund, postings.AppendRefundDetail(l.detailBuffer, l.getRelatedName(operation),
 			operation.Payees)
 	case wire.Operation_TRANSACTION, wire.Operation_RESERVE:
 		l.buildTransactionWrite(operation, write)
@@ -100,7 +102,7 @@ func (l *Leader) buildWrite(operation *call.Operation) *ledger.Write {
 	case wire.Operation_UNFREEZE:
 		write.Kind = postings.KindUnfreeze
 		if freezeID := operation.Terms.GetRelatedId(); freezeID != "" {
-			l.detailBuffer = postings.AppendUnfreezeDetail(l.detailBuffer, l.turn.GetOwner(freezeID), operation.GetRelatedName())
+			l.detailBuffer = postings.AppendUnfreezeDetail(l.detailBuffer, l.turn.GetPrefixRegion(freezeID), operation.GetRelatedName())
 		}
 	default:
 		write.Kind, l.detailBuffer = postings.KindDebit, postings.AppendPayeeList(l.detailBuffer, operation.Payees)
@@ -167,7 +169,7 @@ func (l *Leader) rejectIfBacklogged(operation *call.Operation) bool {
 
 // hasWaitedForPeer reports whether this or a recent attempt of a write has waited for another region.
 func (l *Leader) hasWaitedForPeer(operation *call.Operation) bool {
-	return operation.CrossRegion || !operation.LocalOnly && l.deferred.containsWrite(operation)
+	return operation.CrossRegion || !operation.LocalOnly && l.deferred.containsWrite(operation, l.getStoredName)
 }
 
 func releaseWatch(operation *call.Operation) {
@@ -181,6 +183,14 @@ func (l *Leader) finishWrite(operation *call.Operation, result *ledger.Result) {
 	releaseWatch(operation)
 	if result.Outcome == ledger.Paused {
 		if l.postponeWrite(operation); l.decider.GetDecision(operation) != nil {
+			l.decider.FinishDecision(operation, false)
+		}
+		return
+	}
+	if result.Outcome == ledger.Retiring {
+		operation.BlockState = call.Unblocked
+		l.borrower.DequeueDebit(operation)
+		if l.rejectForRetirement(operation); l.decider.GetDecision(operation) != nil {
 			l.decider.FinishDecision(operation, false)
 		}
 		return
@@ -269,8 +279,7 @@ func (l *Leader) replyFromHistory(operation *call.Operation) bool {
 // have the ID, or has only a part of the write. For a confirmed transfer it sets the shards of operation.ResolvedPayees.
 func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) {
 	var record postings.Record
-	_, paymentName := ids.Split(operation.PaymentId)
-	found, err := l.ledger.Index.FindPayment([]byte(operation.Account), l.turn.GetOwner(operation.GetWriteID()), []byte(paymentName), &record)
+	found, err := l.ledger.Index.FindPayment([]byte(operation.Account), l.turn.GetOwner(operation.GetWriteID()), []byte(l.getAnswerName(operation)), &record)
 	if !found || record.IsTombstone() {
 		return nil, err
 	}
@@ -290,6 +299,9 @@ func (l *Leader) findOutcome(operation *call.Operation) (*wire.Response, error) 
 	if operation.IsWrite() {
 		response.CrossRegion, response.Timestamp = record.CrossRegion, cmp.Or(record.AnswerTimestamp, record.Timestamp)
 		raiseTokenTimestamp(response, record.TokenTimestamp)
+		if operation.Terms.GetNeedsTwoRegions() { // A retired region no longer counts as one of the two.
+			response.Origin = uint32(l.turn.Lifecycles.GetDecider(record.Origin))
+		}
 	}
 	payees := record.GetPayees()
 	if transaction := record.DecodeTransaction(); transaction != nil {

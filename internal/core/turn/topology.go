@@ -94,12 +94,8 @@ func (t *Topology) FindRegionNode(encoded uint32) (node config.NodeID, found boo
 // GetShard returns the shard of an account.
 func (t *Topology) GetShard(accountID string) int { return t.GetShardMap().GetShard(accountID) }
 
-// GetOwner returns the index of the region in the prefix of a validated ID.
-func (t *Topology) GetOwner(id string) int {
-	prefix, _ := ids.Split(id)
-	owner, _ := t.Cluster.FindRegion(prefix)
-	return owner
-}
+// GetOwner returns the index of the region that decides a validated ID: that in its prefix, or the successor of a retired one.
+func (t *Topology) GetOwner(id string) int { return t.Lifecycles.GetDecider(t.GetPrefixRegion(id)) }
 
 // GetNoticeInterval returns how often a leader repeats its notice to each node of the region.
 func (t *Topology) GetNoticeInterval() time.Duration {

@@ -212,7 +212,8 @@ func (c *Converter) ConvertReplay(source *pb.AnsweredWrite, target *wire.Request
 		}
 		ownerName, _ := ids.Split(writeID)
 		owner, _ := c.getRunningCluster().FindCommittedRegion(ownerName)
-		if target.Replay.Timestamp, target.Replay.IsUpperBound = findTokenTimestamp(answer.ConsistencyToken, owner), true; target.Replay.Timestamp == 0 {
+		decider := new(c.getRunningCluster().GetLifecycles()).GetDecider(owner)
+		if target.Replay.Timestamp, target.Replay.IsUpperBound = cmp.Or(findTokenTimestamp(answer.ConsistencyToken, decider), findTokenTimestamp(answer.ConsistencyToken, owner)), true; target.Replay.Timestamp == 0 {
 			return newFieldError("answer.timestamp", 0, "expected the timestamp or the consistency_token that the write was confirmed with")
 		}
 	}

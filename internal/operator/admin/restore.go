@@ -96,7 +96,7 @@ func (r *Restore) Run(ctx context.Context) (_ *RestoreReport, err error) {
 }
 
 func (r *Restore) listPeers() (peers []int) {
-	for region := range r.Cluster.Regions {
+	for _, region := range r.Cluster.ListMemberRegions() {
 		if !slices.Contains(r.Regions, region) && !slices.Contains(r.DownRegions, region) {
 			peers = append(peers, region)
 		}

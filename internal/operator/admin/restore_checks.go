@@ -27,9 +27,10 @@ func (r *Restore) CheckPreconditions(ctx context.Context) error {
 
 // checkSources returns an error if a restore of regions from cluster must not use one of sources.
 func checkSources(sources []*backup.Archive, cluster *config.Cluster, regions []int) error {
+	hasSurvivor := slices.ContainsFunc(cluster.ListMemberRegions(), func(region int) bool { return !slices.Contains(regions, region) })
 	for _, source := range sources {
 		// A restore of all regions may return to a backup from before the fence.
-		if stored, err := config.Load(source.GetConfigPath()); err == nil && (source.Cut == nil || len(regions) < len(cluster.Regions)) {
+		if stored, err := config.Load(source.GetConfigPath()); err == nil && (source.Cut == nil || hasSurvivor) {
 			for _, region := range regions {
 				if stored.Regions[region].Restore.Version < cluster.Regions[region].Restore.DownVersion {
 					return fmt.Errorf("archive %s predates the fence of %s, so its records may depend on lost ones; omit it",

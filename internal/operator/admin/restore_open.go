@@ -124,6 +124,7 @@ func (o *Operator) SelectReplayRegions(ctx context.Context, name string) ([]int,
 	var closed, restricted []int
 	for index, region := range o.Cluster.Regions {
 		switch {
+		case o.Cluster.IsRetired(index):
 		case region.Restore.IsFenced():
 			o.logger.Printf("Skipping region %s, which is fenced: restore it, and replay again", region.Name)
 		case o.Cluster.IsClosed(index) && name != "" && name != region.Name:

@@ -19,17 +19,17 @@ import (
 // split again. It needs only half as many as have shards, since the coordinator may have moved a slow node's replicas to added ones.
 func SelectSplitTarget(cluster *config.Cluster) (int, error) {
 	isPending := false
-	for region := range cluster.Regions {
+	for _, region := range cluster.ListMemberRegions() {
 		if cluster.GetSplitState(region) == config.SplitCommitted {
 			return cluster.ShardCount, nil
 		}
 		isPending = isPending || cluster.HasChildGroups(region)
 	}
-	for index, region := range cluster.Regions {
+	for _, index := range cluster.ListMemberRegions() {
 		if idleCount, shardNodeCount := countNodesByUse(cluster, index); 2*idleCount < shardNodeCount && !isPending {
 			return 0, fmt.Errorf("the cluster has %d shards and no pending split, and region %s has %d nodes without replicas, expected at least half of the %d "+
 				"that have shards; add nodes with `escrowdb cluster add --no-rebalance`, or pass --shards %d to split on the present ones",
-				cluster.ShardCount, region.Name, idleCount, shardNodeCount, 2*cluster.ShardCount)
+				cluster.ShardCount, cluster.Regions[index].Name, idleCount, shardNodeCount, 2*cluster.ShardCount)
 		}
 	}
 	return 2 * cluster.ShardCount, nil
@@ -55,7 +55,7 @@ func PlanChildGroups(cluster *config.Cluster, targetCount int) (next *config.Clu
 	if targetCount != cluster.ShardCount && targetCount != 2*cluster.ShardCount {
 		return nil, 0, fmt.Errorf("--shards is %d, expected %d: a split doubles the shards", targetCount, 2*cluster.ShardCount)
 	}
-	for index := range slices.Backward(cluster.Regions) {
+	for _, index := range slices.Backward(cluster.ListMemberRegions()) {
 		if targetCount > cluster.ShardCount && cluster.GetSplitState(index) == config.SplitCommitted {
 			return nil, 0, fmt.Errorf("region %s has not finished the split into %d shards; repeat that one first", cluster.Regions[index].Name, cluster.ShardCount)
 		}
@@ -95,6 +95,11 @@ func findSplitObstacle(cluster *config.Cluster, region int, statuses map[string]
 
 // FindUnmetCommitCondition returns why a region whose children are placed could not split at once, or "".
 func FindUnmetCommitCondition(cluster *config.Cluster, region int, statuses map[string]*pb.NodeStatus) string {
+	return cmp.Or(findCatchUp(cluster, region, statuses), findLaggingChildren(cluster, region, statuses))
+}
+
+// findCatchUp returns a region that a node of region does not reach, a shard that lacks history, or "".
+func findCatchUp(cluster *config.Cluster, region int, statuses map[string]*pb.NodeStatus) string {
 	for _, nodeName := range slices.Sorted(maps.Keys(statuses)) {
 		status := statuses[nodeName]
 		for _, peer := range status.GetPeers() {
@@ -108,7 +113,7 @@ func FindUnmetCommitCondition(cluster *config.Cluster, region int, statuses map[
 			}
 		}
 	}
-	return findLaggingChildren(cluster, region, statuses)
+	return ""
 }
 
 // findLaggingChildren returns how many replicas of a region's children have caught up, or "" if all have.
@@ -134,7 +139,10 @@ func findLaggingChildren(cluster *config.Cluster, region int, statuses map[strin
 // SplitShards doubles the shards of every region to targetCount, or finishes doing so. With skipsCommit, it stops once the split could be committed.
 func (o *Operator) SplitShards(ctx context.Context, targetCount int, skipsCommit bool) error {
 	isCommitted := targetCount == o.Cluster.ShardCount
-	for region := 0; region < len(o.Cluster.Regions) && !isCommitted; region++ {
+	for _, region := range o.Cluster.ListMemberRegions() {
+		if isCommitted {
+			break
+		}
 		statuses := o.FetchStatuses(ctx, region)
 		if len(statuses) == 0 {
 			return fmt.Errorf("no node of region %s answers, and a split needs every region until its commit", o.Cluster.Regions[region].Name)
@@ -158,7 +166,7 @@ func (o *Operator) SplitShards(ctx context.Context, targetCount int, skipsCommit
 			return err
 		}
 	}
-	for region := range o.Cluster.Regions {
+	for _, region := range o.Cluster.ListMemberRegions() {
 		o.logger.Printf("[4/4] Waiting for region %s to split", o.Cluster.Regions[region].Name)
 		if err := o.waitForRegionSplit(ctx, region); err != nil {
 			return err
@@ -189,7 +197,7 @@ func (o *Operator) findUnmetCommitCondition(ctx context.Context, targetCount int
 		return "", err
 	}
 	var conditions []string
-	for region := range o.Cluster.Regions {
+	for _, region := range o.Cluster.ListMemberRegions() {
 		if !o.Cluster.HasChildGroups(region) {
 			return "", fmt.Errorf("another command has aborted the split in region %s, or has restored it", o.Cluster.Regions[region].Name)
 		}
@@ -221,12 +229,12 @@ func (o *Operator) waitForRegionSplit(ctx context.Context, region int) error {
 
 // AbortSplit deletes the children of a split that is not committed, and reports whether there were any.
 func (o *Operator) AbortSplit(ctx context.Context) (isAborted bool, _ error) {
-	for region := range o.Cluster.Regions {
+	for _, region := range o.Cluster.ListMemberRegions() {
 		if o.Cluster.GetSplitState(region) == config.SplitCommitted {
 			return false, fmt.Errorf("the split into %d shards is committed, and can no longer be aborted; repeat the command without --abort", o.Cluster.ShardCount)
 		}
 	}
-	for region := range o.Cluster.Regions {
+	for _, region := range o.Cluster.ListMemberRegions() {
 		if o.Cluster.HasChildGroups(region) {
 			o.logger.Printf("Deleting the new replicas in region %s", o.Cluster.Regions[region].Name)
 			next := o.Cluster.NewRegionSuccessor(region)

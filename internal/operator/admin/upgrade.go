@@ -14,7 +14,7 @@ import (
 // RaiseClusterVersion makes the cluster version at least target. It fails unless every node runs and supports target.
 func (o *Operator) RaiseClusterVersion(ctx context.Context, target version.Number) error {
 	statuses := map[string]*pb.NodeStatus{}
-	for region := range o.Cluster.Regions {
+	for _, region := range o.Cluster.ListMemberRegions() {
 		maps.Copy(statuses, o.FetchStatuses(ctx, region))
 	}
 	if err := checkVersionSupport(o.Cluster, statuses, target); err != nil || o.Cluster.GetClusterVersion() >= target {
@@ -45,7 +45,7 @@ func listUnsupportedNodes(cluster *config.Cluster, statuses map[string]*pb.NodeS
 			maxVersions[witness] = max(maxVersions[witness], wireVersion)
 		}
 	}
-	for id, node := range cluster.IterateNodes() {
+	for id, node := range cluster.IterateUnretiredNodes() {
 		if slices.Contains(ignoredRegions, id.Region()) {
 			continue
 		}

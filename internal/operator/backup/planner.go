@@ -59,6 +59,8 @@ type Planner struct {
 	// requiredTimestamp is the end of the lost periods, as far as it depends on this machine's clock. The restored regions
 	// continue from there, so the peers must reach it first.
 	requiredTimestamp cut.Timestamp
+	// sealedPeers have added no cut since some time before the restore, so their timestamps say nothing about the present.
+	sealedPeers []int
 }
 
 // LoadRestorePoints is optional, and precedes the other steps. After a split, a region uses them only if each of its shardCount shards has one.
@@ -131,7 +133,9 @@ func (p *Planner) ListStreamBounds() (cursors []stream.Cursor) {
 // getPeerTimestamp returns the newest timestamp that a surviving region has closed, or 0.
 func (p *Planner) getPeerTimestamp() (timestamp cut.Timestamp) {
 	for _, peer := range p.PeerRegions {
-		timestamp = max(timestamp, p.getCompleteTimestamp(peer))
+		if !slices.Contains(p.sealedPeers, peer) {
+			timestamp = max(timestamp, p.getCompleteTimestamp(peer))
+		}
 	}
 	return timestamp
 }
@@ -147,6 +151,9 @@ const maxMarkerAge = 3 * time.Second
 // NewFence returns the successor of cluster that records the restore from the gathered streams, and passes it to the builder.
 func (p *Planner) NewFence(cluster *config.Cluster, stopTime time.Time) (*config.Cluster, error) {
 	next := cluster.NewSuccessor()
+	if err := p.resolveRetirements(next); err != nil {
+		return nil, err
+	}
 	var historyID uint64
 	if len(p.PeerRegions) == 0 {
 		historyID = next.StartHistory(stopTime)
@@ -379,7 +386,7 @@ func (p *Planner) buildRegion(plan RegionPlan, fence *config.Cluster) (shards []
 		shards, err = p.Builder.FinishShards()
 	}
 	if err == nil {
-		err = p.checkUncommittedWrites(plan.Region, fence.Regions[plan.Region].Name, shards)
+		err = p.checkUncommittedWrites(plan.Region, fence, shards)
 	}
 	if err != nil {
 		return nil, nil, err

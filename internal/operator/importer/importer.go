@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -81,7 +83,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	options.Progress = cmp.Or(options.Progress, io.Discard)
 	i := &importer{
 		Options: options, ctx: ctx, clients: map[string]*client.Client{}, display: progress.NewDisplay(options.Progress),
-		schema: Schema{options.Endpoints.ListRegions(), options.IgnoredColumns, options.AllowedCurrencies},
+		schema: Schema{slices.Concat(options.Endpoints.ListRegions(), slices.Sorted(maps.Keys(options.Endpoints.Successors))), options.IgnoredColumns, options.AllowedCurrencies},
 	}
 	err := i.importFile()
 	i.display.FinishPhase()
@@ -108,7 +110,7 @@ func (i *importer) importFile() error {
 		return nil
 	}
 	for _, region := range i.schema.Regions {
-		regionClient, err := client.New(i.Endpoints, client.Options{Region: region, Timeout: i.Timeout, DisableConsistencyToken: true})
+		regionClient, err := client.New(i.Endpoints, client.Options{Region: cmp.Or(i.Endpoints.Successors[region], region), Timeout: i.Timeout, DisableConsistencyToken: true})
 		if err != nil {
 			return err
 		}

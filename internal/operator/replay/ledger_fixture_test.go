@@ -14,6 +14,7 @@ import (
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
 	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/ledger/ledgertest"
@@ -134,7 +135,7 @@ func (f *ledgerFixture) replayWrite(message *pb.AnsweredWrite) *pb.ReplayResult 
 	}
 	write.Answer = &ledger.Answer{
 		Refusal: replay.Reason, Timestamp: replay.Timestamp, HoldDeadline: replay.HoldDeadline, ReturningAmount: replay.ReturningAmount,
-		ReconcilesHold: replay.HoldRemaining != nil, HoldRemaining: replay.GetHoldRemaining(), Settlement: ledger.NewSettlement(replay.HoldSettlement, adjusted),
+		ReconcilesHold: replay.HoldRemaining != nil, HoldRemaining: replay.GetHoldRemaining(), Settlement: ledger.NewSettlement(replay.HoldSettlement, adjusted, getName),
 		HoldAmount: cmp.Or(adjusted.GetAmount(), request.Amount), HoldStart: cmp.Or(adjusted.GetTimestamp(), replay.Timestamp),
 		HoldTimeout: uint64(cmp.Or(int64(adjusted.GetTimeout().AsDuration()), request.Terms.GetHoldTimeout())),
 	}
@@ -192,4 +193,9 @@ func (f *ledgerFixture) describeHold() (states []string) {
 			last.Totals.Excess, last.Released+last.Totals.EarlierReleased, last.Remaining, time.Duration(last.Hold.Deadline).Truncate(time.Second)))
 	}
 	return append(states, fmt.Sprint(f.GetReplica(ledgertest.US, ledgertest.Payer).Holds.CountOpenHolds(), " open holds"))
+}
+
+func getName(id string) string {
+	_, name := ids.Split(id)
+	return name
 }

@@ -96,9 +96,8 @@ func (r *replayer) fetchAccountKeys(writes []*Write) (map[string]postings.Accoun
 	return keys, err
 }
 
-func convertToName(id string) *postings.Name {
-	_, name := ids.Split(id)
-	return new(postings.NewName([]byte(name)))
+func convertToName(cluster *config.Cluster, id string) *postings.Name {
+	return new(postings.NewName([]byte(postings.GetStoredName(cluster, id))))
 }
 
 // groupByShard returns the first line of each of writes, for each shard of each region that has one.
@@ -117,7 +116,7 @@ func listCandidateNames(
 	cluster *config.Cluster, writes []*Write, histories map[writeKey]*holdHistory, keys map[string]postings.AccountKey, period summarizedPeriod,
 ) (names []postings.Name) {
 	for _, write := range writes {
-		name, hold := convertToName(write.ID), write.getFollowedHold()
+		name, hold := convertToName(cluster, write.ID), write.getFollowedHold()
 		if !mayRemainInPeriod(cluster, write, period) || !period.digest.MayContain(name) {
 			continue
 		}
@@ -133,7 +132,7 @@ func listCandidateNames(
 		}
 		// Only a confirmed follow-up leaves the name of its hold.
 		if names = append(names, *name); hold.id != "" && write.message.Answer.GetStatus() != pb.Status_refused && !histories[hold].dependsOn(write) {
-			names = append(names, *convertToName(hold.id))
+			names = append(names, *convertToName(cluster, hold.id))
 		}
 	}
 	return names

@@ -228,6 +228,7 @@ func newWrite(cluster *config.Cluster, message *pb.AnsweredWrite) (*Write, error
 	}
 	owner, _ := ids.Split(write.ID)
 	write.region, _ = cluster.FindRegion(owner)
+	write.region = new(cluster.GetLifecycles()).GetDeciderAt(write.region, write.timestamp)
 	periods := cluster.Regions[write.region].Restore.LostPeriods
 	hasSurvived := len(periods) > 0 && !slices.ContainsFunc(periods, func(period config.LostPeriod) bool { return period.After < write.timestamp })
 	write.isDebit, write.mayNeedFunds = isDebit, isDebit && !hasSurvived

@@ -77,7 +77,7 @@ func (r *replayer) findSummarizedWrites(writes []*Write, periodEnds map[writeKey
 	for _, period := range periods {
 		candidates := slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool {
 			isLater := write.message.Answer.GetTimestamp() > period.Until
-			return (!write.isPayment() && write.operation != wire.Operation_HOLD) || isLater || !period.digest.MayContain(convertToName(write.ID))
+			return (!write.isPayment() && write.operation != wire.Operation_HOLD) || isLater || !period.digest.MayContain(convertToName(r.cluster, write.ID))
 		})
 		results, err := r.lookUpWrites(candidates)
 		if err != nil {

@@ -96,6 +96,8 @@ type Options struct {
 	SilenceTimeout time.Duration
 	// DisableLeaderRouting makes the SDK spread operations over all nodes of a region.
 	DisableLeaderRouting bool
+	// Successors maps each region that is retired during the load to its successor, to which its SDK clients then fail over.
+	Successors map[string]string
 	// Part divides the run among several processes.
 	Part PartOptions
 	// CheckDeadlines makes an answer after its timeout a violation. With a unary Interface, no node may be paused.

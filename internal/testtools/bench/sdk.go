@@ -50,11 +50,15 @@ func dialRegion(options *Options, region string) (*client.Client, error) {
 	if !options.AcceptsPace {
 		batchInterval = max(options.BatchInterval, time.Nanosecond)
 	}
+	var failoverRegions []string
+	if successor, isRetiring := options.Successors[region]; isRetiring {
+		failoverRegions = []string{successor}
+	}
 	// One client stands for many customers, so a token of its own would make each wait for the others' writes.
 	return client.New(options.Endpoints, client.Options{
 		Region: region, Timeout: attemptTimeout + responseGrace, AttemptTimeout: attemptTimeout, DisableConsistencyToken: true,
 		DisableLeaderRouting: options.DisableLeaderRouting || options.Part.isRemote(region),
-		BatchInterval:        batchInterval, SilenceTimeout: options.SilenceTimeout,
+		BatchInterval:        batchInterval, SilenceTimeout: options.SilenceTimeout, FailoverRegions: failoverRegions,
 	})
 }
 

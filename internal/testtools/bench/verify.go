@@ -110,6 +110,9 @@ func (r *run) newVerifyOptions() checker.VerifyOptions {
 func (r *run) verifyCluster(ctx context.Context, peers peerGroup, statuses *statusMonitor) (result verification, err error) {
 	cluster, options := &verificationCluster{ctx: ctx, run: r}, r.newVerifyOptions()
 	r.progress.StartPhase("verifying", progress.UnknownTotal)
+	for retired, successor := range r.Successors {
+		r.checker.RecordRetirement(slices.Index(r.regions, retired), slices.Index(r.regions, successor))
+	}
 	// Convergence is timed first, because the history and the other parts' records can take minutes to arrive.
 	result.converged = r.checker.WaitForEqualBalances(cluster, options)
 	result.convergedAt = r.Now()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -157,7 +158,8 @@ func (v *verifier) settleWrites() bool {
 	for _, index := range v.listOpenHolds() {
 		record := v.getWrite(index)
 		hold := Write{ID: v.terms[index].RelatedID, Account: record.account}
-		id := fmt.Sprintf("%s.verify-void-%d", v.options.Regions[record.owner], index)
+		prefix, _, _ := strings.Cut(hold.ID, ".")
+		id := fmt.Sprintf("%s.verify-void-%d", prefix, index)
 		v.RecordWrite(hold.NewFollowUp(index, pb.PaymentKind_hold_void, id, 0), v.cluster.Now())
 	}
 	return v.resolvePendingWrites()

@@ -70,6 +70,8 @@ type Checker struct {
 	audits         []auditRecord
 	healthyPeriods []period
 	finalBalances  map[AccountIndex][]finalBalance
+	// successors is indexed by retired region.
+	successors map[int]int
 
 	// violations holds what recording and Verify found. Check adds its findings to a copy.
 	violations violationList
@@ -85,6 +87,7 @@ func New(options Options) *Checker {
 	return &Checker{
 		options: options, pendingIDs: pendingIDs{}, violations: newViolationList(),
 		terms: map[WriteIndex]Terms{}, appliedTimes: map[appliedKey]time.Duration{}, finalBalances: map[AccountIndex][]finalBalance{},
+		successors: map[int]int{},
 	}
 }
 

@@ -16,7 +16,8 @@ func (c *Checker) RecordReplicatedRegions(index WriteIndex, attempt Attempt, ans
 		return
 	}
 	names := answer.GetReplicatedRegions()
-	isValid := len(names) >= 2 && names[0] == c.options.Regions[c.getWrite(index).owner]
+	owner := int(c.getWrite(index).owner)
+	isValid := len(names) >= 2 && (names[0] == c.options.Regions[owner] || names[0] == c.options.Regions[c.getDecider(owner)])
 	for position, name := range names {
 		isValid = isValid && slices.Contains(c.options.Regions, name) && slices.Index(names, name) == position
 	}

@@ -132,6 +132,7 @@ func (v *verifier) retryUntil(try func() bool) bool {
 
 // executeAll sends an operation per item, retrying each until its outcome is not Unknown.
 func executeAll[T any](v *verifier, region int, items []T, build func(T) *pb.Operation, handle func(T, Attempt, *pb.Result)) bool {
+	region = v.getDecider(region)
 	for chunk := range slices.Chunk(items, cmp.Or(v.BatchSize, VerifyBatchSize)) {
 		var lastResult *pb.Result
 		done := v.retryUntil(func() bool {
@@ -166,7 +167,7 @@ func executeAll[T any](v *verifier, region int, items []T, build func(T) *pb.Ope
 func (v *verifier) resolvePendingWrites() bool {
 	byOwner := make([][]WriteIndex, len(v.options.Regions))
 	for _, index := range v.pendingIDs.listIndexes() {
-		owner := v.getWrite(index).owner
+		owner := v.getDecider(int(v.getWrite(index).owner))
 		byOwner[owner] = append(byOwner[owner], index)
 	}
 	hasFailed := false
@@ -203,6 +204,7 @@ type auditAnswer struct {
 
 func (v *verifier) requestAudit(region int) auditAnswer {
 	sentAt := v.cluster.Now()
+	region = v.getDecider(region)
 	audit, err := v.cluster.GetAudit(region)
 	return auditAnswer{Attempt{Region: region, SentAt: sentAt, AnsweredAt: v.cluster.Now()}, audit, err}
 }
@@ -339,6 +341,9 @@ func (v *verifier) verifySample(sample []AccountIndex) {
 	}
 	var tasks []func()
 	for region := range v.options.Regions {
+		if v.isRetired(region) {
+			continue
+		}
 		tasks = append(tasks, func() { v.verifyBalances(region, sample) })
 		for _, account := range listed {
 			tasks = append(tasks, func() { v.verifyHistory(region, account) })

@@ -190,7 +190,7 @@ func (c *Checker) RecordWrite(write Write, sentAt time.Duration) WriteIndex {
 	index := WriteIndex(c.writes.length + 1)
 	record := writeRecord{
 		idHash: xxhash.Sum64String(write.ID), amount: write.Amount, sentAt: sentAt, account: write.Account,
-		kind: uint8(write.Kind), owner: uint8(owner),
+		kind: uint8(write.Kind), owner: uint8(c.getDecider(owner)),
 	}
 	if write.LocalOnly {
 		record.flags = flagLocalOnly

@@ -140,7 +140,7 @@ func (c *Cluster) launchProcesses(ctx context.Context, options Options) error {
 	}
 	c.logger.Printf("Starting %d regions of %d nodes, with %d shards, in %s",
 		len(layout.Topology.Regions), layout.NodesPerRegion, layout.ShardCount, c.directory)
-	for _, node := range c.configuration.IterateNodes() {
+	for _, node := range c.configuration.IterateUnretiredNodes() {
 		if err := c.processes[node.Name].start(); err != nil {
 			return err
 		}

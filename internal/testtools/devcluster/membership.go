@@ -102,9 +102,11 @@ func (c *Cluster) reloadConfiguration([]string) error {
 		}
 	}
 	for name, process := range c.processes {
-		if _, found := stored.FindNode(name); !found {
+		if id, found := stored.FindNode(name); !found {
 			process.terminate()
 			delete(c.processes, name)
+		} else if stored.IsRetired(id.Region()) {
+			process.terminate() // A restore of an earlier backup would start it again.
 		}
 	}
 	endpoints, err := c.buildEndpoints()

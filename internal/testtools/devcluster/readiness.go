@@ -69,8 +69,11 @@ func (c *Cluster) buildEndpoints() (*client.Endpoints, error) {
 	if err != nil {
 		return nil, err
 	}
-	endpoints := &client.Endpoints{Token: token, Regions: map[string]client.RegionEndpoints{}}
-	for _, region := range c.configuration.Regions {
+	endpoints := &client.Endpoints{Token: token, Regions: map[string]client.RegionEndpoints{}, Successors: c.configuration.GetSuccessorNames()}
+	for index, region := range c.configuration.Regions {
+		if c.configuration.IsRetired(index) {
+			continue
+		}
 		var nodes []client.NodeEndpoint
 		for _, node := range region.Nodes {
 			if node.IsServing() {

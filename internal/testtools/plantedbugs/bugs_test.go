@@ -385,7 +385,7 @@ var plantedBugs = []plantedBug{
 		{"core/ledger/freezes/resolver.go", "return freeze == lifted", "return freeze.Timestamp < record.Timestamp"},
 	}},
 	{"unfreeze_ignores_freeze_id", "partition", []substitution{
-		{"core/ledger/freeze.go", "return freeze.Origin != named.Origin || freeze.Name != named.Name", "return named.Name == \"\""},
+		{"core/ledger/freeze.go", "return region != named.Origin || name != named.Name", "return region < 0 && name == \"\""},
 	}},
 	{"unfreeze_skips_barrier", "partition", []substitution{
 		{"core/shard/freeze.go", `if freezeID != "" {`, "if false {"},

@@ -112,7 +112,7 @@ func (b *bookReader) listAccounts() {
 	random, partition := b.s.random, b.s.drawPartition()
 	pageSize := min(1+len(b.accountIDs)/max(partition.Count, 1)/drawLogUniform(random, 1, 20), server.MaxAccountPageSize)
 	cutOff := drawElement(random, time.Time{}, b.drawTime(), b.drawTime(), b.drawTime())
-	lister := b.s.newAccountLister(drawElement(random, b.feed.region, b.drawRegion()), cutOff, partition, pageSize)
+	lister := b.s.newAccountLister(b.s.getLastingRegion(drawElement(random, b.feed.region, b.drawRegion())), cutOff, partition, pageSize)
 	if b.listers = append(b.listers, lister); lister.region == b.feed.region {
 		lister.listing.ChangeCount = len(b.feed.changes)
 	}

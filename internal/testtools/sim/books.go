@@ -55,7 +55,7 @@ func (b *bookReader) sendReads() {
 }
 
 func (b *bookReader) startSuffix() {
-	b.suffix, b.suffixStart = &feedReader{s: b.s, region: b.drawRegion()}, b.drawTime()
+	b.suffix, b.suffixStart = &feedReader{s: b.s, region: b.s.getLastingRegion(b.drawRegion())}, b.drawTime()
 	b.suffix.query.StartTime = timestamppb.New(b.suffixStart)
 }
 
@@ -158,7 +158,7 @@ func (b *bookReader) verifyReads() {
 	}
 	b.finishListings()
 	for _, cutOff := range b.cutOffs[:min(len(b.cutOffs), finalCutOffCount)] {
-		for region := range b.s.regions {
+		for _, region := range b.s.listMemberRegions() {
 			for auditCount, deadline := len(b.reads.Audits), b.s.now+recoveryTimeout; len(b.reads.Audits) == auditCount; b.s.client.waitForCalls() {
 				if b.s.now > deadline {
 					failRun("region %d did not answer an audit at %v within %v", region, cutOff, recoveryTimeout)

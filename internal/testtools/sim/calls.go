@@ -129,6 +129,7 @@ func (s *simulation) selectServer(region int, accountID string) *node {
 func (s *simulation) sendOperation(
 	region int, operation *pb.Operation, token string, timeout time.Duration, handle func(checker.Attempt, *pb.Result),
 ) {
+	region = s.getServingRegion(region)
 	converter, request := s.regions[region].converter, s.newRequest(token)
 	requireValid(converter.ConvertOperation(operation, request))
 	s.authenticateRequest(request)

@@ -24,7 +24,7 @@ func (t *randomTraffic) sendCardProbe() {
 	switch draw := random.IntN(100); {
 	case draw < 55:
 		transfer := t.drawTransfer(t.card, t.card)
-		hold := checker.NewHold(t.s.mintOrderedID(t.drawRegion()), transfer.Account, transfer.Payee, t.drawAmount(), t.drawHoldTimeout())
+		hold := checker.NewHold(t.s.mintOrderedID(t.drawPrefixRegion()), transfer.Account, transfer.Payee, t.drawAmount(), t.drawHoldTimeout())
 		if random.drawChance(0.1) {
 			t.sendVoidBeforeHold(hold)
 		} else {
@@ -32,7 +32,7 @@ func (t *randomTraffic) sendCardProbe() {
 		}
 	case draw < 70:
 		transfer := t.drawTransfer(t.card, t.card)
-		transfer.ID = t.s.mintOrderedID(t.drawRegion())
+		transfer.ID = t.s.mintOrderedID(t.drawPrefixRegion())
 		t.sendCardFlow(transfer)
 	case draw < 80:
 		t.sendPayment(checker.Write{Kind: pb.PaymentKind_deposit, Account: t.drawAccount(t.card), Amount: t.drawAmount()})
@@ -57,7 +57,7 @@ func (t *randomTraffic) sendFreezeFlow(account checker.AccountIndex) {
 		t.s.client.scheduleLoad(drawLogUniform(random, time.Millisecond, 2*time.Second), func() {
 			terms := &checker.Terms{RelatedID: freeze.ID, Related: freeze.index}
 			if random.drawChance(0.1) {
-				terms = &checker.Terms{RelatedID: t.s.mintOrderedID(t.drawRegion())}
+				terms = &checker.Terms{RelatedID: t.s.mintOrderedID(t.drawPrefixRegion())}
 			}
 			t.sendPayment(checker.Write{Kind: pb.PaymentKind_unfreeze, Account: account, Terms: terms})
 		})
@@ -75,7 +75,7 @@ func (t *randomTraffic) sendVoidBeforeHold(hold checker.Write) {
 	s, owner := t.s, t.s.getOwner(hold.ID)
 	s.recordTimedWrite(hold)
 	recorded := s.client.recordPayment(hold)
-	void := hold.NewFollowUp(recorded.index, pb.PaymentKind_hold_void, s.mintOrderedID(owner), 0)
+	void := hold.NewFollowUp(recorded.index, pb.PaymentKind_hold_void, s.mintOrderedID(s.getPrefixRegion(hold.ID)), 0)
 	void.Terms.AllowMissing = true
 	t.sendPayment(void)
 	s.client.scheduleLoad(drawLogUniform(s.random, 10*time.Microsecond, time.Second), func() {
@@ -126,7 +126,7 @@ func (t *randomTraffic) drawFollowUp(parent *payment) checker.Write {
 	if mayDraw && random.drawChance(0.6) {
 		amount = parent.Amount + drawElement[int64](random, 1, 1, 8)*t.drawAmount()
 	}
-	write := parent.NewFollowUp(parent.index, kind, t.s.mintOrderedID(t.s.getOwner(parent.ID)), amount)
+	write := parent.NewFollowUp(parent.index, kind, t.s.mintOrderedID(t.s.getPrefixRegion(parent.ID)), amount)
 	write.LocalOnly, write.Terms.AllowExcess = mayDraw && random.drawChance(0.1), allowsExcess
 	switch {
 	case kind == adjustment && random.drawChance(0.5):

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type client struct {
 	// With drawsDurability, attemptCount selects the attempts with durability two_regions.
 	drawsDurability bool
 	attemptCount    int
+	// firstAccountID is that of the first opening.
+	firstAccountID string
 }
 
 // payment is one write, openings included.
@@ -137,6 +140,7 @@ func (c *client) waitForCalls() { c.s.runUntil(time.Hour, func() bool { return c
 func (c *client) openAccounts(openings []checker.Write) {
 	for batch := range slices.Chunk(openings, openingBatchSize) {
 		for _, write := range batch {
+			c.firstAccountID = cmp.Or(c.firstAccountID, write.ID)
 			c.sendPayment(c.recordPayment(write), c.s.getOwner(write.ID), server.DefaultTimeout, func(checker.Outcome) {})
 		}
 		c.waitForCalls()

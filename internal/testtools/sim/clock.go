@@ -125,10 +125,10 @@ func (s *simulation) listWrongRegions() []*region {
 
 // hasRightClockMajority reports whether a majority of the regions now have at most one server with a wrong clock.
 func (s *simulation) hasRightClockMajority() bool {
-	rightRegions := slices.DeleteFunc(slices.Clone(s.regions), func(home *region) bool {
-		return countClockVoters(home, func(target *node) bool { return target.clockOffset != 0 }) > 1
+	rightRegions := slices.DeleteFunc(s.listMemberRegions(), func(region int) bool {
+		return countClockVoters(s.regions[region], func(target *node) bool { return target.clockOffset != 0 }) > 1
 	})
-	return len(rightRegions) > len(s.regions)/2
+	return len(rightRegions) > len(s.listMemberRegions())/2
 }
 
 // resolveOverdueHold takes every response after the load. Clock steps outlast the heal, and without a majority of right clocks, a capture or
@@ -150,7 +150,7 @@ func (s *simulation) resolveOverdueHold(response *wire.Response) {
 	}
 	s.counters["sim_overdue_holds_voided"]++
 	recorded := s.client.payments[index]
-	void := s.client.recordPayment(recorded.NewFollowUp(recorded.index, pb.PaymentKind_hold_void, s.mintOrderedID(owner), 0))
+	void := s.client.recordPayment(recorded.NewFollowUp(recorded.index, pb.PaymentKind_hold_void, s.mintOrderedID(s.getPrefixRegion(holdID)), 0))
 	s.client.sendPayment(void, owner, server.DefaultTimeout, func(checker.Outcome) {})
 }
 
@@ -229,7 +229,7 @@ func (s *simulation) checkDeadline(confirmed *payment, answer *pb.WriteResponse)
 // checkTimes takes changes that a feed has just returned.
 func (s *simulation) checkTimes(changes []*pb.Payment) {
 	m, wrongRegions := &s.clockMonitor, s.listWrongRegions()
-	if len(wrongRegions) > len(s.regions)/2 {
+	if s.hasWrongClockMajority(wrongRegions) {
 		return
 	}
 	for _, change := range changes {

@@ -15,6 +15,8 @@ type operator struct {
 	regions []*regionOperator
 	// split is nil unless the run splits its shards.
 	split *splitOperator
+	// retirement is nil unless the run retires a region.
+	retirement *retirementOperator
 	// memberships holds every membership that a node has run.
 	memberships map[membershipKey]*config.Region
 	// observedDigests holds the digests of the configurations that simulation.cluster includes.
@@ -38,7 +40,7 @@ type membershipKey struct {
 // startOperator must precede newNetwork.
 func startOperator(s *simulation) *operator {
 	o := &operator{s: s, memberships: map[membershipKey]*config.Region{}, observedDigests: map[uint64]bool{}, isTokenValid: map[string]bool{}}
-	o.split = newSplitOperator(s)
+	o.split, o.retirement = newSplitOperator(s), newRetirementOperator(s)
 	if s.options.ChangeMembership {
 		for _, region := range s.random.Perm(len(s.regions))[:min(2, len(s.regions))] {
 			started := &regionOperator{s: s, region: region}
@@ -188,7 +190,7 @@ func (o *operator) findUnmetCondition() string {
 	}
 	digest := o.s.cluster.ComputeDigest()
 	for _, target := range o.s.nodes {
-		if p := target.process; !target.isAbsent && p != nil && p.host.Cluster.ComputeDigest() != digest {
+		if p := target.process; !target.isAbsent && !o.s.cluster.IsRetired(target.id.Region()) && p != nil && p.host.Cluster.ComputeDigest() != digest {
 			return target.name + " lacks a change that another node has accepted"
 		}
 	}

@@ -362,7 +362,9 @@ func (p *process) scheduleDiskTask(lane storage.Lane) {
 
 // Send implements replica.Network.
 func (p *process) Send(to config.NodeID, bulk bool, payload []byte) {
-	p.fireTriggers()
+	if p.fireTriggers(); to.Region() >= len(p.s.regions) {
+		return // The region is retired.
+	}
 	receiver := p.s.regions[to.Region()].nodes[to.Index()]
 	if receiver.process != nil {
 		receiver.process.nextCost += time.Duration(len(payload)) * p.s.scenario.byteCost

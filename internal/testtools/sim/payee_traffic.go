@@ -21,7 +21,7 @@ const (
 
 // useStaticRights selects, for some seeds, a policy that moves no rights by itself. It reports whether it did.
 func (s *simulation) useStaticRights() bool {
-	if s.options.Workload != nil || s.options.Seed%staticRightsInterval != 0 {
+	if s.options.Workload != nil || s.options.Seed%staticRightsInterval != 0 || s.isRetiring() {
 		return false
 	}
 	s.scenario.tuning.RightsPolicy = config.RightsEven

@@ -44,10 +44,15 @@ func (t *randomTraffic) sendPlacementProbe() {
 }
 
 // hasMisplacedRights reports whether a region that is neither listed nor hinted has a share of account.
-func hasMisplacedRights(account *pb.Account) bool {
+func (s *simulation) hasMisplacedRights(account *pb.Account) bool {
+	var allowed []string
+	for _, name := range account.GetRightsRegions() {
+		region, _ := s.cluster.FindRegion(name)
+		allowed = append(allowed, s.cluster.Regions[s.getServingRegion(region)].Name)
+	}
 	for region, share := range account.GetRights() {
 		isHinted := slices.ContainsFunc(account.GetPlacementHints(), func(hint *pb.PlacementHint) bool { return hint.GetRegion() == region })
-		if share != "0" && len(account.GetRightsRegions()) > 0 && !slices.Contains(account.GetRightsRegions(), region) && !isHinted {
+		if share != "0" && len(allowed) > 0 && !slices.Contains(allowed, region) && !isHinted {
 			return true
 		}
 	}
@@ -76,7 +81,7 @@ func (f *feedReader) verifyPlacements() {
 				if expected := consumer.GetRightsRegions(account.GetId()); !slices.Equal(expected, account.GetRightsRegions()) {
 					failRun("region %d has {%v}, and the feed gives the rights regions %q", region, account, expected)
 				}
-				return account == nil || (s.scenario.tuning.RightsPolicy == "" && hasMisplacedRights(account))
+				return account == nil || (s.scenario.tuning.RightsPolicy == "" && s.hasMisplacedRights(account))
 			})
 			if index < 0 {
 				break

@@ -11,6 +11,9 @@ const presenceProbeInterval = 80 * time.Millisecond
 // getProbeSilence implements replica.Options.GetProbeSilence, with the worst phase of the transport's UDP probes. Every fifth seed stands
 // for a network that blocks them.
 func (p *process) getProbeSilence(region int) (age time.Duration, isSilent bool) {
+	if region >= len(p.s.regions) {
+		return 0, false // The run has removed a retired region.
+	}
 	s, peers := p.s, p.s.regions[region].servers
 	isOpen := func(from, to *node) bool {
 		path := &s.network.links[from.index][to.index]

@@ -71,7 +71,7 @@ func (s *simulation) getObjectReader() backup.ObjectReader {
 // newRestorePlanner returns the planner of a restore of the lost regions, which has loaded their restore points. It gathers into merged.
 func (s *simulation) newRestorePlanner(merged *backup.Archive, sources []*backup.Archive, lost []int, down ...int) *backup.Planner {
 	planner := &backup.Planner{Regions: lost, DownRegions: down}
-	for region := range s.regions {
+	for _, region := range s.listMemberRegions() {
 		if !slices.Contains(planner.ListFencedRegions(), region) {
 			planner.PeerRegions = append(planner.PeerRegions, region)
 		}

@@ -242,7 +242,7 @@ func (l *regionLoss) precedesAgreedTime(answerTime time.Duration) bool {
 func (l *regionLoss) getAllowedDelay(hold *replayedWrite) time.Duration {
 	s, dated := l.s, hold.getDeadlineWrite()
 	var lead time.Duration
-	if len(s.listWrongRegions()) > len(s.regions)/2 {
+	if s.hasWrongClockMajority(s.listWrongRegions()) {
 		lead = max(0, time.Unix(0, int64(dated.answer.Timestamp)).Sub(epoch)-dated.answerTime)
 	}
 	switch {

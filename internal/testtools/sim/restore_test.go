@@ -82,16 +82,20 @@ func (r restoreRun) newArchive() *backup.Archive {
 
 // loseRegion cuts the nodes of region 0 off from the other regions one by one, so that its shards' streams end at
 // different times there, and then cuts their power.
-func (r restoreRun) loseRegion() {
+func (r restoreRun) loseRegion() { r.destroyRegion(0) }
+
+func (r restoreRun) destroyRegion(region int) {
 	var blocked []*link
-	for _, lost := range r.regions[0].nodes {
-		for _, other := range r.nodes[len(r.regions[0].nodes):] {
-			blocked = append(blocked, &r.network.links[lost.index][other.index])
-			blocked[len(blocked)-1].blocked++
+	for _, lost := range r.regions[region].nodes {
+		for _, other := range r.nodes {
+			if other.id.Region() != region {
+				blocked = append(blocked, &r.network.links[lost.index][other.index])
+				blocked[len(blocked)-1].blocked++
+			}
 		}
 		r.runFor(r.random.drawUniform(80 * time.Millisecond))
 	}
-	for _, lost := range r.regions[0].nodes {
+	for _, lost := range r.regions[region].nodes {
 		lost.cutPower()
 	}
 	for _, path := range blocked {
@@ -182,18 +186,18 @@ func TestRestoreOfEveryRegionReturnsToTheBackupCut(t *testing.T) {
 func (r restoreRun) restoreAllFromBackup() { r.restoreAllFrom(r.takeBackup()) }
 
 func (r restoreRun) takeBackup() *backup.Archive {
-	archive := r.newArchive()
+	archive, region := r.newArchive(), r.listMemberRegions()[0]
 	// Like the command, it takes no backup while a stream lacks history after a net change.
 	for hasGap, deadline := true, r.now+time.Minute; hasGap; {
 		require.Less(r.t, r.now, deadline, "the backfill has not ended")
 		hasGap = false
 		require.NoError(r.t, archive.ForEachStream(func(shard, origin int) error {
-			end, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Shard: shard, Origin: origin, ShardCount: len(archive.Shards)})
+			end, err := restorePeers{r.simulation}.FetchStream(archive, backup.StreamCopy{Region: region, Shard: shard, Origin: origin, ShardCount: len(archive.Shards)})
 			hasGap = hasGap || archive.Shards[shard].Streams[origin].End.Offset < end.Offset
 			return err
 		}))
 	}
-	archive.Cut = new(archive.GetOldestMarker(0))
+	archive.Cut = new(archive.GetOldestMarker(region))
 	return archive
 }
 

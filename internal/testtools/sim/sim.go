@@ -66,6 +66,8 @@ type Options struct {
 	ChangeMembership bool
 	// SplitsShards doubles the shards during the load, which otherwise only some seeds do. It excludes ChangeMembership.
 	SplitsShards bool
+	// RetiresRegion retires a region during the load, which otherwise only some seeds do. It excludes ChangeMembership and SplitsShards.
+	RetiresRegion bool
 	// EnvelopeSize overrides that of turn.Tuning.
 	EnvelopeSize int
 	// MemorySize, unless it is 0, replaces that of turn.Tuning.
@@ -207,6 +209,7 @@ func (s *simulation) runPhases() {
 	if s.operator.split != nil {
 		s.operator.split.scheduleSplit()
 	}
+	s.operator.retirement.scheduleRetirement()
 	var meter *usageMeter
 	if s.options.Workload != nil && len(s.options.Faults) == 0 && !s.options.ChangeMembership {
 		meter = startUsageMeter(s)
@@ -238,6 +241,9 @@ func (s *simulation) runFinalPhases(injector *injector) {
 	s.verifyCluster()
 	injector.verifyRepairs()
 	s.silenceMonitor = silenceMonitor{} // A closed region causes refusals too.
+	if !s.operator.retirement.allowsFinalPhases() {
+		return
+	}
 	switch {
 	case s.options.ChangeMembership:
 	case injector.losesRegion:

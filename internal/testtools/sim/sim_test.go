@@ -40,6 +40,8 @@ func TestEachFaultAlone(t *testing.T) {
 				seed |= 1 // Only odd seeds have an archive.
 			case splitFault:
 				seed = grownSeedInterval
+			case retirementFault:
+				seed = retirementSeedRemainder
 			}
 			result := Run(Options{Seed: seed, Faults: []string{name}, Duration: 1100 * time.Millisecond})
 			require.NoError(t, result.Err)

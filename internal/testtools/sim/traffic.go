@@ -88,7 +88,10 @@ func (t *randomTraffic) drawAccount(from accountRange) checker.AccountIndex {
 	return from.start + checker.AccountIndex(t.s.random.IntN(int(from.end-from.start)))
 }
 
-func (t *randomTraffic) drawRegion() int { return t.s.random.IntN(len(t.s.regions)) }
+func (t *randomTraffic) drawRegion() int { return t.s.drawMemberRegion() }
+
+// drawPrefixRegion may return a retired region.
+func (t *randomTraffic) drawPrefixRegion() int { return t.s.random.IntN(len(t.s.regions)) }
 
 func (t *randomTraffic) drawAmount() int64 { return 1 + t.s.random.Int64N(2*typicalAmount) }
 
@@ -117,7 +120,7 @@ func (t *randomTraffic) startLoad() {
 	t.s.client.drawsDurability = true
 	firstHalf, _ := t.splitExchangeAccounts()
 	t.s.checker.DeclareAccountSet(firstHalf.listAccounts())
-	feed := &feedReader{s: t.s, region: t.drawRegion()}
+	feed := &feedReader{s: t.s, region: t.s.getLastingRegion(t.drawRegion())}
 	t.s.client.feedReaders = append(t.s.client.feedReaders, feed)
 	feed.followDuringLoad()
 	feed.books = &bookReader{randomTraffic: t, feed: feed}
@@ -234,7 +237,7 @@ func (t *randomTraffic) sendPayment(write checker.Write) *payment {
 	s, random := t.s, t.s.random
 	if write.ID == "" {
 		t.paymentCounts[write.Account]++
-		if owner := t.drawRegion(); random.drawChance(0.8) {
+		if owner := t.drawPrefixRegion(); random.drawChance(0.8) {
 			write.ID = s.mintOrderedID(owner)
 		} else {
 			write.ID = fmt.Sprintf("%s.p%d", s.scenario.topology.Regions[owner], t.paymentCounts[write.Account])

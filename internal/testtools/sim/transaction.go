@@ -118,7 +118,7 @@ func (t *randomTraffic) drawLegs(payers, payees accountRange) (list []checker.Tr
 
 // sendTransaction also sends lookups and refunds of one of its parts, which race with it.
 func (t *randomTraffic) sendTransaction(list []checker.TransactionLeg) {
-	s, owner := t.s, t.drawRegion()
+	s, owner := t.s, t.drawPrefixRegion()
 	write := checker.NewTransaction(s.mintOrderedID(owner), list...)
 	if write.LocalOnly = s.random.drawChance(0.15); s.random.drawChance(0.2) {
 		write.ID = fmt.Sprintf("%s.t%d", s.scenario.topology.Regions[owner], len(s.client.payments))

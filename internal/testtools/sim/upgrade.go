@@ -16,7 +16,7 @@ const (
 func (s *simulation) selectClusterVersion() {
 	switch {
 	case s.options.Workload != nil:
-	case s.options.Seed%upgradeSeedInterval == 0 && !s.options.SplitsShards:
+	case s.options.Seed%upgradeSeedInterval == 0 && !s.options.SplitsShards && !s.options.RetiresRegion:
 		s.scenario.cluster.ClusterVersion = version.Oldest
 	case s.options.Seed%grownSeedInterval == 0:
 		cluster := s.scenario.cluster

@@ -49,8 +49,9 @@ func (s *simulation) findDefect(home *region) string {
 
 func (s *simulation) waitUntilRecovered() {
 	deadline := s.now + recoveryTimeout
-	for _, home := range s.regions {
-		for defect := s.findDefect(home); defect != ""; defect = s.findDefect(home) {
+	for _, region := range s.listMemberRegions() {
+		home := s.regions[region]
+		for defect := s.findDefect(home); defect != "" && !s.cluster.IsRetired(region); defect = s.findDefect(home) {
 			if s.now > deadline {
 				failRun("no recovery within %v: %s", recoveryTimeout, defect)
 			}
@@ -110,6 +111,7 @@ func (s *simulation) verifyCluster() {
 	s.verifyHoldStates()
 	// Regions of different shard counts exchange no postings, so the time to converge starts at the end of the split.
 	s.counters["sim_split_milliseconds_after_heal"] += uint64(s.operator.split.waitUntilFinished().Milliseconds())
+	s.operator.retirement.waitUntilFinished()
 	s.requireTimelyConvergence()
 	expected := s.resolveOutcomes()
 	s.operator.waitUntilIdle()
@@ -129,6 +131,7 @@ func (s *simulation) verifyCluster() {
 	for _, feed := range s.client.feedReaders {
 		feed.verifyRebuiltAccounts()
 	}
+	s.operator.retirement.verifyRetirement()
 }
 
 // compareAuditsAfterHandover stops a leading node in each region, so that other replicas answer the audit.

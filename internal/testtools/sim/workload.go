@@ -34,7 +34,10 @@ func (s *simulation) newTraffic() traffic {
 	}
 }
 
-func (s *simulation) getOwner(id string) int {
+// getOwner returns the region that decides id.
+func (s *simulation) getOwner(id string) int { return s.getServingRegion(s.getPrefixRegion(id)) }
+
+func (s *simulation) getPrefixRegion(id string) int {
 	prefix, _ := ids.Split(id)
 	owner, _ := s.scenario.cluster.FindRegion(prefix)
 	return owner

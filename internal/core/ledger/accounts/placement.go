@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"woodhaven.example/escrowdb/internal/base/codec"
+	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/core/cut"
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -66,6 +67,24 @@ func (t *Table) ScanHomeChanges(scan *PlacementScan, rowCount int, visit func(ke
 		}
 	}
 	return true
+}
+
+// ScanLocalShares continues scan for up to rowCount accounts, and calls visit for those with a stored share of this region. If visit returns
+// false, the scan pauses before that account.
+func (t *Table) ScanLocalShares(scan *PlacementScan, rowCount int, visit func(key postings.AccountKey) bool) (scannedCount int, hasMore bool) {
+	for ; scannedCount < rowCount; scannedCount++ {
+		next := scan.iterator
+		key, found := next.TakeNextKey(t)
+		if !found {
+			*scan = PlacementScan{}
+			return scannedCount, false
+		}
+		if t.GetStoredShare(key, t.GetRow(key), t.region) != (money.Sum{}) && !t.IsForeign(key) && !visit(key) {
+			break
+		}
+		scan.iterator = next
+	}
+	return scannedCount, true
 }
 
 // newValidRegionList omits the regions that the cluster lacks.

@@ -29,10 +29,21 @@ func (s *Store) LacksLifecycles(lifecycles *config.Lifecycles) bool {
 func (s *Store) MergeLifecycles(encoded []*wire.RegionLifecycle) error {
 	for region, value := range encoded {
 		lifecycle := config.Lifecycle{State: config.RegionState(value.State), Successor: uint8(value.Successor), Version: value.Version}
+		lifecycle.Generation, lifecycle.FinalTimestamp = value.Generation, value.FinalTimestamp
 		if region >= s.regionCount || !lifecycle.State.IsValid() || int(value.Successor) >= config.MaxRegions {
 			return fmt.Errorf("%w: region %d of %d has the lifecycle {%v}", codec.ErrMalformed, region, s.regionCount, value)
 		}
 		s.lifecycles[region] = s.lifecycles[region].Merge(lifecycle)
 	}
 	return nil
+}
+
+// LacksRetiredHistory reports whether a posting of a region that lifecycles has as retired may be unknown here, as it can be after a restore.
+func (s *Store) LacksRetiredHistory(lifecycles *config.Lifecycles) bool {
+	for region := range s.origins {
+		if final := lifecycles[region].FinalTimestamp; final != 0 && s.GetHistoryFloor(region) < final {
+			return true
+		}
+	}
+	return false
 }

@@ -82,7 +82,8 @@ func (s *Store) GetMarker(origin int) cut.Cut { return s.origins[origin].marker 
 func (s *Store) GetCutFloor() cut.Timestamp {
 	floor := s.cut.Vector[s.region]
 	for region, timestamp := range s.cut.Vector[:s.regionCount] {
-		if s.lifecycles.IsMember(region) {
+		// After a restore, the cut may precede the end of a retired region's stream.
+		if s.lifecycles.IsMember(region) || timestamp < s.lifecycles[region].FinalTimestamp {
 			floor = min(floor, timestamp)
 		}
 	}

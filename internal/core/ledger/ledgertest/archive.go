@@ -23,6 +23,8 @@ type ArchivingCluster struct {
 	*Cluster
 	T      *testing.T
 	Stores [RegionCount]*archivetest.Store
+	// OmitsForeignPayments is that of the lookup.SegmentBuilder.
+	OmitsForeignPayments bool
 	// peerCalls have not been answered yet.
 	peerCalls []func()
 }
@@ -95,6 +97,7 @@ func (c *ArchivingCluster) ArchiveSegment(region int) {
 	target, number := c.GetShard(region), c.GetShard(region).History.GetArchiveProgress().SealedCount
 	c.ApplyEntry(target, ledger.AppendSeal(c.StartEntry(), number))
 	builder := target.Index.NewSegmentBuilder(1)
+	builder.OmitsForeignPayments = c.OmitsForeignPayments
 	upload := archive.NewSegmentUpload(c.Stores[region], archive.Location{Shard: target.GetShard(), Number: uint64(number), UploadID: 1})
 	for !builder.IsFinished() {
 		section, data, err := builder.RunStep()

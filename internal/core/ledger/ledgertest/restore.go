@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/money"
 	"woodhaven.example/escrowdb/internal/base/version"
@@ -199,7 +200,7 @@ func (c *Cluster) rebuildRegion(streams [ShardCount][]byte, digestPostings [Shar
 	var rebuilders []*rebuild.Rebuilder
 	for shard, records := range streams {
 		rebuilder := &rebuild.Rebuilder{
-			Ledger: c.Replicas[US][shard].Ledger, ShardCount: ShardCount, RegionName: "us", NamePrefix: fmt.Sprint("restore-", c.Now), Floor: floor,
+			Ledger: c.Replicas[US][shard].Ledger, ShardCount: ShardCount, Cluster: &config.Cluster{Regions: []config.Region{{Name: "us"}, {Name: "eu"}, {Name: "ap"}}}, NamePrefix: fmt.Sprint("restore-", c.Now), Floor: floor,
 			DigestPostings: digestPostings[shard],
 		}
 		rebuilder.Ledger.Restores.EnableReplay(time.Unix(0, int64(c.Now)))

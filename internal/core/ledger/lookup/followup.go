@@ -36,6 +36,13 @@ func (x *Index) FindLastFollowUp(sibling *postings.Posting, origin int, base uin
 
 // FindFollowUp reads into record the follow-up with the account and subject of sibling, and with origin and sequence.
 func (x *Index) FindFollowUp(sibling *postings.Posting, origin int, sequence uint64, record *postings.Record) (bool, error) {
+	if postings.IsInheritedName(sibling.GetRelatedName()) {
+		return x.findInheritedFollowUp(*sibling, sequence, record)
+	}
+	return x.findFollowUpOfOrigin(sibling, origin, sequence, record)
+}
+
+func (x *Index) findFollowUpOfOrigin(sibling *postings.Posting, origin int, sequence uint64, record *postings.Record) (bool, error) {
 	key := newFollowUpKey(sibling, origin, sequence)
 	if retained := x.RetainedHolds.current; x.RetainedHolds.lacksFollowUp(key, sequence) {
 		x.deselectRetainedHold()

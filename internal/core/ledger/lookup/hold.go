@@ -15,16 +15,29 @@ import (
 
 // FindHold reads into hold the confirmed hold that origin made under the given name on an account.
 func (x *Index) FindHold(accountID []byte, origin int, holdName []byte, hold *Hold) (bool, error) {
+	if postings.IsInheritedName(holdName) {
+		return x.findInheritedHold(accountID, holdName, hold)
+	}
 	x.selectRetainedHold(accountID, origin, holdName)
 	defer x.deselectRetainedHold()
-	found, err := x.FindPayment(accountID, origin, holdName, &hold.Record)
+	found, err := x.findHoldBase(accountID, origin, holdName, hold)
+	if found {
+		err = cmp.Or(err, x.LoadLastChange(hold))
+	}
+	return found, err
+}
+
+// findHoldBase is FindHold in one origin, without hold.Last.
+func (x *Index) findHoldBase(accountID []byte, origin int, holdName []byte, hold *Hold) (bool, error) {
+	name := postings.NewName(holdName)
+	found, err := x.findPaymentOfOrigin(accountID, origin, &name, &hold.Record)
 	if !found || hold.Kind != postings.KindHold || hold.IsRefused() {
 		return false, err
 	}
 	if hold.Base = hold.Record; len(x.candidates) > 1 {
 		err = x.loadRestatement(accountID, hold)
 	}
-	return true, cmp.Or(err, x.LoadLastChange(hold))
+	return true, err
 }
 
 // loadRestatement sets hold.Base to the newest restatement that follows it, if there is one.

@@ -110,11 +110,18 @@ func (x *Index) FindPayment(accountID []byte, origin int, paymentName []byte, re
 
 // FindNamedPayment is FindPayment for a parsed name.
 func (x *Index) FindNamedPayment(accountID []byte, origin int, name *postings.Name, record *postings.Record) (bool, error) {
+	if postings.IsInheritedName(name.Text) {
+		return x.findInheritedPayment(accountID, name.Text, record)
+	}
+	return x.findPaymentOfOrigin(accountID, origin, name, record)
+}
+
+func (x *Index) findPaymentOfOrigin(accountID []byte, origin int, name *postings.Name, record *postings.Record) (bool, error) {
 	key := NewPaymentKey(accounts.HashID(accountID), origin, name)
 	return x.FindKeyedPayment(&key, accountID, name, record)
 }
 
-// FindKeyedPayment is FindNamedPayment for a caller that has the NewPaymentKey.
+// FindKeyedPayment is FindNamedPayment for a caller that has the NewPaymentKey. It searches only the origin of key.
 func (x *Index) FindKeyedPayment(key *Key, accountID []byte, name *postings.Name, record *postings.Record) (bool, error) {
 	matches := func() bool {
 		recordAccountID := record.AccountID

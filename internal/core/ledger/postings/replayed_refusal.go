@@ -2,7 +2,6 @@ package postings
 
 import (
 	"encoding/binary"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,7 +17,7 @@ const (
 )
 
 func (p *Posting) isReplayCommandRefusal() bool {
-	return p.IsRefused() && (strings.HasPrefix(p.PaymentName.String(), InferredExpiryPrefix) || p.CompletesPeriod())
+	return p.IsRefused() && (p.hasNamePrefix(InferredExpiryPrefix) || p.CompletesPeriod())
 }
 
 // HasRefusalsInDigest reports whether a NameDigest has the refusals of kind k. A net change has no record of any refusal.
@@ -37,7 +36,7 @@ func NewKeyScopedName(account AccountKey, name *Name) Name {
 
 // CompletesPeriod reports whether the name of the refusal p has PeriodCompletionPrefix.
 func (p *Posting) CompletesPeriod() bool {
-	return strings.HasPrefix(p.PaymentName.String(), PeriodCompletionPrefix)
+	return p.hasNamePrefix(PeriodCompletionPrefix)
 }
 
 // EncodeSummarizedTimestamp returns the Derived of a replayed refusal whose first timestamp is in a period with a NameDigest. A later

@@ -58,6 +58,13 @@ func (r *RegionList) GetHome(owner int) int {
 	return int(r.regions[0])
 }
 
+// AddRegion appends region, unless the list has it.
+func (r *RegionList) AddRegion(region int) {
+	if !slices.Contains(r.GetRegions(), uint8(region)) {
+		r.regions[r.Count], r.Count = uint8(region), r.Count+1
+	}
+}
+
 // NewRegionList copies a list with one region index per byte.
 func NewRegionList(regions []byte) (list RegionList) {
 	list.Count = uint8(copy(list.regions[:], regions))

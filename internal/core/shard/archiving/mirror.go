@@ -30,6 +30,8 @@ type mirrorWriter struct {
 	isProbing                    bool
 	// The first unsentCount segments remain to be queued.
 	unsentCount int
+	// hasSentAll means that a search of this term has ended, and that all segments before its result have been sent.
+	hasSentAll bool
 
 	// incomplete has the segments with a part that neither store had, or that the mirror did not keep.
 	// They take every second turn of the scrub, until a repair succeeds.
@@ -45,7 +47,7 @@ func (w *mirrorWriter) handleTick(isLeader bool) {
 	switch {
 	case w.isProbing:
 	case !isLeader || !w.calls.isEnabled():
-		w.searchTime, w.queue = 0, nil
+		w.restartSearch()
 	case len(w.queue) > 0:
 		w.mirrorCopier.handleTick(isLeader)
 	case w.searchTime == 0 || (w.unsentCount == 0 && w.turn.Now >= w.searchTime):
@@ -56,10 +58,14 @@ func (w *mirrorWriter) handleTick(isLeader bool) {
 	case w.unsentCount > 0:
 		w.unsentCount--
 		w.addSegment(w.unsentCount)
+	case !w.hasSentAll:
+		w.hasSentAll = true
 	case deletedCount > 0 && w.turn.Now >= w.scrubTime:
 		w.startScrub(deletedCount)
 	}
 }
+
+func (w *mirrorWriter) restartSearch() { w.searchTime, w.queue, w.hasSentAll = 0, nil, false }
 
 func (w *mirrorWriter) markIncomplete(number int) {
 	if !slices.Contains(w.incomplete, number) {

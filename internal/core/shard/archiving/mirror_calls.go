@@ -10,6 +10,7 @@ import (
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/core/ledger"
 	"woodhaven.example/escrowdb/internal/core/outbox"
+	"woodhaven.example/escrowdb/internal/core/turn"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/wire"
 )
@@ -33,6 +34,8 @@ type mirrorCalls struct {
 	readDuration, writeDuration time.Duration
 	// readerIndex selects the replica in each region for fetchPart. It advances when none has supplied a part.
 	readerIndex, servedCount int
+	// regions is the result of listMirrorRegions at the last tick.
+	regions []int
 }
 
 type mirrorCall struct {
@@ -55,7 +58,29 @@ func getStoreDuration(reply *wire.MirrorChunk) time.Duration {
 }
 
 func (m *mirrorCalls) isEnabled() bool {
-	return len(m.turn.OtherMembers) > 0
+	return len(m.regions) > 0
+}
+
+// listMirrorRegions appends the other regions that have a store, from the next one on. A retiring region comes last, so that the mirrors leave it.
+func listMirrorRegions(regions []int, topology *turn.Topology) []int {
+	for _, isRetiring := range [...]bool{false, true} {
+		for _, region := range topology.OtherMembers {
+			if topology.Lifecycles[region].State.IsRetiring() == isRetiring {
+				regions = append(regions, region)
+			}
+		}
+	}
+	return regions
+}
+
+// updateRegions reports whether the region that keeps the mirror has changed.
+func (m *mirrorCalls) updateRegions() (hasChanged bool) {
+	previous := -1
+	if m.isEnabled() {
+		previous = m.regions[0]
+	}
+	m.regions = listMirrorRegions(m.regions[:0], m.turn.Topology)
+	return m.isEnabled() && m.regions[0] != previous
 }
 
 func (m *mirrorCalls) sendChunk(to config.NodeID, chunk *wire.MirrorChunk) {
@@ -76,7 +101,7 @@ func (m *mirrorCalls) encodeChunk(action wire.MirrorChunk_Action, part archive.M
 // getReplica returns a replica in another region. The next region has the regionIndex 0. The preferred leader has the last index, since
 // the store's requests would delay its payments.
 func (m *mirrorCalls) getReplica(regionIndex, index int) config.NodeID {
-	nodes := m.turn.GetShardNodes(m.turn.OtherMembers[regionIndex%len(m.turn.OtherMembers)], m.ledger.GetShard())
+	nodes := m.turn.GetShardNodes(m.regions[regionIndex%len(m.regions)], m.ledger.GetShard())
 	return nodes[(index+1)%len(nodes)]
 }
 
@@ -90,8 +115,8 @@ func (m *mirrorCalls) startCall(to config.NodeID, action wire.MirrorChunk_Action
 
 // fetchPart is an archive.MirrorFetcher. It asks one replica in every other region, and takes the first intact reply.
 func (m *mirrorCalls) fetchPart(part archive.MirrorPart, done func(payload []byte, err error)) {
-	index, pendingCount := m.readerIndex, len(m.turn.OtherMembers)
-	for regionIndex := range m.turn.OtherMembers {
+	index, pendingCount := m.readerIndex, len(m.regions)
+	for regionIndex := range m.regions {
 		m.startCall(m.getReplica(regionIndex, index), wire.MirrorChunk_READ, part, nil, func(reply *wire.MirrorChunk) {
 			payload := part.Decode(reply.GetData())
 			switch pendingCount--; {

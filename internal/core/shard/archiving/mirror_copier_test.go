@@ -27,7 +27,7 @@ func TestWritesThatQueueOnTheLinkShrinkTheWindow(t *testing.T) {
 func TestWritesThatWaitForTheStoreKeepTheWindow(t *testing.T) {
 	const storeDelay = 1500 * time.Millisecond
 	f, cluster := shardtest.NewFixture(t, 2, 1), ledgertest.NewArchivingCluster(t)
-	calls := &mirrorCalls{turn: NewEnvironment(f.Turn), outbox: f.Outbox, ledger: cluster.GetShard(ledgertest.US).Ledger}
+	calls := &mirrorCalls{turn: NewEnvironment(f.Turn), outbox: f.Outbox, ledger: cluster.GetShard(ledgertest.US).Ledger, regions: []int{ledgertest.EU}}
 	c := mirrorCopier{turn: calls.turn, ledger: calls.ledger, calls: calls, maxWindow: maxGuardWindow, extraWriteCount: 8}
 	require.Positive(t, c.addSegment(0))
 	peer := calls.getReplica(0, 0)

@@ -55,7 +55,7 @@ func (g *mirrorGuard) handleTick(isLeader bool) {
 		g.addSegment(g.queuedCount)
 	}
 	g.selectRegion()
-	if g.failureCount >= config.ReplicaCount*len(g.turn.OtherMembers) && g.getDeletionLimit() < progress.Horizon {
+	if g.failureCount >= config.ReplicaCount*len(g.calls.regions) && g.getDeletionLimit() < progress.Horizon {
 		g.turn.RaiseAlarm("no other region's store takes the archive's mirror, so history stays on the disk")
 	}
 	g.mirrorCopier.handleTick(isLeader)

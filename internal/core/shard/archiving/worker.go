@@ -69,7 +69,7 @@ type runningUpload struct {
 
 // NewWorker returns the idle Worker of a replica.
 func NewWorker(environment Environment, messages *outbox.Outbox, state *ledger.Ledger) *Worker {
-	calls := &mirrorCalls{turn: environment, outbox: messages, ledger: state}
+	calls := &mirrorCalls{turn: environment, outbox: messages, ledger: state, regions: listMirrorRegions(nil, environment.Topology)}
 	worker := &Worker{
 		mirror:      mirrorWriter{mirrorCopier: mirrorCopier{turn: environment, ledger: state, calls: calls, maxWindow: maxWriterWindow}},
 		mirrorGuard: mirrorGuard{mirrorCopier: mirrorCopier{turn: environment, ledger: state, calls: calls, maxWindow: maxGuardWindow}},
@@ -186,6 +186,10 @@ func (w *Worker) Tick(isLeader, isHealthy bool) {
 	w.abandoned = slices.DeleteFunc(w.abandoned, func(upload *archive.SegmentUpload) bool { return upload.DeleteObjects(w.turn.Now) })
 	w.checker.handleTick()
 	w.filterCopier.handleTick()
+	if w.mirror.calls.updateRegions() {
+		w.mirror.restartSearch()
+		w.mirrorGuard.queue, w.mirrorGuard.queuedCount = nil, 0
+	}
 	w.mirror.calls.handleTick()
 	if !w.PostponesMirror {
 		w.mirrorGuard.handleTick(isLeader)
@@ -292,4 +296,13 @@ func (w *Worker) runRetentionStep() (hasMore bool) {
 		w.nextRetentionTime = w.turn.Now + retentionPassInterval
 	}
 	return err == nil && !isPassOver
+}
+
+// CountUnmirroredSegments returns, on a leader, an upper bound on the deleted segments that the store of the next region lacks.
+func (w *Worker) CountUnmirroredSegments() int {
+	deletedCount := w.ledger.History.GetArchiveProgress().DeletedCount
+	if w.ledger.History.GetArchive() != nil && w.mirror.calls.isEnabled() && !w.mirror.hasSentAll {
+		return deletedCount
+	}
+	return 0
 }

@@ -346,6 +346,15 @@ func (b *Barrier) AwaitOwner(operation *call.Operation, accountID string, resume
 		b.reply.SendFailure(operation, wire.Code_RESTORED, "%q is unknown, and its region %s is fenced: restore that, and replay again", accountID, region.Name)
 		return
 	}
+	// The successor may decide already, unknown to this node and to the owner.
+	if lifecycle := b.ledger.History.GetLifecycles()[owner]; lifecycle.State.IsStopped() && operation.Replay == nil {
+		b.reply(operation, call.NewStoppedFailure(b.turn.Cluster.Regions[owner].Name, b.turn.Cluster.Regions[lifecycle.Successor].Name))
+		return
+	}
+	if b.ledger.History.LacksRetiredHistory(&b.turn.Lifecycles) {
+		b.reply(operation, call.NewRetiredHistoryFailure())
+		return
+	}
 	if owner == b.turn.Region {
 		resume()
 		return

@@ -106,3 +106,14 @@ func NewClosedFailure(regionName string) *wire.Response {
 	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("region %s is closed after a restore; retry once an operator has run "+
 		"`escrowdb replay` and `escrowdb open %[1]s`", regionName))
 }
+
+// NewStoppedFailure returns the failure of a request that the region regionName would decide, if its retirement were not committed.
+func NewStoppedFailure(regionName, successorName string) *wire.Response {
+	return wire.NewFailure(wire.Code_UNAVAILABLE, fmt.Sprintf("region %s is being retired, and decides no ID any more; retry with the same ID in "+
+		"another region, once %s has taken over", regionName, successorName))
+}
+
+// NewRetiredHistoryFailure returns the failure of a request while history.Store.LacksRetiredHistory holds.
+func NewRetiredHistoryFailure() *wire.Response {
+	return wire.NewFailure(wire.Code_UNAVAILABLE, "the shard has not applied all postings of a retired region yet")
+}

@@ -49,6 +49,9 @@ func (f *Forwarder) continueCall(pending *forwardedCall) {
 	switch {
 	case operation.IsExpired(f.turn.Now):
 		pending.operation = nil
+	case owner == f.turn.Region:
+		pending.operation = nil
+		f.reply.SendFailure(operation, wire.Code_UNAVAILABLE, "this region has just taken over id %q from a retired one; retry", operation.GetWriteID())
 	case f.links.GetState(owner) == link.Unreachable:
 		pending.operation = nil
 		f.reply(operation, call.NewUnreachableFailure(operation.GetWriteID()))

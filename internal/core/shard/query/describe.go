@@ -48,12 +48,12 @@ func describeTime(timestamp cut.Timestamp) *timestamppb.Timestamp {
 	return timestamppb.New(time.Unix(0, int64(timestamp)))
 }
 
-// formatID returns the ID that the origin of record owns under name, or "" if name is empty.
+// formatID returns the ID that record stores as name, or "" if name is empty.
 func (r *Reader) formatID(record *postings.Record, name []byte) string {
 	if len(name) == 0 {
 		return ""
 	}
-	return r.turn.Cluster.Regions[record.Origin].Name + "." + string(name)
+	return postings.FormatID(r.turn.Cluster, record.Origin, string(name))
 }
 
 // getPaymentID returns the ID of the request that made record. That of an opening is the account's.
@@ -99,7 +99,8 @@ func (r *Reader) describeAccount(state *wire.AccountState, accountID string, acc
 	}
 	if account.IsAnnotated && err == nil {
 		var opening postings.Record
-		_, err = r.ledger.Index.FindPayment([]byte(accountID), r.turn.GetOwner(accountID), nil, &opening)
+		key, _ := r.ledger.Accounts.FindAccount([]byte(accountID))
+		_, err = r.ledger.Index.FindPayment([]byte(accountID), key.GetOwner(), nil, &opening)
 		state.Annotation = opening.Annotation
 	}
 	return err

@@ -11,7 +11,7 @@ import (
 const maxFreezesPerSnapshot = 4096
 
 func (r *Reader) formatFreezeID(freeze postings.Freeze) string {
-	return r.turn.Cluster.Regions[freeze.Origin].Name + "." + freeze.Name
+	return postings.FormatID(r.turn.Cluster, freeze.Origin, freeze.Name)
 }
 
 // describeFreezes returns the freezes that nothing has lifted from an account, which must exist.

@@ -68,7 +68,7 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 		for range refundsPerStep {
 			var record postings.Record
 			sequence := operation.PageStart + uint64(len(page.Refunds)) + 1
-			found, err := r.ledger.Index.FindRefund(key, origin, operation.Payees[0].To, operation.GetRelatedName(), sequence, &record)
+			found, err := r.ledger.Index.FindRefund(key, origin, operation.Payees[0].To, r.getRelatedName(operation), sequence, &record)
 			if err != nil {
 				return false, r.prefetchRefunds(operation, key, sequence, err)
 			}
@@ -95,10 +95,14 @@ func (r *Reader) ReplyWithRefunds(operation *call.Operation) {
 func (r *Reader) prefetchRefunds(operation *call.Operation, key postings.AccountKey, sequence uint64, err error) error {
 	origin, last := r.turn.GetOwner(operation.Terms.GetRelatedId()), min(sequence+refundsPerStep, operation.PageStart+uint64(operation.PageSize))
 	for next := sequence + 1; next <= last && archive.FindMiss(err) != nil; next++ {
-		found, nextErr := r.ledger.Index.FindRefund(key, origin, operation.Payees[0].To, operation.GetRelatedName(), next, new(postings.Record))
+		found, nextErr := r.ledger.Index.FindRefund(key, origin, operation.Payees[0].To, r.getRelatedName(operation), next, new(postings.Record))
 		if err = archive.SelectError(err, nextErr); !found && nextErr == nil {
 			break
 		}
 	}
 	return err
+}
+
+func (r *Reader) getRelatedName(operation *call.Operation) string {
+	return r.turn.GetStoredName(operation.Terms.GetRelatedId(), r.ledger.History.GetLifecycles())
 }

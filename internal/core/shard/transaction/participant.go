@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"woodhaven.example/escrowdb/internal/base/ids"
 	"woodhaven.example/escrowdb/internal/base/timing"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/cut"
@@ -77,7 +76,7 @@ func (p *Participant) findReservation(operation *call.Operation) *wire.StoredRes
 	if !exists {
 		return nil
 	}
-	_, name := ids.Split(operation.PaymentId)
+	name := p.GetStoredName(operation.PaymentId, p.Ledger.History.GetLifecycles())
 	return p.Ledger.Reservations.Find(key, new(postings.NewName([]byte(name))))
 }
 

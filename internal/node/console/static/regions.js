@@ -5,12 +5,12 @@ import {listNodes, listRegions} from './samples.js';
 
 /** @typedef {import('./samples.js').ClusterReport} ClusterReport */
 /** @typedef {import('./samples.js').Replica & {node: string}} PlacedReplica */
-/** @typedef {'Ready' | 'Preparing a split' | 'Splitting' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
+/** @typedef {'Ready' | 'Preparing a split' | 'Splitting' | 'Draining' | 'Retiring' | 'Slow node' | 'Degraded' | 'Closed after a restore' | 'No leader' | 'No majority' | 'No answer'} RegionState */
 
 export const replicaCount = 3;
 /** @type {Record<RegionState, 'good' | 'warning' | 'bad'>} */
 export const stateSeverities = {
-  'Ready': 'good', 'Preparing a split': 'good', 'Splitting': 'warning',
+  'Ready': 'good', 'Preparing a split': 'good', 'Splitting': 'warning', 'Draining': 'warning', 'Retiring': 'warning',
   'Slow node': 'warning', 'Degraded': 'warning', 'Closed after a restore': 'bad', 'No leader': 'bad', 'No majority': 'bad', 'No answer': 'bad',
 };
 const nonVotingRoles = ['learner', 'recovering'];
@@ -66,6 +66,9 @@ export function getRegionState(report, region) {
   const [nodes, readyCount] = [listNodes(report, region), countReadyNodes(report, region)];
   if (readyCount > 0 && isClosed(report, region)) return 'Closed after a restore';
   if (readyCount > 0 && readyCount < nodes.length) return 'Degraded';
+  const lifecycleStates = nodes.map((node) => node.report?.status.region_states?.[region]);
+  if (readyCount > 0 && lifecycleStates.some((state) => state === 'stopping' || state === 'sealed')) return 'Retiring';
+  if (readyCount > 0 && lifecycleStates.includes('draining')) return 'Draining';
   if (readyCount > 0 && nodes.some((node) => node.report?.status.split_state === 'committed')) return 'Splitting';
   if (readyCount > 0 && nodes.some((node) => node.report?.status.split_state === 'preparing')) return 'Preparing a split';
   if (readyCount > 0) return describeSlowNodes(nodes).length > 0 ? 'Slow node' : 'Ready';

@@ -4,7 +4,7 @@
 /** @typedef {{group: string, role: string, term: string, applied_index: string, account_count: string, voter_count: number}} Replica */
 /** @typedef {{region: string, link: string, lag_seconds: number}} Peer */
 /** @typedef {{id: string, debits_per_second: number[]}} HotAccount */
-/** @typedef {{ready: boolean, closed: boolean, split_state?: string, slow?: boolean, late_share?: number, withdrawal_cause?: string, replicas: Replica[], peers: Peer[], alarms: string[], hot_accounts?: HotAccount[], version?: {witness_wire_versions: Record<string, number>}}} NodeStatus */
+/** @typedef {{ready: boolean, closed: boolean, split_state?: string, regions: string[], region_states?: Record<string, string>, slow?: boolean, late_share?: number, withdrawal_cause?: string, replicas: Replica[], peers: Peer[], alarms: string[], hot_accounts?: HotAccount[], version?: {witness_wire_versions: Record<string, number>}}} NodeStatus */
 /** @typedef {{operation: string, outcome: string, cross_region: boolean, counts: number[]}} Series */
 /** @typedef {{status: NodeStatus, uptime_seconds: number, latency_bounds: number[], requests?: Series[]}} NodeReport */
 /** @typedef {{name: string, region: string, gateway?: boolean, report?: NodeReport, error?: string}} NodeRow */

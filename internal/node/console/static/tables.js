@@ -67,7 +67,10 @@ export function renderHotAccounts(report) {
   const stalePeers = listStalePeers(report, source ?? report.region);
   const isStale = listRegions(report).map((region) => stalePeers.some((peer) => peer.region === region));
   const accounts = listNodes(report, source ?? report.region)
-    .flatMap((node) => node.report?.status.hot_accounts ?? [])
+    .flatMap((node) => node.report?.status ?? [])
+    // The report has no node of a retired region.
+    .flatMap(({hot_accounts = [], regions, region_states}) => hot_accounts.map((account) =>
+      ({...account, debits_per_second: account.debits_per_second.filter((_, region) => region_states?.[regions[region]] !== 'retired')})))
     .map((account) => ({...account, debits_per_second: account.debits_per_second.map((rate, region) => (isStale[region] ? 0 : rate))}))
     .map((account) => ({...account, total: computeSum(account.debits_per_second)}))
     .filter((account) => account.total > 0)

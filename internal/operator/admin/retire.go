@@ -1,0 +1,279 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "woodhaven.example/escrowdb/api/escrowdb/v1"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/core/cut"
+)
+
+// RetirementPlanner decides from the statuses of the nodes when a retiring region takes its next step. Each condition is a fact about a
+// group's committed state that stays true, so a status may be outdated, and a new planner can continue at any step.
+type RetirementPlanner struct {
+	Region int
+
+	// stopCut covers the grants and opening shares that the other regions have given Region before they committed stopLifecycle.
+	stopCut       cut.Vector
+	stopLifecycle config.Lifecycle
+}
+
+// retirementView is what the nodes of the members report at one time. Its lists are indexed by region, and then by shard.
+type retirementView struct {
+	cluster  *config.Cluster
+	statuses []map[string]*pb.NodeStatus
+	leaders  [][]*pb.ReplicaStatus
+}
+
+// PlanStep returns the configuration with the region's next state, or else what that waits for. The region must be retiring, and not retired.
+func (p *RetirementPlanner) PlanStep(cluster *config.Cluster, fetchStatuses func(region int) map[string]*pb.NodeStatus) (next *config.Cluster, unmetCondition string) {
+	view, unmetCondition := p.collectView(cluster, fetchStatuses)
+	if unmetCondition != "" {
+		return nil, unmetCondition
+	}
+	switch next = cluster.NewSuccessor(); cluster.Regions[p.Region].Lifecycle.State {
+	case config.RegionDraining:
+		unmetCondition = cmp.Or(p.findUndrainedShards(view), p.findUnpreparedPeer(view))
+		next.SetRegionState(p.Region, config.RegionStopping)
+	case config.RegionStopping:
+		unmetCondition = p.findRemainingShares(view)
+		next.SetRegionState(p.Region, config.RegionSealed)
+	default:
+		finalCut := p.findFinalCut(view)
+		if finalCut == nil {
+			return nil, fmt.Sprintf("region %s has not committed its final cut", cluster.Regions[p.Region].Name)
+		}
+		unmetCondition = p.findIncompleteHistory(view, cut.NewVector(finalCut))
+		next.FinishRetirement(p.Region, finalCut[p.Region])
+	}
+	if unmetCondition != "" {
+		return nil, unmetCondition
+	}
+	return next, ""
+}
+
+func hasLifecycle(status *pb.RetirementStatus, lifecycle config.Lifecycle) bool {
+	return status.GetLifecycleVersion() == lifecycle.Version && status.GetLifecycleState() == lifecycle.State.String()
+}
+
+// collectView requires that every shard of every member has committed the region's lifecycle.
+func (p *RetirementPlanner) collectView(cluster *config.Cluster, fetchStatuses func(region int) map[string]*pb.NodeStatus) (_ *retirementView, unmetCondition string) {
+	view := &retirementView{cluster, make([]map[string]*pb.NodeStatus, len(cluster.Regions)), make([][]*pb.ReplicaStatus, len(cluster.Regions))}
+	lifecycle := cluster.Regions[p.Region].Lifecycle
+	for _, index := range cluster.ListMemberRegions() {
+		region := &cluster.Regions[index]
+		if cluster.IsClosed(index) {
+			return nil, fmt.Sprintf("region %s is closed after a restore; run `escrowdb replay` and `escrowdb open %[1]s`", region.Name)
+		}
+		view.statuses[index] = fetchStatuses(index)
+		view.leaders[index] = selectShardLeaders(cluster, index, view.statuses[index], region.Restore.Version)
+		for shard, leader := range view.leaders[index] {
+			if !hasLifecycle(leader.GetRetirement(), lifecycle) {
+				return nil, fmt.Sprintf("shard %d of region %s has no leader that has committed the state %s", shard, region.Name, lifecycle.State)
+			}
+		}
+	}
+	return view, ""
+}
+
+// findUndrainedShards returns what keeps the region from stopping without a long pause of its IDs, or from ending with no share.
+func (p *RetirementPlanner) findUndrainedShards(view *retirementView) string {
+	name := view.cluster.Regions[p.Region].Name
+	var accountCount, scannedCount, holdCount, advanceCount uint64
+	hasFinishedPass := true
+	for _, leader := range view.leaders[p.Region] {
+		status := leader.GetRetirement()
+		accountCount, holdCount, advanceCount = accountCount+leader.GetAccountCount(), holdCount+status.GetOpenHoldCount(), advanceCount+leader.GetUnpaidAdvanceCount()
+		if status.GetPassCount() > 0 {
+			scannedCount += leader.GetAccountCount()
+		} else {
+			scannedCount, hasFinishedPass = scannedCount+status.GetScannedAccountCount(), false
+		}
+	}
+	var conditions []string
+	if !hasFinishedPass {
+		conditions = append(conditions, fmt.Sprintf("region %s has moved the rights of %d of %d accounts", name, scannedCount, accountCount))
+	}
+	if holdCount > 0 {
+		conditions = append(conditions, fmt.Sprintf("region %s has %d open holds, which must be captured, voided or expire", name, holdCount))
+	}
+	if advanceCount > 0 {
+		conditions = append(conditions, fmt.Sprintf("%d accounts owe region %s an advance of a restore, which a deposit repays", advanceCount, name))
+	}
+	if unreplayed := describeUnreplayedWrites(view.leaders[p.Region]); len(unreplayed) > 0 {
+		conditions = append(conditions, fmt.Sprintf("region %s has unreplayed writes of a restore (%s); finish `escrowdb replay`", name, strings.Join(unreplayed, ", ")))
+	}
+	return strings.Join(conditions, "; ")
+}
+
+// findUnpreparedPeer returns a partition or a catch-up, which would prolong the stop, or a mirror that has yet to leave the region.
+func (p *RetirementPlanner) findUnpreparedPeer(view *retirementView) string {
+	for index, region := range view.cluster.Regions {
+		if condition := findCatchUp(view.cluster, index, view.statuses[index]); condition != "" {
+			return condition
+		}
+		for _, leader := range view.leaders[index] {
+			if count := leader.GetRetirement().GetUnmirroredSegmentCount(); count > 0 && index != p.Region {
+				return fmt.Sprintf("%s of region %s is still checking or copying the mirror of up to %d archived segments", leader.GetGroup(), region.Name, count)
+			}
+		}
+	}
+	return ""
+}
+
+// findRemainingShares returns "" once each shard of the region has found no share after all postings that could have raised one, and the
+// other regions have those postings.
+func (p *RetirementPlanner) findRemainingShares(view *retirementView) string {
+	var required cut.Vector
+	for region, leaders := range view.leaders {
+		for _, leader := range leaders {
+			required[region] = max(required[region], leader.GetRetirement().GetLatestTimestamp())
+		}
+	}
+	// The other regions keep posting, so their first report counts. The region's own shards may have sent each other credits until their last.
+	if lifecycle := view.cluster.Regions[p.Region].Lifecycle; p.stopLifecycle != lifecycle {
+		p.stopLifecycle, p.stopCut = lifecycle, required
+	}
+	p.stopCut[p.Region] = max(p.stopCut[p.Region], required[p.Region])
+	for _, leader := range view.leaders[p.Region] {
+		if status := leader.GetRetirement(); len(status.GetEmptyCut()) == 0 || !new(cut.NewVector(status.GetEmptyCut())).Covers(&p.stopCut) {
+			return fmt.Sprintf("%s of region %s is moving its last rights, and has %d open holds", leader.GetGroup(), view.cluster.Regions[p.Region].Name, status.GetOpenHoldCount())
+		}
+	}
+	// A net change needs a later marker, which a sealed region would not add. Past its last posting, the region sends none.
+	var pastLastPosting cut.Vector
+	pastLastPosting[p.Region] = p.stopCut[p.Region] + 1
+	return p.findIncompleteHistory(view, pastLastPosting)
+}
+
+func (p *RetirementPlanner) findFinalCut(view *retirementView) []cut.Timestamp {
+	for _, status := range view.statuses[p.Region] {
+		for _, replica := range status.GetReplicas() {
+			if final := replica.GetRetirement(); len(final.GetFinalCut()) > p.Region && hasLifecycle(final, view.cluster.Regions[p.Region].Lifecycle) {
+				return final.GetFinalCut()
+			}
+		}
+	}
+	return nil
+}
+
+// findIncompleteHistory returns a shard of another region that has not applied required, or lacks records of it. With the final cut, that
+// includes the writes of third regions for which the retiring one was the second region.
+func (p *RetirementPlanner) findIncompleteHistory(view *retirementView, required cut.Vector) string {
+	for region, leaders := range view.leaders {
+		for _, leader := range leaders {
+			if region != p.Region && !new(cut.NewVector(leader.GetRetirement().GetHistoryFloors())).Covers(&required) {
+				return fmt.Sprintf("%s of region %s lacks history that region %s has", leader.GetGroup(), view.cluster.Regions[region].Name, view.cluster.Regions[p.Region].Name)
+			}
+		}
+	}
+	return ""
+}
+
+// RetireRegion retires a region, or finishes doing so. With skipsCommit, it stops once the retirement could be committed.
+func (o *Operator) RetireRegion(ctx context.Context, region, successor int, skipsCommit bool) error {
+	if err := o.startRetirement(ctx, region, successor); err != nil {
+		return err
+	}
+	planner, name := &RetirementPlanner{Region: region}, o.Cluster.Regions[region].Name
+	retiring := &Operator{endpoints: o.endpoints, addresses: o.addresses}
+	for !o.Cluster.IsRetired(region) {
+		lifecycle := o.Cluster.Regions[region].Lifecycle
+		if !lifecycle.State.IsRetiring() || int(lifecycle.Successor) != successor {
+			return fmt.Errorf("another command has aborted the retirement of region %s", name)
+		}
+		o.logger.Printf(retirementStepFormats[lifecycle.State], name)
+		var next *config.Cluster
+		err := o.waitUntil(ctx, func() (unmetCondition string, err error) {
+			if err = o.fetchConfigurations(ctx); err == nil && o.Cluster.Regions[region].Lifecycle == lifecycle {
+				next, unmetCondition = planner.PlanStep(o.Cluster, func(region int) map[string]*pb.NodeStatus { return o.FetchStatuses(ctx, region) })
+			}
+			return unmetCondition, err
+		})
+		if err != nil || next != nil && skipsCommit && lifecycle.State == config.RegionDraining {
+			return err
+		}
+		if next != nil {
+			if err := o.ApplyDurably(ctx, next); err != nil {
+				return err
+			}
+		}
+	}
+	o.logger.Printf("[4/4] Passing the IDs of region %s to %s", name, o.Cluster.Regions[successor].Name)
+	if err := o.waitUntil(ctx, func() (string, error) { return o.findUninformedRegion(ctx, region), nil }); err != nil {
+		return err
+	}
+	// The region's nodes may no longer hear from their peers. One that misses this stays sealed, which differs only in its status.
+	retiring.Cluster = o.Cluster
+	names := slices.DeleteFunc(o.listServingNodes(region), func(name string) bool { return retiring.addresses[name] == "" })
+	retiring.updateConfigurations(ctx, names, func(running *config.Cluster) *config.Cluster { return running.MergeSettings(o.Cluster) })
+	return nil
+}
+
+// retirementStepFormats describes, by the state of a region, what the command waits for. Each takes the region's name.
+var retirementStepFormats = map[config.RegionState]string{
+	config.RegionDraining: "[1/4] Draining region %s: it creates no holds, and moves its rights away",
+	config.RegionStopping: "[2/4] Committed. Region %s stops its writes, and moves its last rights",
+	config.RegionSealed:   "[3/4] Waiting until every region has the whole history of region %s",
+}
+
+// startRetirement changes nothing if that retirement has begun.
+func (o *Operator) startRetirement(ctx context.Context, region, successor int) error {
+	name, lifecycle := o.Cluster.Regions[region].Name, o.Cluster.Regions[region].Lifecycle
+	if lifecycle.State.IsRetiring() {
+		if int(lifecycle.Successor) != successor {
+			return fmt.Errorf("--successor is %s, but region %s is %s with the successor %s; only a draining region can change it, after --abort",
+				o.Cluster.Regions[successor].Name, name, lifecycle.State, o.Cluster.Regions[lifecycle.Successor].Name)
+		}
+		return o.Apply(ctx, o.Cluster) // An interrupted command may have reached only one node.
+	}
+	next := o.Cluster.NewSuccessor()
+	if err := next.StartRetirement(region, successor); err != nil {
+		return err
+	}
+	for index, member := range o.Cluster.Regions {
+		switch {
+		case o.Cluster.IsClosed(index):
+			return fmt.Errorf("region %s is closed after a restore; run `escrowdb replay` and `escrowdb open %[1]s` first", member.Name)
+		case member.Lifecycle.State.IsMember() && len(o.FetchStatuses(ctx, index)) == 0:
+			return fmt.Errorf("no node of region %s answers, and a retirement needs every region; if it is lost, run `escrowdb restore %[1]s` first", member.Name)
+		}
+	}
+	return o.ApplyDurably(ctx, next)
+}
+
+// findUninformedRegion returns a member none of whose nodes has the end of a retirement, or one of whose answering nodes lacks it.
+func (o *Operator) findUninformedRegion(ctx context.Context, retired int) string {
+	for _, index := range o.Cluster.ListMemberRegions() {
+		statuses := slices.Collect(maps.Values(o.FetchStatuses(ctx, index)))
+		if len(statuses) == 0 || slices.ContainsFunc(statuses, func(status *pb.NodeStatus) bool {
+			return status.GetRegionStates()[o.Cluster.Regions[retired].Name] != config.RegionRetired.String()
+		}) {
+			return fmt.Sprintf("region %s has not confirmed that %s is retired", o.Cluster.Regions[index].Name, o.Cluster.Regions[retired].Name)
+		}
+	}
+	return ""
+}
+
+// AbortRetirement opens a draining region again, and reports whether it was draining.
+func (o *Operator) AbortRetirement(ctx context.Context, region int) (isAborted bool, _ error) {
+	if o.Cluster.Regions[region].Lifecycle.State == config.RegionDraining {
+		next := o.Cluster.NewSuccessor()
+		next.AbortRetirement(region)
+		// A concurrent commit supersedes the abort.
+		if err := cmp.Or(o.ApplyDurably(ctx, next), o.fetchConfigurations(ctx)); err != nil {
+			return false, err
+		}
+		isAborted = true
+	}
+	if state := o.Cluster.Regions[region].Lifecycle.State; state.IsStopped() {
+		return false, fmt.Errorf("region %s is %s: its retirement is committed, and can no longer be aborted", o.Cluster.Regions[region].Name, state)
+	}
+	return isAborted, nil
+}

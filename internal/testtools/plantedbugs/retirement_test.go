@@ -1,0 +1,38 @@
+package plantedbugs
+
+func init() {
+	const retirementAlone, retirementInPartitions = "retire_region", "retire_region,partition,slow_link,kill"
+	plantedBugs = append(plantedBugs,
+		plantedBug{"successor_forgets_retired_ids", retirementAlone, []substitution{
+			{"core/ledger/lookup/inherited.go", "return find(region, name)", "return false, nil"},
+		}},
+		plantedBug{"grant_to_stopped_region", retirementAlone, []substitution{
+			{"core/ledger/retirement.go", "state == config.RegionDraining", "state.IsRetiring()"},
+			{"core/shard/borrow/drain.go", "return p.turn.Lifecycles.GetHome(p.ledger.History.GetLifecycles().GetHome(region))",
+				"if p.isRetiring() { return p.turn.Lifecycles.GetHome(region) }; return region"},
+		}},
+		plantedBug{"stopped_region_decides_writes", retirementAlone, []substitution{
+			{"core/ledger/retirement.go", "l.HasStoppedWrites() || state.IsRetiring()", "state.IsRetiring()"},
+		}},
+		plantedBug{"seal_before_last_rights_move", retirementAlone, []substitution{
+			{"operator/admin/retire.go", "unmetCondition = p.findRemainingShares(view)", ""},
+		}},
+		plantedBug{"stop_with_open_holds", retirementAlone, []substitution{
+			{"core/ledger/retirement.go", " && l.Holds.CountOpenHolds() == 0", ""},
+		}},
+		plantedBug{"retire_before_history_arrives", retirementInPartitions, []substitution{
+			{"operator/admin/retire.go", "if region != p.Region && !new(", "if region < 0 && !new("},
+		}},
+		plantedBug{"sealed_region_adds_cuts", retirementAlone, []substitution{
+			{"core/coordinator/coordinator.go", " || c.GetFinalCut() != nil {", " {"},
+		}},
+		plantedBug{"statement_waits_for_retired_region", retirementAlone, []substitution{
+			{"core/ledger/history/store.go", "timestamp < s.lifecycles[region].FinalTimestamp", "true"},
+		}},
+	)
+	linkBugs["TestSuccessorsAnswerTheRetriesAndFollowUpsOfARetiredRegion"] = []plantedBug{
+		{"successor_restarts_refund_sequence", "", []substitution{
+			{"core/ledger/lookup/followup.go", "if postings.IsInheritedName(sibling.GetRelatedName()) {", "if false {"},
+		}},
+	}
+}

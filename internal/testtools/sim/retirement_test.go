@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"woodhaven.example/escrowdb/internal/base/config"
+	"woodhaven.example/escrowdb/internal/operator/backup"
+	"woodhaven.example/escrowdb/internal/testtools/checker"
+)
+
+var runsAllRetirementLosses = flag.Bool("all-retirement-losses", false, "lose a region of each role in each state of a retirement")
+
+// runRetirementSeeds runs test under load, with at least three regions, once the retirement has had stopState for up to 200 ms.
+func runRetirementSeeds(t *testing.T, stopState config.RegionState, test func(r restoreRun, o *retirementOperator)) {
+	runRestoreSeedsWith(t, Options{RetiresRegion: true}, 0, func(r restoreRun) {
+		o := r.operator.retirement
+		if o.stopState = stopState; stopState != config.RegionOpen {
+			o.commitTime = r.now + time.Second
+			o.startRetirement()
+			r.runUntil(retirementTimeout, func() bool { return o.getState() == stopState })
+			r.runFor(r.random.drawUniform(200 * time.Millisecond))
+		}
+		test(r, o)
+	}, func(s *scenario) bool { return len(s.topology.Regions) >= 3 && len(s.topology.Regions) <= 4 })
+}
+
+// selectRegion returns the region with a role in the retirement.
+func (o *retirementOperator) selectRegion(role string) int {
+	third := slices.IndexFunc(o.s.listMemberRegions(), func(region int) bool { return region != o.region && region != o.successor })
+	return map[string]int{"retiring": o.region, "successor": o.successor, "third": o.s.listMemberRegions()[third]}[role]
+}
+
+// forEachRetirementLoss runs test for each state and role, of which only defaultCase runs without -all-retirement-losses.
+func forEachRetirementLoss(t *testing.T, defaultCase string, test func(r restoreRun, o *retirementOperator, lost int)) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	for _, state := range []config.RegionState{config.RegionDraining, config.RegionStopping, config.RegionSealed, config.RegionRetired} {
+		for _, role := range []string{"retiring", "successor", "third"} {
+			name := fmt.Sprint(state, "_", role)
+			if name == "retired_retiring" || name != defaultCase && !*runsAllRetirementLosses {
+				continue
+			}
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				runRetirementSeeds(t, state, func(r restoreRun, o *retirementOperator) { test(r, o, o.selectRegion(role)) })
+			})
+		}
+	}
+}
+
+// finishRetirement ends the load one second after the restore of a region, and then the retirement.
+func (r restoreRun) finishRetirement(o *retirementOperator) {
+	r.waitUntilRecovered()
+	o.stopState, o.commitTime = config.RegionOpen, 0
+	r.runFor(time.Second)
+	r.client.isLoading = false
+	o.waitUntilFinished()
+}
+
+// With all disks but one, the checker must find every promise kept.
+func TestRetirementLosesNothingIfARegionIsRestoredFromItsDisks(t *testing.T) {
+	forEachRetirementLoss(t, "sealed_successor", func(r restoreRun, o *retirementOperator, lost int) {
+		r.destroyRegion(lost)
+		_, warnings := r.simulation.restoreRegion(lost, r.salvageDisks(r.regions[lost].servers[1:]))
+		require.Empty(r.t, warnings)
+		r.openRegion(lost)
+		r.finishRetirement(o)
+		r.verifyCluster()
+		require.Empty(r.t, r.checker.Check().Violations)
+	})
+}
+
+func TestRetirementConservesMoneyIfARegionIsDestroyed(t *testing.T) {
+	forEachRetirementLoss(t, "stopping_retiring", func(r restoreRun, o *retirementOperator, lost int) {
+		r.destroyRegion(lost)
+		report, _ := r.simulation.restoreRegion(lost, nil)
+		r.recordAdvances(report.Repairs)
+		r.openRegion(lost)
+		r.finishRetirement(o)
+		r.requireConsistency()
+		o.verifyRetirement()
+	})
+}
+
+// restoreFromBackup restores regions as the command does when no other survives.
+func (r restoreRun) restoreFromBackup(archive *backup.Archive, regions []int) {
+	for _, target := range r.nodes {
+		target.cutPower()
+		target.isAbsent = !slices.Contains(regions, target.id.Region())
+	}
+	planner := r.newRestorePlanner(r.newArchive(), []*backup.Archive{archive}, regions)
+	r.gatherAndFence(planner)
+	for _, region := range regions {
+		require.Empty(r.t, r.rebuildRegion(planner, region).Repairs)
+	}
+	for _, region := range regions {
+		r.openRegion(region)
+	}
+}
+
+func TestBackupFromBeforeARetirementIsRestoredOnlyWithTheRetiredRegion(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runRetirementSeeds(t, config.RegionOpen, func(r restoreRun, o *retirementOperator) {
+		archive, regions := r.takeBackup(), r.listMemberRegions()
+		o.startRetirement()
+		r.finishRetirement(o)
+		r.client.waitForCalls()
+		err := r.catchFailure(func() { r.restoreFromBackup(archive, r.listMemberRegions()) })
+		require.ErrorContains(r.t, err, "but the sources have its history only until")
+
+		r.restoreFromBackup(archive, regions)
+		require.Equal(r.t, config.RegionDraining, o.getState())
+		// The first checker and the voids belong to the discarded history.
+		r.checker = checker.New(checker.Options{Regions: r.scenario.topology.Regions})
+		r.client.payments = nil
+		o.commitTime = r.now
+		o.startRetirement()
+		r.runUntil(retirementTimeout, func() bool { return o.getState().IsStopped() })
+		r.requireConsistency()
+	})
+}
+
+func TestBackupFromAfterARetirementIsRestoredWithoutTheRetiredRegion(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runRetirementSeeds(t, config.RegionRetired, func(r restoreRun, o *retirementOperator) {
+		o.waitUntilFinished()
+		r.runFor(time.Second)
+		r.client.isLoading = false
+		r.client.waitForCalls()
+		r.restoreFromBackup(r.takeBackup(), r.listMemberRegions())
+		r.requireConsistency()
+		o.verifyRetirement()
+	})
+}

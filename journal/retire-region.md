@@ -1,0 +1,37 @@
+# Retiring a region
+
+## Problem
+
+A region that was closed down kept its rights, its IDs got no answer, and no statement became final again. Retiring one must lose no right and decide no ID twice, under a crash, a partition or a
+destroyed region at any step.
+
+## Design
+
+[The architecture](../docs/architecture.md#retiring-a-region) has the protocol. Every condition of the command is a fact about committed state that stays true, so it keeps no state, and a stale status is harmless.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How the rights leave | The successor collects the final shares | Rejected. It needs a new kind of posting, and the rights would be unusable from the stop until the collection. |
+| | Ordinary grants, in paced passes | Chosen. Net changes, restores and audits know them already, and nearly all move before the commit. |
+| Who decides the region's IDs afterwards | Nobody: retries are answered, and new IDs rejected | Rejected. A refund's limit, a freeze and a retry of a write that never arrived all need a decision. |
+| | The successor continues the region's stream | Rejected. A shard would have two own streams, in every cut, restore and backup. |
+| | The successor's stream, under inherited names | Chosen. Only the lookup and the rendering of a name change. It costs one index lookup per region, and only for those IDs. |
+| Open holds | Move them to the successor | Rejected. The held amount, the deadline and the follow-ups are the state of one stream. |
+| | Wait for them | Chosen. Its price: a hold with a long timeout delays the commit until it is voided. |
+| Where the state is kept | In the region's membership | Rejected. Only that region commits it, and a restore must change it while the region is down. |
+| | In a lifecycle that merges by generation, rank and version | Chosen. A commit supersedes a concurrent abort, and a restore supersedes the commit. |
+| How the stream ends | A final record, or a clamped cut component | Rejected. Shards would end at different cuts, between which a transfer can fall. |
+| | A final cut, marked in the coordinator's log | Chosen. A leader with an outdated configuration adds no cut either. |
+
+A restore of the retiring region returns it to draining, since a replay writes and borrows. So does a restore of any region while it is sealed, since its final cut may depend on lost postings.
+
+## Testing
+
+The simulator's operator uses the command's planner, but also commits before the drain has ended and during partitions, aborts, restarts, and gives each change to one node. It found that a region which
+had not heard of the end answered stale reads of IDs that its successor had decided since. So a region answers nothing from the seal on, which it has committed before the successor can start.
+
+## Left open
+
+- [An ID in an archived segment from below cluster version 5](bugs/successor-misses-old-archived-id.md).
+- A region that is lost for good must be restored on temporary hosts before it can be retired.
+- The pace of the drain is a constant, and has not been measured on one-core machines.
