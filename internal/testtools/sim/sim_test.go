@@ -41,7 +41,7 @@ func TestEachFaultAlone(t *testing.T) {
 			case splitFault:
 				seed = grownSeedInterval
 			case retirementFault:
-				seed = retirementSeedRemainder
+				seed = grownSeedInterval + retirementSeedRemainder
 			}
 			result := Run(Options{Seed: seed, Faults: []string{name}, Duration: 1100 * time.Millisecond})
 			require.NoError(t, result.Err)
