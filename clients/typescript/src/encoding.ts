@@ -28,7 +28,7 @@ export function validateMessage(schema: DescMessage, message: unknown): void {
   }
   for (const [name, value] of Object.entries(message) as [string, unknown][]) {
     if (value === undefined || name === "$typeName" || name === "$unknown") continue;
-    const field = schema.field[name];
+    const field = Object.hasOwn(schema.field, name) ? schema.field[name] : undefined;
     if (field !== undefined) {
       validateField(field, value);
     } else if (schema.oneofs.some((oneof) => oneof.localName === name)) {

@@ -1,0 +1,91 @@
+import assert from "node:assert/strict";
+import { Writable } from "node:stream";
+import { test } from "node:test";
+import { status } from "@grpc/grpc-js";
+import { Client, Durability, ErrorCause, InvalidRequestError, Ledger, UnknownOutcomeError } from "@woodhaven/escrowdb";
+import { confirmWrite, newError, openClient, ScriptedNode, waitUntil } from "./scripted-node.js";
+
+const DEPOSIT = { accountId: "us.a", amount: 5n };
+
+test("every unary call of the API has a method", () => {
+  const missing = Ledger.methods.filter((method) => method.methodKind === "unary" && !(method.localName in Client.prototype));
+  assert.deepEqual(missing.map(String), []);
+});
+
+test("a retry keeps the ID, and waits for the node's delay", async (context) => {
+  const node = new ScriptedNode();
+  const failures = [newError({ code: status.UNAVAILABLE }), newError({ code: status.RESOURCE_EXHAUSTED, retryAfterMs: 300 })];
+  node.handleOperation = (operation) => failures.shift() ?? confirmWrite(operation);
+  const client = await openClient(context, { us: [node] });
+  const startTime = performance.now();
+  const { id } = await client.deposit(DEPOSIT);
+  assert.ok(performance.now() - startTime >= 299);
+  assert.match(id, /^us\.\w{8}-\w{13}$/);
+  assert.deepEqual(node.listIds(), [id, id, id]);
+});
+
+test("an answer that does not rule out an execution is an unknown outcome", async (context) => {
+  const node = new ScriptedNode();
+  const client = await openClient(context, { us: [node] });
+  for (const responses of [
+    [newError({ code: status.UNAVAILABLE }), newError({ code: status.UNAUTHENTICATED })],
+    [newError({ code: status.FAILED_PRECONDITION })],
+    [newError({ code: status.UNAVAILABLE, details: { cause: ErrorCause.awaiting_replay } })],
+    [{ case: "write" as const, value: { id: "us.k" } }],
+  ]) {
+    node.handleOperation = (operation) => responses.shift() ?? confirmWrite(operation);
+    await assert.rejects(client.deposit({ ...DEPOSIT, id: "us.k" }), { name: "UnknownOutcomeError", id: "us.k" });
+  }
+  await assert.rejects(client.deposit({ ...DEPOSIT, durability: Durability.two_regions }), /outcome unknown.*ignored the durability/);
+});
+
+test("a signal and close end pending calls", async (context) => {
+  const node = new ScriptedNode();
+  node.handleOperation = () => undefined;
+  const client = await openClient(context, { us: [node] });
+  const controller = new AbortController();
+  const aborted = assert.rejects(client.deposit(DEPOSIT, { signal: controller.signal }), { name: "UnknownOutcomeError", cause: "reason" });
+  const closed = assert.rejects(client.getAccount({ id: "us.a" }), { name: "UnavailableError", message: /client is closed/ });
+  await waitUntil(() => node.listIds().length === 2);
+  controller.abort("reason");
+  await aborted;
+  await client.close();
+  await closed;
+  await assert.rejects(client.deposit(DEPOSIT), UnknownOutcomeError);
+});
+
+test("a request that the encoder would change is not sent", async (context) => {
+  const node = new ScriptedNode();
+  const client = await openClient(context, { us: [node] });
+  for (const [fields, message] of [
+    [{ amount: 2 ** 53 }, /amount is the number 9007199254740992, expected a bigint/],
+    [{ amount: 2n ** 63n }, /int64/],
+    [{ payees: [{ to: "us.b", amount: "5" }] }, /amount is the string 5/],
+    [{ local_only: true }, /has no field local_only/],
+    [{ constructor: 1 }, /has no field constructor/],
+    [{ localOnly: "false" }, /expected a boolean/],
+    [{ durability: "two_regions" }, /enum Durability/],
+    [{ reference: "\ud83d" }, /well-formed/],
+    [{ metadata: new Map([["a", "b"]]) }, /plain object/],
+    [{ id: "" }, /id is empty/],
+  ] as [object, RegExp][]) {
+    await assert.rejects(client.transfer({ ...DEPOSIT, ...fields }), { name: "InvalidRequestError", message });
+  }
+  await assert.rejects(client.deposit(DEPOSIT, { timeoutMs: Infinity }), InvalidRequestError);
+  assert.deepEqual(node.batches, []);
+});
+
+test("a confirmation that the record lacks is an unknown outcome", async (context) => {
+  const lines: string[] = [];
+  const record = new Writable({ write: (line: Buffer, _, done) => done(lines.push(line.toString()) > 1 ? new Error("disk is full") : null) });
+  const client = await openClient(context, { us: [new ScriptedNode()] }, { record });
+  await assert.rejects(client.deposit({ ...DEPOSIT, id: "us.k" }), { name: "UnknownOutcomeError", message: /disk is full/ });
+  assert.deepEqual(JSON.parse(lines[0] ?? ""), { request: { deposit: { account_id: "us.a", id: "us.k", amount: "5" } }, answer: null });
+});
+
+test("a cluster of an earlier version is named as the cause", async (context) => {
+  const node = new ScriptedNode();
+  node.status.version = undefined;
+  const client = await openClient(context, { us: [node] });
+  await waitUntil(() => client.deposit(DEPOSIT, { timeoutMs: 50 }).then(() => false, (error: unknown) => String(error).includes("this client needs 6")));
+});
