@@ -30,13 +30,14 @@ export async function runLoad(command: LoadCommand): Promise<object> {
   const clients = Array.from({ length: command.client_count }, () => new Client(endpoints, { region: command.region }));
   const latencies: number[] = [];
   const lags: number[] = [];
-  const running = new Set<Promise<unknown>>();
+  let runningCount = 0;
   let errorCount = 0;
 
   async function runPayment(client: Client, scheduledTime: number, isMeasured: boolean): Promise<void> {
     const payerIndex = drawIndex(accountCount);
     const [payer, payee] = [`${prefix}${payerIndex}`, `${prefix}${(payerIndex + 1 + drawIndex(accountCount - 1)) % accountCount}`];
     if (isMeasured) lags.push(performance.now() - scheduledTime);
+    runningCount++;
     try {
       const { consistencyToken } = await client.transfer({ accountId: payer, to: payee, amount: 1n });
       if (isMeasured) latencies.push(performance.now() - scheduledTime);
@@ -45,6 +46,7 @@ export async function runLoad(command: LoadCommand): Promise<object> {
     } catch {
       errorCount += Number(isMeasured);
     }
+    runningCount--;
   }
 
   try {
@@ -52,10 +54,9 @@ export async function runLoad(command: LoadCommand): Promise<object> {
     const startTime = performance.now() + (command.warmup_ms ?? 0);
     for (let time = performance.now(); time < startTime + command.duration_ms; time -= (1000 * Math.log(1 - Math.random())) / command.rate) {
       while (time > performance.now()) await sleep(time - performance.now());
-      const payment: Promise<unknown> = runPayment(clients[drawIndex(clients.length)] as Client, time, time >= startTime).then(() => running.delete(payment));
-      running.add(payment);
+      void runPayment(clients[drawIndex(clients.length)] as Client, time, time >= startTime);
     }
-    await Promise.all(running);
+    while (runningCount > 0) await sleep(READ_DELAY_MS);
   } finally {
     await Promise.all(clients.map((client) => client.close()));
   }
