@@ -1,13 +1,15 @@
-/** The calls of each signal share one listener, since Node.js warns of a leak at eleven. */
-const deadlinesBySignal = new WeakMap<AbortSignal, Set<Deadline>>();
+import { LinkedList, type Link } from "./linked-list.js";
 
-function getDeadlines(signal: AbortSignal): Set<Deadline> {
+/** The calls of each signal share one listener, since Node.js warns of a leak at eleven. */
+const deadlinesBySignal = new WeakMap<AbortSignal, LinkedList<Deadline>>();
+
+function getDeadlines(signal: AbortSignal): LinkedList<Deadline> {
   let deadlines = deadlinesBySignal.get(signal);
   if (deadlines === undefined) {
-    const created = (deadlines = new Set<Deadline>());
+    const created = (deadlines = new LinkedList<Deadline>());
     deadlinesBySignal.set(signal, created);
     signal.addEventListener("abort", () => {
-      for (const deadline of created) deadline.expire(signal.reason);
+      for (let deadline; (deadline = created.takeFirst()); ) deadline.expire(signal.reason);
     });
   }
   return deadlines;
@@ -20,17 +22,16 @@ export class Deadline {
   /** Why the call must end, or undefined. */
   expiry: { cause: unknown } | undefined;
   readonly #timer: NodeJS.Timeout;
+  readonly #links: [LinkedList<Deadline>, Link<Deadline>][] = [];
   #interrupt: (() => void) | undefined;
 
-  constructor(
-    timeoutMs: number,
-    private readonly signals: AbortSignal[],
-  ) {
+  constructor(timeoutMs: number, signals: AbortSignal[]) {
     this.time = performance.now() + timeoutMs;
     this.#timer = setTimeout(() => this.expire(new DOMException(`the timeout of ${timeoutMs} ms has passed`, "TimeoutError")), timeoutMs);
     for (const signal of signals) {
+      const deadlines = getDeadlines(signal);
+      this.#links.push([deadlines, deadlines.addValue(this)]);
       if (signal.aborted) this.expire(signal.reason);
-      else getDeadlines(signal).add(this);
     }
   }
 
@@ -41,7 +42,7 @@ export class Deadline {
 
   release(): void {
     clearTimeout(this.#timer);
-    for (const signal of this.signals) deadlinesBySignal.get(signal)?.delete(this);
+    for (const [deadlines, link] of this.#links) deadlines.removeLink(link);
   }
 
   /** Returns what `start` passes to `resolve`, or undefined at the expiry. In that case, it calls the function that `start` has returned. */
