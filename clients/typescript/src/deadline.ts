@@ -1,15 +1,13 @@
-import { LinkedList, type Link } from "./linked-list.js";
-
 /** The calls of each signal share one listener, since Node.js warns of a leak at eleven. */
-const deadlinesBySignal = new WeakMap<AbortSignal, LinkedList<Deadline>>();
+const deadlinesBySignal = new WeakMap<AbortSignal, Set<Deadline>>();
 
-function getDeadlines(signal: AbortSignal): LinkedList<Deadline> {
+function getDeadlines(signal: AbortSignal): Set<Deadline> {
   let deadlines = deadlinesBySignal.get(signal);
   if (deadlines === undefined) {
-    const created = (deadlines = new LinkedList<Deadline>());
+    const created = (deadlines = new Set<Deadline>());
     deadlinesBySignal.set(signal, created);
     signal.addEventListener("abort", () => {
-      for (let deadline; (deadline = created.takeFirst()); ) deadline.expire(signal.reason);
+      for (const deadline of created) deadline.expire(signal.reason);
     });
   }
   return deadlines;
@@ -22,16 +20,17 @@ export class Deadline {
   /** Why the call must end, or undefined. */
   expiry: { cause: unknown } | undefined;
   readonly #timer: NodeJS.Timeout;
-  readonly #links: [LinkedList<Deadline>, Link<Deadline>][] = [];
   #interrupt: (() => void) | undefined;
 
-  constructor(timeoutMs: number, signals: AbortSignal[]) {
+  constructor(
+    timeoutMs: number,
+    private readonly signals: AbortSignal[],
+  ) {
     this.time = performance.now() + timeoutMs;
     this.#timer = setTimeout(() => this.expire(new DOMException(`the timeout of ${timeoutMs} ms has passed`, "TimeoutError")), timeoutMs);
     for (const signal of signals) {
-      const deadlines = getDeadlines(signal);
-      this.#links.push([deadlines, deadlines.addValue(this)]);
       if (signal.aborted) this.expire(signal.reason);
+      else getDeadlines(signal).add(this);
     }
   }
 
@@ -42,7 +41,7 @@ export class Deadline {
 
   release(): void {
     clearTimeout(this.#timer);
-    for (const [deadlines, link] of this.#links) deadlines.removeLink(link);
+    for (const signal of this.signals) deadlinesBySignal.get(signal)?.delete(this);
   }
 
   /** Returns what `start` passes to `resolve`, or undefined at the expiry. In that case, it calls the function that `start` has returned. */

@@ -2,7 +2,6 @@ import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type { AttemptError } from "./attempt-error.js";
 import { MAX_REQUEST_SIZE } from "./encoding.js";
 import { OperationBatchSchema, OperationSchema, type Result } from "./generated/escrowdb/v1/ledger_pb.js";
-import { LinkedList } from "./linked-list.js";
 
 /** The limit on a stream's unanswered operations. Reads leave a part to writes, since they can wait for a cut-off region. */
 const MAX_SENT_COUNT = 8192;
@@ -24,17 +23,17 @@ export interface Attempt {
 
 /** The operations of one node that are unsent or unanswered. */
 export class OperationQueue {
-  readonly #unsentWrites = new LinkedList<Attempt>();
-  readonly #unsentReads = new LinkedList<Attempt>();
-  /** By tag, in the order of dueTime. A removed entry loses its attempt, for the reason that LinkedList gives. */
-  readonly #sent = new Map<number, { attempt: Attempt | undefined; dueTime: number }>();
+  readonly #unsentWrites = new Set<Attempt>();
+  readonly #unsentReads = new Set<Attempt>();
+  /** By tag, in the order of dueTime. */
+  readonly #sent = new Map<number, { attempt: Attempt; dueTime: number }>();
   #sentReadCount = 0;
   #lastTag = 0;
 
   constructor(private readonly attemptTimeoutMs: number) {}
 
   get hasUnsent(): boolean {
-    return this.#unsentWrites.first !== undefined || this.#unsentReads.first !== undefined;
+    return this.#unsentWrites.size + this.#unsentReads.size > 0;
   }
 
   get isEmpty(): boolean {
@@ -44,8 +43,8 @@ export class OperationQueue {
   /** Returns the function that withdraws the attempt if it is still unsent. */
   addAttempt(attempt: Attempt): () => void {
     const unsent = attempt.isRead ? this.#unsentReads : this.#unsentWrites;
-    const link = unsent.addValue(attempt);
-    return () => unsent.removeLink(link);
+    unsent.add(attempt);
+    return () => unsent.delete(attempt);
   }
 
   /** Returns an encoded OperationBatch of the unsent attempts that fit, or undefined if there are none. */
@@ -56,10 +55,9 @@ export class OperationQueue {
     let size = 0;
     let latestDeadline = 0;
     for (const unsent of [this.#unsentWrites, this.#unsentReads]) {
-      while (unsent.first) {
-        const attempt = unsent.first.value;
+      for (const attempt of unsent) {
         if (size >= MAX_REQUEST_SIZE || this.#sent.size >= MAX_SENT_COUNT || (attempt.isRead && this.#sentReadCount >= MAX_SENT_READ_COUNT)) break;
-        unsent.takeFirst();
+        unsent.delete(attempt);
         this.#lastTag = (this.#lastTag + 1) >>> 0;
         this.#sent.set(this.#lastTag, { attempt, dueTime: now + this.attemptTimeoutMs + RESULT_GRACE_MS });
         this.#sentReadCount += Number(attempt.isRead);
@@ -78,10 +76,8 @@ export class OperationQueue {
 
   /** Ignores the late result of an attempt that has ended. */
   completeAttempt(tag: number, outcome: Result | AttemptError): void {
-    const entry = this.#sent.get(tag);
-    const attempt = entry?.attempt;
-    if (!entry || !attempt) return;
-    entry.attempt = undefined;
+    const attempt = this.#sent.get(tag)?.attempt;
+    if (attempt === undefined) return;
     this.#sent.delete(tag);
     this.#sentReadCount -= Number(attempt.isRead);
     attempt.done(outcome);
@@ -97,7 +93,8 @@ export class OperationQueue {
   failAll(failure: AttemptError): void {
     this.failOverdue(Infinity, failure);
     for (const unsent of [this.#unsentWrites, this.#unsentReads]) {
-      while (unsent.first) unsent.takeFirst()?.done(failure);
+      for (const attempt of unsent) attempt.done(failure);
+      unsent.clear();
     }
   }
 }
