@@ -204,7 +204,7 @@ export class Node {
       this.#minRoundTripMs = Math.min(this.#minRoundTripMs ?? MAX_ROUND_TRIP_MS, this.lastRoundTripMs);
       this.#probeTime = undefined;
     }
-    for (const result of batch.results) {
+    for (const result of batch.results.splice(0)) {
       const error = result.response.case === "error" ? result.response.value : undefined;
       this.#operations.completeAttempt(Number(result.tag), error ? AttemptError.fromOperationError(this.endpoint.name, error) : result);
     }
