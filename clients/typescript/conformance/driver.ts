@@ -37,6 +37,7 @@ const ITERATORS: Record<string, keyof escrowdb.Client> = {
   ListHolds: "iterateHolds",
   ListRefunds: "iterateRefunds",
   GetStatement: "iterateStatement",
+  ListAccounts: "iterateAccounts",
   ListChanges: "followChanges",
 };
 

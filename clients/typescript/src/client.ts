@@ -170,6 +170,11 @@ export class Client {
     return this.#callUnary(methods.getStatement, request, options, {});
   }
 
+  /** Returns one page of `iterateAccounts`. */
+  listAccounts(request: RequestOf<"listAccounts"> = {}, options: CallOptions = {}): Promise<api.ListAccountsResponse> {
+    return this.#callUnary(methods.listAccounts, request, options, this.#pinHome());
+  }
+
   /** Returns one page of `followChanges`. */
   listChanges(request: RequestOf<"listChanges"> = {}, options: CallOptions = {}): Promise<api.ListChangesResponse> {
     return this.#callUnary(methods.listChanges, request, options, this.#pinHome());
@@ -233,6 +238,11 @@ export class Client {
   /** Yields the pages of an account's entries for a period, in timestamp order. Each page has the period's balances. */
   iterateStatement(request: RequestOf<"getStatement">, options: CallOptions = {}): AsyncGenerator<api.Statement> {
     return this.#iteratePages(methods.getStatement, request, options, {});
+  }
+
+  /** Yields the pages of all accounts with their balances at a time, empty ones included. The balances are final if the last page is. */
+  iterateAccounts(request: RequestOf<"listAccounts"> = {}, options: CallOptions = {}): AsyncGenerator<api.ListAccountsResponse> {
+    return this.#iteratePages(methods.listAccounts, request, options, this.#pinHome());
   }
 
   /**

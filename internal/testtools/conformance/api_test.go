@@ -36,7 +36,7 @@ func TestHealthyCluster(t *testing.T) {
 		a := &apiTest{testCluster: cluster, language: language}
 		a.us, a.eu = drivers[language].openClient(t, Command{Endpoints: path, Region: "us"}), drivers[language].openClient(t, Command{Endpoints: path, Region: "eu"})
 		for name, test := range map[string]func(*testing.T){
-			"outcomes": a.testOutcomes, "values": a.testValues, "cards": a.testCards, "accounts": a.testAccounts, "pages": a.testPages,
+			"outcomes": a.testOutcomes, "values": a.testValues, "cards": a.testCards, "accounts": a.testAccounts, "pages": a.testPages, "balances": a.testBalances,
 			"tokens": a.testTokens, "administration": a.testAdministration, "credentials": a.testCredentials, "tls": a.testTLS,
 		} {
 			t.Run(name, test)
@@ -165,6 +165,22 @@ func (a *apiTest) testPages(t *testing.T) {
 		return len(changes) >= depositCount
 	})
 	require.Len(t, changes, depositCount)
+}
+
+func (a *apiTest) testBalances(t *testing.T) {
+	expected, listed := map[string]string{}, map[string]string{}
+	for index := range 10 {
+		expected[a.openAccount(t, fmt.Sprint("listed-", index), int64(index))] = fmt.Sprint(index)
+	}
+	first := requireResponse[pb.ListAccountsResponse](t, a.us, "ListAccounts", &pb.ListAccountsRequest{PageSize: 2})
+	for _, partition := range []string{"0/2", "1/2"} {
+		for _, account := range requireItems[pb.AccountBalance](t, a.us, "ListAccounts", &pb.ListAccountsRequest{Time: first.Time, Partition: partition, PageSize: 2}) {
+			if expected[account.Id] != "" {
+				listed[account.Id] += account.Balance
+			}
+		}
+	}
+	require.Equal(t, expected, listed)
 }
 
 func (a *apiTest) testTokens(t *testing.T) {

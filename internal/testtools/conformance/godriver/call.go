@@ -140,6 +140,8 @@ func (c *openClient) callMethod(ctx context.Context, request proto.Message, opti
 		return c.ListRefunds(ctx, r, options...)
 	case *pb.GetStatementRequest:
 		return c.GetStatement(ctx, r, options...)
+	case *pb.ListAccountsRequest:
+		return c.ListAccounts(ctx, r, options...)
 	case *pb.ListChangesRequest:
 		return c.ListChanges(ctx, r, options...)
 	case *pb.GetAuditRequest:
@@ -185,6 +187,8 @@ func (c *openClient) listItems(ctx context.Context, request proto.Message, optio
 		return collectItems(c.IterateRefunds(ctx, r.AccountId, r.PaymentId, options...))
 	case *pb.GetStatementRequest:
 		return collectItems(flattenPages(c.IterateStatement(ctx, r.AccountId, nil, nil, options...), (*pb.Statement).GetEntries))
+	case *pb.ListAccountsRequest:
+		return collectItems(flattenPages(c.IterateAccounts(ctx, r, options...), (*pb.ListAccountsResponse).GetAccounts))
 	case *pb.ListChangesRequest:
 		return collectItems(flattenPages(c.FollowChanges(ctx, r.Cursor, options...), (*pb.ListChangesResponse).GetChanges))
 	default:
