@@ -45,6 +45,10 @@ func (l *errorList) joinErrors(summary string) error {
 	return errors.Join(errs...)
 }
 
+// fingerprintPartitionCount lists divide the fingerprints by a second hash of the ID, so that none is copied as a whole. With 400 million
+// rows, that also lowers the probability of taking two IDs for one from 0.4% to a millionth.
+const fingerprintPartitionCount = 1 << 12
+
 // fingerprint stands for a row in the search for duplicates, in 16 bytes.
 type fingerprint struct {
 	idHash   uint64
@@ -106,7 +110,7 @@ func (i *importer) checkFile(size int64) (*fileSummary, error) {
 	i.display.StartPhase("Checking the file", size)
 	summary := &fileSummary{totals: totalsByCurrency{}, seed: maphash.MakeSeed()}
 	var defects errorList
-	var fingerprints []fingerprint
+	fingerprints, partitionSeed := make([][]fingerprint, fingerprintPartitionCount), maphash.MakeSeed()
 	for {
 		row, err := reader.ReadRow()
 		if rowError, found := errors.AsType[*RowError](err); found && i.ctx.Err() == nil {
@@ -119,13 +123,18 @@ func (i *importer) checkFile(size int64) (*fileSummary, error) {
 		if err = cmp.Or(i.ctx.Err(), err); err != nil {
 			return nil, err
 		}
-		if fingerprints = append(fingerprints, summary.addRow(&row)); len(fingerprints)%batchSize == 0 {
-			i.display.UpdatePhase(int64(*counter), func() string { return fmt.Sprintf("%d accounts", len(fingerprints)) })
+		partition := &fingerprints[maphash.String(partitionSeed, row.ID)%fingerprintPartitionCount]
+		if *partition = append(*partition, summary.addRow(&row)); summary.rowCount%batchSize == 0 {
+			i.display.UpdatePhase(int64(*counter), func() string { return fmt.Sprintf("%d accounts", summary.rowCount) })
 		}
 	}
 	i.display.FinishPhase()
 	i.reportAmbiguities(reader, &defects)
-	repeatedLines := findRepeatedLines(fingerprints)
+	var repeatedLines []repeatedLine
+	for _, partition := range fingerprints {
+		repeatedLines = appendRepeatedLines(repeatedLines, partition)
+	}
+	slices.SortFunc(repeatedLines, func(a, b repeatedLine) int { return cmp.Compare(a.line, b.line) })
 	summary.accountCount = summary.rowCount - len(repeatedLines)
 	if err := i.checkRepeatedRows(repeatedLines, summary.totals, &defects); err != nil {
 		return nil, err
@@ -159,8 +168,8 @@ type repeatedLine struct {
 	hasSameBody     bool
 }
 
-// findRepeatedLines reorders fingerprints. Its result is sorted by line.
-func findRepeatedLines(fingerprints []fingerprint) (repeated []repeatedLine) {
+// appendRepeatedLines reorders fingerprints.
+func appendRepeatedLines(repeated []repeatedLine, fingerprints []fingerprint) []repeatedLine {
 	slices.SortFunc(fingerprints, func(a, b fingerprint) int {
 		if a.idHash != b.idHash {
 			return cmp.Compare(a.idHash, b.idHash)
@@ -175,7 +184,6 @@ func findRepeatedLines(fingerprints []fingerprint) (repeated []repeatedLine) {
 			repeated = append(repeated, repeatedLine{current.line, first.line, current.bodyHash == first.bodyHash})
 		}
 	}
-	slices.SortFunc(repeated, func(a, b repeatedLine) int { return cmp.Compare(a.line, b.line) })
 	return repeated
 }
 
