@@ -42,8 +42,8 @@ func TestFingerprintsCoverEveryAccount(t *testing.T) {
 func TestFingerprintCoversLookupStateFromVersion5(t *testing.T) {
 	key := postings.NewAccountKey(0, 0)
 	for name, damage := range map[string]func(l *Ledger, row accounts.Row){
-		"newest posting": func(_ *Ledger, row accounts.Row) { row.SetNewest(1, 0) },
-		"posting count":  func(_ *Ledger, row accounts.Row) { row.SetNewest(0, 1) },
+		"newest posting": func(l *Ledger, row accounts.Row) { l.Accounts.SetNewest(key, row, 1, 0) },
+		"posting count":  func(l *Ledger, row accounts.Row) { l.Accounts.SetNewest(key, row, 0, 1) },
 		"hash of the ID": func(_ *Ledger, row accounts.Row) { row[1] ^= 1 << 63 },
 		"freeze list": func(l *Ledger, row accounts.Row) {
 			l.Accounts.SetFreezes(key, row, accounts.FreezeRegister{}, []postings.Freeze{{Timestamp: 2}})

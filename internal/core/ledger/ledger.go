@@ -208,7 +208,7 @@ func (l *Ledger) deriveState(record *postings.Record, account accounts.Row) erro
 	if account == nil || account.GetNewest() >= self {
 		return nil
 	}
-	if account.SetNewest(self, record.Ordinal); l.History.IsBackfilled(record) || l.Accounts.IsForeign(record.Account) {
+	if l.Accounts.SetNewest(record.Account, account, self, record.Ordinal); l.History.IsBackfilled(record) || l.Accounts.IsForeign(record.Account) {
 		return nil
 	}
 	if record.Kind.ChangesFreezes() {

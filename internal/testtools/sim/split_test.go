@@ -14,7 +14,6 @@ import (
 	"woodhaven.example/escrowdb/internal/operator/backup"
 	"woodhaven.example/escrowdb/internal/storage/archive"
 	"woodhaven.example/escrowdb/internal/testtools/checker"
-	"woodhaven.example/escrowdb/internal/testtools/knownbugs"
 	"woodhaven.example/escrowdb/internal/testtools/longtests"
 	"woodhaven.example/escrowdb/internal/testtools/workload"
 )
@@ -220,5 +219,5 @@ func TestSplitHalvesTheAccountsOfAReplica(t *testing.T) {
 	run.runFor(5 * time.Second)
 	replica := run.regions[regionUS].servers[0].getStatus().GetReplicas()[0]
 	require.Positive(t, replica.GetAccountCount())
-	knownbugs.ExpectFailure(t, "split-keeps-foreign-rows", func(t require.TestingT) { require.Less(t, int(replica.GetAccountCount()), accountCount*2/3) })
+	require.Less(t, int(replica.GetAccountCount()), accountCount*2/3)
 }

@@ -25,7 +25,7 @@ type digestCache struct {
 	foreignCount int
 }
 
-// getDigestCache returns the cache of a chunk, with exactly rowCount balances.
+// getDigestCache returns the cache of a chunk, with the balances of exactly its first rowCount rows. Stubs have none.
 func (t *Table) getDigestCache(owner, chunk, rowCount int) *digestCache {
 	for len(t.digestCaches[owner]) <= chunk {
 		t.digestCaches[owner] = append(t.digestCaches[owner], digestCache{})
@@ -35,7 +35,7 @@ func (t *Table) getDigestCache(owner, chunk, rowCount int) *digestCache {
 		*cache = digestCache{balances: make([]uint32, 0, rowCount)}
 	}
 	for len(cache.balances) < rowCount {
-		key := postings.NewAccountKey(owner, chunk*RowsPerChunk+len(cache.balances))
+		key := postings.NewAccountKey(owner, chunk*RowsPerChunk+t.stubChunks[owner][chunk].findPosition(len(cache.balances)))
 		account := t.GetRow(key)
 		if t.IsForeign(key) {
 			clear(account[rowHeaderWords:]) // The row then takes the fast path.
@@ -121,7 +121,10 @@ func (s *BalanceSummer) AddChunk(start Iterator, rowCount int) (cost int) {
 	if len(table.digestCaches[owner]) <= first/RowsPerChunk {
 		cost += rowCount * hashCost
 	}
-	words := table.rowChunks[owner][first/RowsPerChunk]
+	words, stubs := table.rowChunks[owner][first/RowsPerChunk], table.stubChunks[owner][first/RowsPerChunk]
+	if rowCount = stubs.countRows(rowCount); rowCount == 0 {
+		return cost
+	}
 	cache := table.getDigestCache(owner, first/RowsPerChunk, rowCount)
 	var irregular [RowsPerChunk]uint16
 	currency := Row(words).GetCurrency()
@@ -136,18 +139,18 @@ func (s *BalanceSummer) AddChunk(start Iterator, rowCount int) (cost int) {
 
 	touched := 0
 	for _, index := range irregular[:irregularCount] { // The cache misses of the IDs overlap.
-		touched += len(table.getID(postings.NewAccountKey(owner, first+int(index))))
+		touched += len(table.getID(postings.NewAccountKey(owner, first+stubs.findPosition(int(index)))))
 	}
 	runtime.KeepAlive(touched)
 	for _, index := range irregular[:irregularCount] {
-		s.addIrregularAccount(postings.NewAccountKey(owner, first+int(index)), cache)
+		s.addIrregularAccount(postings.NewAccountKey(owner, first+stubs.findPosition(int(index))), cache, &cache.balances[index])
 	}
 	s.AccountCount, s.BalanceDigest = s.AccountCount+uint64(rowCount-cache.foreignCount), s.BalanceDigest+cache.digest
 	return cost + irregularCount*hashCost
 }
 
 // addIrregularAccount adds an account's balance, and corrects its part of cache.digest: in the cache if the balance fits there.
-func (s *BalanceSummer) addIrregularAccount(key postings.AccountKey, cache *digestCache) {
+func (s *BalanceSummer) addIrregularAccount(key postings.AccountKey, cache *digestCache, cached *uint32) {
 	if s.table.IsForeign(key) {
 		return
 	}
@@ -157,7 +160,6 @@ func (s *BalanceSummer) addIrregularAccount(key postings.AccountKey, cache *dige
 		balance = balance.Add(s.Corrections[key])
 	}
 	s.addBalance(currency, balance)
-	cached := &cache.balances[key.GetCounter()%RowsPerChunk]
 	if balance == (money.Sum{Low: uint64(*cached)}) {
 		return
 	}

@@ -134,6 +134,9 @@ func (t *Table) foldBlock(reader netchange.RunReader, foldedAccounts *accountSet
 }
 
 func (t *Table) addToCell(key postings.AccountKey, column int, addition money.Sum) {
+	if t.findStub(key) != nil {
+		return
+	}
 	if account := t.GetRow(key); column < t.regionCount {
 		t.SetStoredShare(key, account, column, t.GetStoredShare(key, account, column).Add(addition))
 	} else {

@@ -12,12 +12,13 @@ import (
 // AppendImageAccount appends an account to a block of an image that covers regionCount regions.
 func (t *Table) AppendImageAccount(block []byte, key postings.AccountKey, regionCount int) []byte {
 	account := t.GetRow(key)
-	if t.IsForeign(key) {
-		clear(account[rowHeaderWords:]) // A net change from before the split may have left a negative share.
+	if t.IsForeign(key) { // An empty ID marks a stub.
+		block = binary.AppendUvarint(append(block, byte(key.GetOwner()), 0), uint64(account.GetIDHash()))
+		return appendImageChain(block, account)
 	}
 	block = codec.AppendBytes(append(block, byte(key.GetOwner())), t.getID(key))
 	block = binary.AppendUvarint(block, uint64(account.GetCurrency()))
-	block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(account.GetNewest())), account.GetPostingCount())
+	block = appendImageChain(block, account)
 	for region := range regionCount {
 		word := account[rowHeaderWords+region]
 		if block = binary.AppendUvarint(block, word); word == wideShare {
@@ -33,6 +34,14 @@ func (t *Table) AppendImageAccount(block []byte, key postings.AccountKey, region
 	return t.appendImagePlacement(t.appendImageFreezes(block, key, account), key, account)
 }
 
+func appendImageChain(block []byte, account Row) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(block, uint64(account.GetNewest())), account.GetPostingCount())
+}
+
+func loadImageChain(reader *codec.Reader, account Row, arrivalCount uint64) {
+	account.setNewest(postings.Link(reader.ReadUvarint(arrivalCount)), reader.ReadUvarint(arrivalCount))
+}
+
 // LoadImageAccount adds the account of owner that AppendImageAccount has encoded, after its first byte. It is not findable until RebuildKeys.
 func (t *Table) LoadImageAccount(reader *codec.Reader, owner, regionCount int, arrivalCount uint64) error {
 	if owner >= regionCount || regionCount > t.regionCount {
@@ -41,10 +50,16 @@ func (t *Table) LoadImageAccount(reader *codec.Reader, owner, regionCount int, a
 	key, accountID := t.GetNextKey(owner), reader.ReadBytes()
 	if len(accountID) > math.MaxUint8 {
 		return codec.ErrMalformed
+	} else if len(accountID) == 0 {
+		var loaded stub
+		Row(loaded[:]).setIDHash(uint32(reader.ReadUvarint(1<<(2*halfHashBits) - 1)))
+		loadImageChain(reader, loaded[:], arrivalCount)
+		t.appendStub(owner, loaded)
+		return nil
 	}
 	t.addRow(owner, accountID, money.Currency(reader.ReadUvarint(math.MaxUint16)))
 	account := t.GetRow(key)
-	account.SetNewest(postings.Link(reader.ReadUvarint(arrivalCount)), reader.ReadUvarint(arrivalCount))
+	loadImageChain(reader, account, arrivalCount)
 	for region := range regionCount {
 		if account[rowHeaderWords+region] = reader.ReadUvarint(wideShare); account[rowHeaderWords+region] == wideShare {
 			t.SetStoredShare(key, account, region, postings.ReadSum(reader))

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"woodhaven.example/escrowdb/internal/core/ledger/postings"
 )
@@ -104,6 +105,20 @@ func (x *keyIndex) insert(hash uint32, key postings.AccountKey) {
 	partition.storeSlot(uint64(tag)<<32 | uint64(key))
 	partition.count++
 	x.count++
+}
+
+// removeKeys removes the keys of one partition that satisfy isRemoved, and leaves it two thirds full.
+func (x *keyIndex) removeKeys(partitionIndex int, isRemoved func(key postings.AccountKey) bool) {
+	partition := &x.partitions[partitionIndex]
+	kept := slices.DeleteFunc(slices.Clone(partition.slots), func(slot uint64) bool { return slot == 0 || isRemoved(postings.AccountKey(slot)) })
+	if len(kept) == partition.count {
+		return
+	}
+	x.count -= partition.count - len(kept)
+	*partition = keyPartition{slots: makeKeySlots(len(kept) * 3 / 2), count: len(kept)}
+	for _, slot := range kept {
+		partition.storeSlot(slot)
+	}
 }
 
 func (p *keyPartition) storeSlot(slot uint64) {

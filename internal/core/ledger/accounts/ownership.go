@@ -11,11 +11,13 @@ import (
 // ownership tells the accounts of a shard from the foreign ones: those of its relatives, whose rows it has inherited in a split.
 //
 // A foreign row only reserves its key and continues its chain. Its shares, freezes and placement are meaningless, and differ between replicas.
+// A compaction replaces it by a stub, which has no ID or currency either.
 type ownership struct {
 	shards ids.ShardMap
 	shard  int
 	// classes caches isForeignID by owner and counter, in 2 bits per account. The IDs are in other cache lines than the rows.
-	classes [config.MaxRegions][]uint8
+	classes    [config.MaxRegions][]uint8
+	compaction compaction
 }
 
 const (
@@ -56,7 +58,7 @@ func (t *Table) getClass(key postings.AccountKey) uint8 {
 	}
 	class := (*classes)[index] >> shift & (classOwned | classForeign)
 	if class == 0 {
-		if class = classOwned; t.IsForeignID(t.getID(key)) {
+		if class = classOwned; t.findStub(key) != nil || t.IsForeignID(t.getID(key)) {
 			class = classForeign
 		}
 		(*classes)[index] |= class << shift

@@ -61,8 +61,12 @@ func (r Row) GetIDHash() uint32 {
 	return uint32(r[0]>>postings.LinkBits<<halfHashBits | r[1]>>postings.LinkBits)
 }
 
-// SetNewest sets the newest posting and the length of the account's chain.
-func (r Row) SetNewest(newest postings.Link, postingCount uint64) {
+// setIDHash also empties the chain.
+func (r Row) setIDHash(hash uint32) {
+	r[0], r[1] = uint64(hash)>>halfHashBits<<postings.LinkBits, uint64(hash)<<postings.LinkBits
+}
+
+func (r Row) setNewest(newest postings.Link, postingCount uint64) {
 	r[0] = r[0]&^linkMask | uint64(newest)
 	r[1] = r[1]&^linkMask | postingCount
 }
@@ -91,9 +95,14 @@ type Table struct {
 	rowChunks [config.MaxRegions][][]uint64
 	counts    [config.MaxRegions]int
 	// idChunks is indexed like rowChunks, and holds each ID after its length.
-	idChunks   [config.MaxRegions][][]byte
+	idChunks [config.MaxRegions][][]byte
+	// stubChunks is indexed like rowChunks. stubCount is the sum over them.
+	stubChunks [config.MaxRegions][]*stubChunk
+	stubCount  int
 	keys       keyIndex
-	wideShares map[shareKey]money.Sum
+	// nextRebuilt is the first account that RebuildKeys has not inserted.
+	nextRebuilt Iterator
+	wideShares  map[shareKey]money.Sum
 	// heldAmounts has no zero values.
 	heldAmounts     map[shareKey]money.Sum
 	freezeRegisters map[postings.AccountKey]FreezeRegister
@@ -136,8 +145,12 @@ func (t *Table) HasAccount(key postings.AccountKey) bool {
 	return key.GetCounter() < t.counts[key.GetOwner()]
 }
 
-// GetRow returns the row of an existing account. It may lack a net change that is not folded yet.
+// GetRow returns the row of an existing account. It may lack a net change that is not folded yet. That of a stub is a copy, which has
+// only its chain and the hash of its ID.
 func (t *Table) GetRow(key postings.AccountKey) Row {
+	if t.stubCount > 0 {
+		return t.getSparseRow(key)
+	}
 	start := key.GetCounter() % RowsPerChunk * t.rowWords
 	return t.rowChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk][start : start+t.rowWords]
 }
@@ -147,7 +160,11 @@ func (t *Table) getStoredID(key postings.AccountKey) []byte {
 	return t.idChunks[key.GetOwner()][key.GetCounter()/RowsPerChunk][t.GetRow(key)[2]&idPositionMask:]
 }
 
+// getID returns nil for a stub.
 func (t *Table) getID(key postings.AccountKey) []byte {
+	if t.findStub(key) != nil {
+		return nil
+	}
 	stored := t.getStoredID(key)
 	return stored[1 : 1+int(stored[0])]
 }
@@ -167,21 +184,24 @@ func (t *Table) Add(owner int, accountID []byte, currency money.Currency) {
 	t.keys.insert(t.addRow(owner, accountID, currency))
 }
 
-// addRow is add without making the account findable by ID.
-func (t *Table) addRow(owner int, accountID []byte, currency money.Currency) (hash uint32, key postings.AccountKey) {
-	key = t.GetNextKey(owner)
-	if key.GetCounter()%RowsPerChunk == 0 {
+func (t *Table) takeNextKey(owner int) postings.AccountKey {
+	key := t.GetNextKey(owner)
+	if t.counts[owner]++; key.GetCounter()%RowsPerChunk == 0 {
 		t.addChunk(owner)
 	}
+	return key
+}
+
+// addRow is add without making the account findable by ID.
+func (t *Table) addRow(owner int, accountID []byte, currency money.Currency) (hash uint32, key postings.AccountKey) {
+	key = t.takeNextKey(owner)
 	rows := &t.rowChunks[owner][key.GetCounter()/RowsPerChunk]
 	*rows = append(*rows, make([]uint64, t.rowWords)...)
-	t.counts[owner]++
 
 	idChunk := &t.idChunks[owner][key.GetCounter()/RowsPerChunk]
 	hash = hashAccountID(accountID)
 	account := t.GetRow(key)
-	account[0] = uint64(shortenIDHash(hash)) >> halfHashBits << postings.LinkBits
-	account[1] = uint64(shortenIDHash(hash)) << postings.LinkBits
+	account.setIDHash(shortenIDHash(hash))
 	account[2] = uint64(currency)<<currencyShift | uint64(len(*idChunk))
 	*idChunk = append(append(*idChunk, byte(len(accountID))), accountID...)
 	return hash, key
@@ -190,30 +210,30 @@ func (t *Table) addRow(owner int, accountID []byte, currency money.Currency) (ha
 // RebuildKeys does one step of making the accounts of an image findable by ID, which covers about limit accounts, and reports whether
 // all are. It sizes the index once, and overlaps the cache misses of the inserts.
 func (t *Table) RebuildKeys(limit int) (isComplete bool) {
-	rowCount := 0
+	rowCount := -t.stubCount
 	for _, count := range t.counts {
 		rowCount += count
 	}
 	if !t.keys.reserveSlots(rowCount, limit) {
 		return false
 	}
-	var buffer [PrefetchBatchSize]uint32
-	insertedCount, endCount := t.keys.count, t.keys.count+limit
-	for owner, count := range t.counts {
-		for first := insertedCount; first < count && t.keys.count < endCount; first += len(buffer) {
-			hashes, touched := buffer[:min(len(buffer), count-first)], uint64(0)
-			for index := range hashes {
-				hashes[index] = hashAccountID(t.getID(postings.NewAccountKey(owner, first+index)))
-			}
-			for _, hash := range hashes {
-				touched |= t.keys.loadHomeSlot(hash)
-			}
-			runtime.KeepAlive(touched)
-			for index, hash := range hashes {
-				t.keys.insert(hash, postings.NewAccountKey(owner, first+index))
+	var keys [PrefetchBatchSize]postings.AccountKey
+	var hashes [PrefetchBatchSize]uint32
+	for endCount := min(rowCount, t.keys.count+limit); t.keys.count < endCount; {
+		batchSize, touched := min(len(keys), rowCount-t.keys.count), uint64(0)
+		for index := 0; index < batchSize; {
+			if key, _ := t.nextRebuilt.TakeNextKey(t); t.findStub(key) == nil {
+				keys[index], hashes[index] = key, hashAccountID(t.getID(key))
+				index++
 			}
 		}
-		insertedCount = max(0, insertedCount-count)
+		for _, hash := range hashes[:batchSize] {
+			touched |= t.keys.loadHomeSlot(hash)
+		}
+		runtime.KeepAlive(touched)
+		for index, hash := range hashes[:batchSize] {
+			t.keys.insert(hash, keys[index])
+		}
 	}
 	return t.keys.count == rowCount
 }
@@ -224,10 +244,14 @@ func (t *Table) addChunk(owner int) {
 	var rows []uint64
 	var ids []byte
 	if count := len(t.idChunks[owner]); count > 0 {
+		if t.stubChunks[owner][count-1] != nil {
+			t.trimChunk(owner, count-1)
+		}
 		size := len(t.idChunks[owner][count-1])
 		rows, ids = make([]uint64, 0, RowsPerChunk*t.rowWords), make([]byte, 0, size+size/64)
 	}
 	t.rowChunks[owner], t.idChunks[owner] = append(t.rowChunks[owner], rows), append(t.idChunks[owner], ids)
+	t.stubChunks[owner] = append(t.stubChunks[owner], nil)
 }
 
 // GetStoredShare returns the share of region without folding, so it may be negative.
@@ -289,7 +313,7 @@ func (t *Table) addChange(key postings.AccountKey, account Row, region int, shar
 	return share.High >= 0 && held.High >= 0
 }
 
-// CountAccounts returns the number of accounts.
+// CountAccounts returns the number of accounts that can be found by ID. It omits the foreign ones once a compaction has passed.
 func (t *Table) CountAccounts() int { return t.keys.count }
 
 // Iterator visits every account once, and tolerates accounts being added between calls.

@@ -19,16 +19,20 @@ const (
 	taskImageRemoval
 	taskFilter
 	taskFreeHistory
+	taskCompaction
 )
 
 // fileTaskOrder gives the index every other step, since only its backlog slows payments down.
-var fileTaskOrder = [...]fileTask{taskIndex, taskSync, taskIndex, taskImage, taskIndex, taskImageRemoval, taskIndex, taskFilter, taskIndex, taskFreeHistory}
+var fileTaskOrder = [...]fileTask{
+	taskIndex, taskSync, taskIndex, taskImage, taskIndex, taskImageRemoval, taskIndex, taskFilter, taskIndex, taskFreeHistory, taskIndex, taskCompaction,
+}
 
 // findFileTask returns the next task that can run a step, and the number of tasks before it that cannot.
 func (f *Files) findFileTask() (task fileTask, skippedCount int, found bool) {
 	isReady := [...]bool{
 		taskIndex: f.index.Keys.HasPendingStep(), taskFilter: f.index.Filter.Index.HasPendingStep(), taskSync: len(f.steps.syncs) > 0,
 		taskImage: f.canContinueImage(), taskImageRemoval: f.steps.imageRemover.HasPendingStep(), taskFreeHistory: f.findFreeableLog() != nil,
+		taskCompaction: f.accounts.NeedsCompaction() && f.IsCurrent(),
 	}
 	for skippedCount := range fileTaskOrder {
 		if task := fileTaskOrder[(f.steps.stepCount+skippedCount)%len(fileTaskOrder)]; isReady[task] {
@@ -54,7 +58,7 @@ func (f *Files) HasFileStep() bool {
 	return found
 }
 
-// RunFileStep does or schedules one short step of the index, a checkpoint or an account image. See Options.IsPaced.
+// RunFileStep does or schedules one short step of the index, a checkpoint, an account image or the compaction after a split. See Options.IsPaced.
 func (f *Files) RunFileStep() error {
 	task, skippedCount, found := f.findFileTask()
 	if !found {
@@ -70,6 +74,8 @@ func (f *Files) RunFileStep() error {
 		f.steps.syncs[0], f.steps.syncs = nil, f.steps.syncs[1:]
 	case taskImage:
 		return f.continueImage()
+	case taskCompaction:
+		f.accounts.ContinueCompaction()
 	case taskFreeHistory:
 		f.findFreeableLog().StartFreeStep()
 	case taskImageRemoval:

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 
+	"woodhaven.example/escrowdb/internal/base/config"
 	"woodhaven.example/escrowdb/internal/base/version"
 	"woodhaven.example/escrowdb/internal/core/ledger/accounts"
 	"woodhaven.example/escrowdb/internal/core/ledger/history"
@@ -99,7 +100,7 @@ func (f *Files) openIndex(suffix string, state []byte, options storage.IndexOpti
 func (f *Files) planReplay() {
 	f.indexed = max(f.indexed, f.history.CountArchivedArrivals(f.history.Archive.DeletedCount))
 	f.replayed, f.images.imaged = min(f.indexed, f.replayed), imagedPostings{}
-	if (f.images.isLoading || f.accounts.CountAccounts() > 0) && f.indexed < f.history.GetArrivalCount() {
+	if (f.images.isLoading || f.accounts.GetCounts() != [config.MaxRegions]int{}) && f.indexed < f.history.GetArrivalCount() {
 		f.images.imaged = imagedPostings{counts: map[postings.AccountKey]uint64{}, next: f.indexed, end: f.history.GetArrivalCount()}
 	}
 }

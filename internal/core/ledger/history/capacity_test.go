@@ -66,7 +66,7 @@ func takeCheckpoint(t *testing.T, target *Replica) (state []byte, files []byte) 
 func skipHistory(c *ArchivingCluster, size longHistory) {
 	t, target := c.T, c.GetShard(US)
 	row := target.Accounts.GetRow(c.GetKey(US, Alice))
-	row.SetNewest(row.GetNewest(), size.postingCount)
+	target.Accounts.SetNewest(c.GetKey(US, Alice), row, row.GetNewest(), size.postingCount)
 	AddDeposits(c, 30)
 	c.ArchiveSegment(US)
 	logs, number := target.History.GetLogTable(), target.History.GetArchiveProgress().SealedCount

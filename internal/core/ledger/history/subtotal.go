@@ -46,7 +46,7 @@ func decodeSubtotal(encoded []byte) Subtotal {
 // chain only while the history is complete.
 func (s *Store) AppendSubtotal(record *postings.Record, account accounts.Row, clock cut.Timestamp, isBackfilled bool) {
 	balance := int64(-1)
-	if _, isIncomplete := s.FindIncompleteOrigin(); !isIncomplete && !isBackfilled {
+	if _, isIncomplete := s.FindIncompleteOrigin(); !isIncomplete && !isBackfilled && !s.accounts.IsForeign(record.Account) {
 		if sum := s.accounts.GetBalance(record.Account, account); sum.FitsInt64() {
 			balance = sum.Clamp()
 		}
