@@ -50,12 +50,12 @@ func (t *Table) GetAccount(key postings.AccountKey) Account {
 	return account
 }
 
-// GetCurrency returns the currency of an account.
+// GetCurrency returns the currency of an account. That of a foreign account may be 0.
 func (t *Table) GetCurrency(key postings.AccountKey) money.Currency {
 	return t.GetRow(key).GetCurrency()
 }
 
-// GetAccountID returns the ID of an account, which the caller must not modify.
+// GetAccountID returns the ID of an account, which the caller must not modify. That of a foreign account may be nil.
 func (t *Table) GetAccountID(key postings.AccountKey) []byte {
 	return t.getID(key)
 }

@@ -86,7 +86,7 @@ func (x *Index) RunRetentionStep(openHolds *holds.Tree) (isPassOver bool, err er
 // changed, it retains only those with a restatement.
 func (x *Index) retainOpenHold(offset uint64) error {
 	var record postings.Record
-	if err := x.readOwnPosting(offset, &record); err != nil {
+	if err := x.readOwnPosting(offset, &record); err != nil || x.accounts.IsForeign(record.Account) {
 		return err
 	}
 	name, expiryBase := record.PaymentName.String(), record.GetSequence()

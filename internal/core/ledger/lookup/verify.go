@@ -38,7 +38,7 @@ func (x *Index) VerifyKeys(sample uint64) error {
 func (x *Index) verifyArrivals(first, end uint64) (indexErr error) {
 	link := first
 	err := x.history.ScanArrivals(first, end-first, func(record *postings.Record) error {
-		if link++; record.Kind == postings.KindCredit || !record.IsRequested() {
+		if link++; record.Kind == postings.KindCredit || !record.IsRequested() || x.accounts.IsForeignPosting(&record.Posting) {
 			return nil
 		}
 		accountID := record.AccountID
