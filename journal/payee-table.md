@@ -9,6 +9,8 @@ second machine. On 60 one-core machines, a prototype had an `on_time_share` of 0
 That prototype had an unkeyed 64-bit hash, so a client could have opened two colliding IDs and redirected payments. It took about 27
 bytes per entry. Only leaders filled it, from other leaders and outside the background budget, and payments were late meanwhile.
 
+[A later change](payee-slices.md) removed the limit of 2^26 entries and the separate cache.
+
 All figures below are from a shared 32-core machine with a load average of 30 to 120, so the times are pessimistic and noisy.
 
 ## The entry

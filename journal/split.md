@@ -75,7 +75,7 @@ The run does not say whether the slowest answers were refusals. Afterwards, 324,
 
 ## What is missing
 
-- **Memory is not halved.** Each half keeps the other's rows and index entries from before the split, inert. Keys are dense per shard, so dropping them needs a sparse table.
+- Each half keeps the other's history from before the split, and [a stub](split-memory.md) of each of its accounts.
 - **A payment that waits for another region can take over 1 s.** Its borrow or barrier is volatile state of a term, and starts again once both regions have split.
 - A region is lost while a peer has a period from before its split only as a net change. Both halves then inherit the summary, and count its postings, so `restore` can fail its checks. The
   command commits only while no shard lacks history, so it takes a partition right after the commit. See [the bug](bugs/restore-counts-inherited-summary-twice.md).

@@ -1,7 +1,9 @@
-# A split does not halve a replica's memory
+# A split did not reduce a replica's memory
 
 **Found by** the author of the split, by reading. A model that did not write the code has reproduced it in the simulator.
 
-**Cause.** Keys are dense per shard, and both halves continue the parent's. So each keeps the rows of the other half's accounts, and its history, which a backup then copies once for each half.
+**Cause.** Keys are dense per shard, and both halves continue the parent's. So each kept the rows of the other half's accounts.
 
-**Open.** Dropping the rows needs a sparse table. `TestSplitHalvesTheAccountsOfAReplica` is expected to fail.
+**Fix.** A replica replaces those rows by [stubs](../split-memory.md), and counts only its own accounts. Each half still has the parent's history.
+
+**Test.** `TestSplitHalvesTheAccountsOfAReplica` and `TestCompactionChangesNoOwnedAccountAndNoChain`.
