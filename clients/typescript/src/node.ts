@@ -16,7 +16,7 @@ const CONNECT_TIMEOUT_MS = 3000;
 /** A resolver asks up to three name servers twice, and waits 5 s for each. */
 const LOOKUP_TIMEOUT_MS = 30_000;
 const MAX_RECONNECT_DELAY_MS = 1000;
-/** The first round trip includes the handshake, and any may include a stall. */
+/** A measured round trip may include a stall. */
 const MAX_ROUND_TRIP_MS = 500;
 /** A gateway sends nothing unasked, so one that is not serving gets a probe this often. */
 const RECOVERY_PROBE_INTERVAL_MS = 500;
@@ -200,9 +200,11 @@ export class Node {
     const hasChanged = !this.isResponsive || batch.notServing !== previous.notServing;
     [this.advice, this.failure, this.#silenceMs, this.#failureCount] = [batch, undefined, 0, 0];
     if (batch.results.length === 0 && this.#probeTime !== undefined) {
+      const includesHandshake = this.#minRoundTripMs === undefined;
       this.lastRoundTripMs = performance.now() - this.#probeTime;
       this.#minRoundTripMs = Math.min(this.#minRoundTripMs ?? MAX_ROUND_TRIP_MS, this.lastRoundTripMs);
       this.#probeTime = undefined;
+      if (includesHandshake) this.sendProbe();
     }
     for (const result of batch.results.splice(0)) {
       const error = result.response.case === "error" ? result.response.value : undefined;
