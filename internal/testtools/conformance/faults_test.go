@@ -94,6 +94,7 @@ func (f *faultTest) requireExactlyOnce(t *testing.T, step string) {
 }
 
 func (f *faultTest) testNodeFaults(t *testing.T) {
+	f.runPayments(client.DefaultTimeout, func() { time.Sleep(time.Second) }) // Every instance connects first.
 	for _, fault := range []struct {
 		action, undo string
 		// nodes is nil for the leader of a shard.

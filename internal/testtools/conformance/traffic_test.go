@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// instanceCount clients cover every gateway. The first Go clients send to the leaders, and the last ones to the gateways.
-	instanceCount   = 24
-	paymentInterval = 10 * time.Millisecond
+	// An odd number of instances makes each alternate between deposits and transfers. The Go SDK sends to the gateways only if they have
+	// many clients, so its first instances send to the leaders, and its last ones to the gateways.
+	thinInstanceCount, goInstanceCount = 5, 23
+	// paymentInterval leaves three cores unsaturated while the clients' JIT compilers run, so that a call's duration is the client's.
+	paymentInterval = 25 * time.Millisecond
 	trafficBalance  = 1 << 40
 )
 
@@ -49,6 +51,10 @@ type traffic struct {
 
 func openTraffic(t *testing.T, c *testCluster, language string, d *driver) *traffic {
 	r := &traffic{driver: d, payer: "us." + language + "-payer", payee: "us." + language + "-payee"}
+	instanceCount := thinInstanceCount
+	if language == "go" {
+		instanceCount = goInstanceCount
+	}
 	for index := range instanceCount {
 		// With only the gateways in its file, a client must discover the other nodes.
 		command := Command{Endpoints: c.getApplicationEndpointsPath(), Region: "us", FailoverRegions: []string{"eu"}}
@@ -69,8 +75,7 @@ func (r *traffic) startPayments(timeout time.Duration) (stop func() []*payment) 
 	running.Go(func() {
 		for ticks := time.Tick(paymentInterval); ; {
 			index := len(r.payments)
-			// Each instance alternates between deposits and transfers.
-			next := &payment{instance: r.instances[(index+index/instanceCount)%instanceCount], startTime: time.Now()}
+			next := &payment{instance: r.instances[index%len(r.instances)], startTime: time.Now()}
 			if next.method, next.request = "Deposit", (&pb.DepositRequest{AccountId: r.payee, Amount: 1, Reference: fmt.Sprint(index)}); index%2 == 1 {
 				next.method, next.request = "Transfer", &pb.TransferRequest{AccountId: r.payer, To: r.payee, Amount: 1, Reference: fmt.Sprint(index)}
 			}
