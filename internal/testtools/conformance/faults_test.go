@@ -211,7 +211,10 @@ func (f *faultTest) testRestore(t *testing.T) {
 	otherReplicas := []string{"eu-1", "eu-2", "eu-3", "eu-witness"}
 	f.applyToNodes(t, "kill", otherReplicas...)
 	lost := f.runPayments(client.DefaultTimeout, func() { time.Sleep(time.Second) })
-	f.runStep(t, "errors in the record", func(t *testing.T, r *traffic) {
+	f.runStep(t, "lost answers", func(t *testing.T, r *traffic) {
+		for _, instance := range r.instances[1:3] {
+			instance.requireConfirmation(t, "Deposit", &pb.DepositRequest{AccountId: r.payer + "-durable", Amount: 1})
+		}
 		r.instances[1].requireError(t, "invalid", "Deposit", &pb.DepositRequest{AccountId: r.payee, Id: "us.invalid", Amount: -1})
 		r.instances[1].requireError(t, "conflict", "CreateAccount", &pb.CreateAccountRequest{Id: r.payee, Currency: "EUR"})
 		r.instances[1].requireError(t, "refused", "Transfer", &pb.TransferRequest{AccountId: r.payer, Id: "us.refused", To: r.payee, Amount: 2 * trafficBalance})
