@@ -1,7 +1,7 @@
 package plantedbugs
 
 func init() {
-	const retirementAlone, retirementInPartitions = "retire_region", "retire_region,partition,slow_link,kill"
+	const retirementAlone = "retire_region"
 	plantedBugs = append(plantedBugs,
 		plantedBug{"successor_forgets_retired_ids", retirementAlone, []substitution{
 			{"core/ledger/lookup/inherited.go", "return find(region, name)", "return false, nil"},
@@ -11,17 +11,8 @@ func init() {
 			{"core/shard/borrow/drain.go", "return p.turn.Lifecycles.GetHome(p.ledger.History.GetLifecycles().GetHome(region))",
 				"if p.isRetiring() { return p.turn.Lifecycles.GetHome(region) }; return region"},
 		}},
-		plantedBug{"stopped_region_decides_writes", retirementAlone, []substitution{
-			{"core/ledger/retirement.go", "l.HasStoppedWrites() || state.IsRetiring()", "state.IsRetiring()"},
-		}},
 		plantedBug{"seal_before_last_rights_move", retirementAlone, []substitution{
 			{"operator/admin/retire.go", "unmetCondition = p.findRemainingShares(view)", ""},
-		}},
-		plantedBug{"stop_with_open_holds", retirementAlone, []substitution{
-			{"core/ledger/retirement.go", " && l.Holds.CountOpenHolds() == 0", ""},
-		}},
-		plantedBug{"retire_before_history_arrives", retirementInPartitions, []substitution{
-			{"operator/admin/retire.go", "if region != p.Region && !new(", "if region < 0 && !new("},
 		}},
 		plantedBug{"sealed_region_adds_cuts", retirementAlone, []substitution{
 			{"core/coordinator/coordinator.go", " || c.GetFinalCut() != nil {", " {"},
@@ -33,6 +24,17 @@ func init() {
 	linkBugs["TestSuccessorsAnswerTheRetriesAndFollowUpsOfARetiredRegion"] = []plantedBug{
 		{"successor_restarts_refund_sequence", "", []substitution{
 			{"core/ledger/lookup/followup.go", "if postings.IsInheritedName(sibling.GetRelatedName()) {", "if false {"},
+		}},
+	}
+	linkBugs["TestCommittedRetirementSettlesHoldsAndWaitsForAPartition"] = []plantedBug{
+		{"stopped_region_decides_writes", "", []substitution{
+			{"core/ledger/retirement.go", "l.HasStoppedWrites() || state.IsRetiring()", "state.IsRetiring()"},
+		}},
+		{"stop_with_open_holds", "", []substitution{
+			{"core/ledger/retirement.go", " && l.Holds.CountOpenHolds() == 0", ""},
+		}},
+		{"retire_before_history_arrives", "", []substitution{
+			{"operator/admin/retire.go", "if region != p.Region && !new(", "if region < 0 && !new("},
 		}},
 	}
 }

@@ -140,6 +140,36 @@ func TestOpenHoldDelaysARetirement(t *testing.T) {
 	f.requireBalance(regionUS, "sa.b", 25)
 }
 
+func TestCommittedRetirementSettlesHoldsAndWaitsForAPartition(t *testing.T) {
+	f := startRetirementFixture(t)
+	f.confirmWrites(regionSA, `create_hold {account_id: "sa.a" id: "sa.hold" to: "sa.b" amount: 50}`)
+	o := f.startRetirement(regionSA, regionEU)
+	o.commitTime, o.stopState = f.now, config.RegionStopping
+	f.runFor(2 * time.Second)
+	f.confirmWrites(regionSA, `capture_hold {account_id: "sa.a" hold_id: "sa.hold" id: "sa.capture" amount: 20}`)
+	const deposit = `deposit {account_id: "sa.a" id: "sa.deposit" amount: 1}`
+	require.NotNil(t, f.executeOperation(regionSA, deposit).GetError(), "a write after the last hold")
+	f.runFor(3 * time.Second)
+
+	// The operator reaches both sides of the partition, so only the final cut is missing.
+	isolation := &regionLoss{restoreWorkload: restoreWorkload{s: f.simulation, region: regionSA}}
+	isolation.changeIsolation(1)
+	o.stopState = config.RegionOpen
+	for range 10 {
+		f.runFor(500 * time.Millisecond)
+		for _, target := range f.nodes {
+			p := target.process
+			p.enqueueInput(func() { f.operator.applySettings(p, p.host.Cluster.MergeSettings(f.cluster)) })
+		}
+	}
+	require.Equal(t, config.RegionSealed, o.getState())
+	require.Contains(t, o.unmetCondition, "lacks history")
+	isolation.changeIsolation(-1)
+	o.waitUntilFinished()
+	f.confirmWrites(regionUS, deposit)
+	f.requireBalance(regionUS, "sa.a", 981)
+}
+
 func TestTwoRegionDurabilityNeedsTwoRemainingRegions(t *testing.T) {
 	f := startRetirementFixture(t)
 	const format = `deposit {account_id: "sa.a" id: "sa.%d" amount: 1 durability: two_regions}`
