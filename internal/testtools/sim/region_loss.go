@@ -59,6 +59,9 @@ func (s *simulation) runRegionLoss(variant lossVariant) {
 		variant:         variant,
 		restoreWorkload: restoreWorkload{s: s, region: s.random.IntN(len(s.regions)), budgets: map[string]int64{}}, balances: map[string]int64{},
 	}
+	if o := s.operator.retirement; o != nil && s.options.Seed%4 != 3 {
+		l.region = o.successor
+	}
 	l.tight.loss = l
 	s.logger.Info("region loss", "region", l.region)
 	if l.finalCluster = s.cluster; variant == lossDuringSplit {

@@ -57,7 +57,7 @@ func (w *restoreWorkload) newOpening(owner int) *replayedWrite {
 func (w *restoreWorkload) drawRound() (round []*replayedWrite) {
 	random := w.s.random
 	for range 1 + random.IntN(3) {
-		round = append(round, w.newOpening(w.region))
+		round = append(round, w.newOpening(w.getPrefixRegion()))
 	}
 	for _, accountID := range w.accountIDs {
 		if round = append(round, w.drawPayment(accountID)); random.drawChance(0.08) {
@@ -72,11 +72,19 @@ func (w *restoreWorkload) drawRound() (round []*replayedWrite) {
 	return slices.DeleteFunc(round, func(write *replayedWrite) bool { return write == nil })
 }
 
+// getPrefixRegion returns the region in the prefix of the IDs, which for a successor is the retired one.
+func (w *restoreWorkload) getPrefixRegion() int {
+	if o := w.s.operator.retirement; o != nil && w.s.getServingRegion(o.region) == w.region {
+		return o.region
+	}
+	return w.region
+}
+
 func (w *restoreWorkload) newWrite(accountID string) *replayedWrite {
-	write := &replayedWrite{operation: new(pb.Operation), id: w.s.mintOrderedID(w.region), accountID: accountID, balanceChanges: map[string]int64{}}
+	write := &replayedWrite{operation: new(pb.Operation), id: w.s.mintOrderedID(w.getPrefixRegion()), accountID: accountID, balanceChanges: map[string]int64{}}
 	if w.s.random.drawChance(0.5) {
 		w.plainIDCount++
-		write.id = fmt.Sprintf("%s.plain-%d", w.s.cluster.Regions[w.region].Name, w.plainIDCount)
+		write.id = fmt.Sprintf("%s.plain-%d", w.s.cluster.Regions[w.getPrefixRegion()].Name, w.plainIDCount)
 	}
 	return write
 }

@@ -170,6 +170,23 @@ func TestCommittedRetirementSettlesHoldsAndWaitsForAPartition(t *testing.T) {
 	f.requireBalance(regionUS, "sa.a", 981)
 }
 
+func TestRestoredRegionGetsItsLostHoldsBackWhileItDrains(t *testing.T) {
+	f := startReplayFixture(t)
+	hold := f.confirmWrite(`create_hold {account_id: "us.a" id: "us.h" to: "us.b" amount: 50}`)
+	// The retirement has reached only eu.
+	next := f.cluster.NewSuccessor()
+	require.NoError(t, next.StartRetirement(regionUS, regionEU))
+	p := f.drawServer(regionEU).process
+	p.enqueueInput(func() { f.operator.applySettings(p, next) })
+	f.runFor(time.Second)
+	f.loseAndRestore()
+	f.requireReplay(pb.ReplayOutcome_applied, hold)
+	f.openRegion(regionUS)
+	f.confirmWrite(`capture_hold {account_id: "us.a" hold_id: "us.h" id: "us.c" amount: 20}`)
+	retirementFixture{f.apiFixture}.startRetirement(regionUS, regionEU).waitUntilFinished()
+	f.confirmWrites(regionEU, `withdraw {account_id: "us.a" id: "eu.all" amount: 8980 local_only: true}`)
+}
+
 func TestTwoRegionDurabilityNeedsTwoRemainingRegions(t *testing.T) {
 	f := startRetirementFixture(t)
 	const format = `deposit {account_id: "sa.a" id: "sa.%d" amount: 1 durability: two_regions}`

@@ -140,3 +140,17 @@ func TestBackupFromAfterARetirementIsRestoredWithoutTheRetiredRegion(t *testing.
 		o.verifyRetirement()
 	})
 }
+
+func TestReplayGivesASuccessorTheLostWritesWithInheritedIDs(t *testing.T) {
+	skipUnlessLongTestsFit(t)
+	t.Parallel()
+	runRetirementSeeds(t, config.RegionOpen, func(r restoreRun, o *retirementOperator) {
+		r.client.isLoading, o.region, o.successor = false, len(r.regions)-1, r.random.IntN(len(r.regions)-1)
+		o.startRetirement()
+		o.waitUntilFinished()
+		r.resolveOutcomes()
+		r.client.feedReaders = nil // One may belong to the retired region.
+		require.True(r.t, o.allowsFinalPhases())
+		r.runRegionLoss("")
+	})
+}
