@@ -2,7 +2,6 @@ package example.woodhaven.escrowdb;
 
 import com.google.protobuf.Message;
 import example.woodhaven.escrowdb.v1.BatchGetAccountsRequest;
-import example.woodhaven.escrowdb.v1.ListConfigurationChangesRequest;
 import example.woodhaven.escrowdb.v1.PlacementHint;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -54,7 +53,6 @@ final class Failover {
 
   private static boolean isValidInAnyRegion(Message request) {
     return Methods.isOperation(request) || request instanceof BatchGetAccountsRequest
-        || (Methods.hasField(request, "account_id") || Methods.hasField(request, "page_token"))
-        && !(request instanceof PlacementHint || request instanceof ListConfigurationChangesRequest);
+        || Methods.hasField(request, "account_id") && !(request instanceof PlacementHint);
   }
 }
